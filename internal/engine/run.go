@@ -181,6 +181,9 @@ func (r *run) runWorker() {
 		r.hub.SetTime(r.now())
 		r.poll()
 		batch = r.takeBatch(batch[:0])
+		if len(batch) == 0 {
+			r.poll() // a task that had nothing to run may have set an alarm
+		}
 		if len(batch) == 0 && r.hub.Queue().Waiting() == 0 {
 			if r.dispatch(); !r.stopped.Load() {
 				r.busy, r.awake = r.busy+r.now()-since, r.awake-1

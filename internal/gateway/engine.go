@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -51,8 +52,12 @@ type Arrival struct {
 	// The ids of the replica's schema, and of the welcome's.
 	Schema, Announced string
 
+	// Succeeds is the Client of the group that has prepared this one's views, if any. That no longer counts against the user.
+	Succeeds string
+
 	Socket group.Socket
-	Serial uint64 // higher for a socket that was accepted later
+	Unsent *atomic.Int64 // the bytes of all the user's patches that wait to be written; nil if this socket sends none
+	Serial uint64        // higher for a socket that was accepted later
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.
 	Record func(*group.Record)
 	// Loaded is called once: when the first patch has been queued, the group has ended without one, or it waits for

@@ -181,8 +181,9 @@ func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
 
 // join calls endTurn when the client has been loaded, or will not be.
 func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
-	loaded := endTurn
+	loaded, succeeds := endTurn, ""
 	if p := c.prepared; p != nil {
+		succeeds = c.placeholderID()
 		loaded = func() { endTurn(); go p.release() } // the real group holds the views from then on
 	}
 	defer func() {
@@ -209,6 +210,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
+	c.socket.unsent.ofUser = &c.reader.meter.user.unsent
 	var socket group.Socket = c.socket
 	if c.verification != nil {
 		socket = c.verification
@@ -219,7 +221,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
-		Gone: c.socket.ctx.Done(), Serial: c.serial,
+		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: c.socket.unsent.ofUser,
 	})
 	if refusal != nil {
 		return refusal

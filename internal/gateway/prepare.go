@@ -45,7 +45,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 		p.queries[hashQuery(q)] = true
 	}
 	placeholder, refusal := c.joinPlaceholder(line, Arrival{
-		Epoch: state.Epoch.ID, Client: "prepared-" + strconv.FormatUint(c.serial, 10), User: c.account(),
+		Epoch: state.Epoch.ID, Client: c.placeholderID(), User: c.account(),
 		Claims: c.who.Claims, Queries: m.Queries, Announced: state.SchemaID,
 		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
@@ -63,6 +63,8 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	c.socket.Send(&protocol.Prepared{})
 	return nil
 }
+
+func (c *arrival) placeholderID() string { return "prepared-" + strconv.FormatUint(c.serial, 10) }
 
 // joinPlaceholder waits for admission like any other arrival.
 func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {

@@ -87,6 +87,7 @@ type userQuota struct {
 	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
 	turn    chan struct{}
 	joining chan struct{} // has a place for each socket that is in line, or joining the engine
+	unsent  atomic.Int64  // bytes of patches that wait for its sockets
 	large   budget        // its part of the memory for large messages
 }
 

@@ -44,6 +44,7 @@ type socket struct {
 	writing   bool
 	blocked   bool
 	heartbeat heartbeat
+	unsent    unsent
 
 	paced      bool
 	deflate    bool // large patches are compressed; set before the engine gets the socket
@@ -65,6 +66,27 @@ type socket struct {
 	isUnserved   func() bool
 	releaseHello func() // if set, gives back the memory of a large hello; set before the engine gets the socket
 	descriptor   int32  // guarded by poller.mu
+}
+
+// unsent charges a socket's patches to its user until they have been written. Small ones are left out, since a socket
+// is busy before it has many of those.
+type unsent struct {
+	ofUser          *atomic.Int64 // set before the engine gets the socket
+	queued, writing int           // under the socket's mu
+}
+
+func (u *unsent) add(bytes int) {
+	if u.ofUser != nil {
+		u.queued += bytes
+		u.ofUser.Add(int64(bytes))
+	}
+}
+
+func (u *unsent) release(bytes *int) {
+	if *bytes != 0 {
+		u.ofUser.Add(-int64(*bytes))
+		*bytes = 0
+	}
 }
 
 func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
@@ -103,6 +125,9 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 		s.sendLocked(ws.OpText, notice, u)
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, quickHeartbeats
+	if len(frame) >= busyBytes && s.flushed == nil {
+		s.unsent.add(len(frame))
+	}
 	s.sendLocked(ws.OpBinary, frame, u)
 	if s.deflate && len(frame) >= leastCompressedBytes && s.queued != nil {
 		s.queued.compress = true
@@ -167,6 +192,9 @@ func (s *socket) queue(op ws.OpCode, payload []byte, u priority) {
 
 // settle does what follows from any change made under mu.
 func (s *socket) settle() {
+	if s.queued == nil {
+		s.unsent.release(&s.unsent.queued)
+	}
 	if busy := s.blocked || s.queued != nil && len(s.queued.bytes) >= busyBytes; busy != s.busy.Load() {
 		s.busy.Store(busy)
 	}
@@ -188,6 +216,7 @@ func (s *socket) take() *frames {
 		return nil
 	}
 	s.queued, s.writing = nil, true
+	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
 	s.roundsLeft.Store(s.heartbeat.rounds)
 	return f
 }
@@ -223,6 +252,7 @@ func (s *socket) finish(err error) {
 		s.queued = nil // nothing can follow a part of a frame
 	}
 	s.writing, s.blocked = false, false
+	s.unsent.release(&s.unsent.writing)
 	s.settle()
 }
 

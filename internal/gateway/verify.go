@@ -35,10 +35,12 @@ func (v *verification) SendPatch(frame []byte, burst bool) {
 	v.waiting.Store(true)
 	v.socket.Send(v.held.Verify())
 	v.held = nil
+	v.unsent.ofUser.Add(int64(len(frame)))
 	go v.sendOnceVerified(slices.Clone(frame))
 }
 
 func (v *verification) sendOnceVerified(patch []byte) {
+	defer v.unsent.ofUser.Add(-int64(len(patch)))
 	select {
 	case <-v.verified:
 		v.socket.SendPatch(patch, false)

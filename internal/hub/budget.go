@@ -1,52 +1,49 @@
 package hub
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/sched"
-	"github.com/levada-sync/levada/protocol"
 )
 
 // usage is what one group counts against the limits of its user.
 //
 // Invariant: a user's bytes are the sum of the bytes and weights of its groups, and its weight that of their weights.
 type usage struct {
-	bytes   int       // of the group's rows
-	weight  int       // of its queries
-	counted lastCount // of those bytes
+	bytes   int // of the group's rows, as of its last patch
+	weight  int // of its queries
+	counted int // the sum of its subscriptions' bytes, which an audit makes its bytes if the user has room
+	// redone is the work that its last audit spent on rows that had changed since the one before, if that audit was spent.
+	redone time.Duration
+	// countsUnanswered says that some of the counted bytes may be those of queries that have not been answered.
+	countsUnanswered bool
+	waived           bool // its bytes and weight stay 0
 	// hadLargeView says that one of its views has had over half of the rows that a query may have.
 	hadLargeView bool
 }
 
-// Adding up a group's rows costs a look at every view, so it is done only when queries come or go, and after so many
-// patches besides.
-const patchesBetweenCounts = 16
-
-// lastCount says how out of date the count of a group's bytes may be. That decides which refusal a query gets, so it must not
-// depend on hidden rows. They can decide whether a refusal is sent with a commit's rows or in a patch ahead of them, so the
-// replica's step will not do.
-type lastCount struct {
-	version uint64
-	patches int // that have had rows of a later version
-}
-
-func (c *lastCount) sent(p *protocol.Patch) {
-	if p.Version > c.version && p.PutCount+p.DeleteCount > 0 {
-		c.patches++
-	}
+// waiveCharges is for a group that only holds views open for another, whose user must not pay for those twice. They still count
+// as the user's memory.
+func (g *Group) waiveCharges() {
+	g.user.setBytes(g, 0)
+	g.user.addWeight(g, -g.usage.weight)
+	g.usage.waived = true
 }
 
 // rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
 const rowOverhead = 64
 
 // audit checks a group's rows against the budgets, before a patch. That holds the lock, so an audit stops when it has
-// used up a slice, and the group's task queues again. The next audit finds the work that this one has done.
+// used up a slice, and the group's task queues again. The next audit finds the work that this one has done, but for the
+// rows that have changed meanwhile. It has time for those besides its slice, or a group whose rows keep changing would never
+// get a patch.
 type audit struct {
-	group *Group
-	cost  time.Duration
+	group        *Group
+	cost, redone time.Duration
 }
 
 func (a *audit) spend(checks int) {
@@ -55,7 +52,7 @@ func (a *audit) spend(checks int) {
 	a.group.charge(a.group.patcher.sendClass(), cost)
 }
 
-func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime }
+func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime+a.group.usage.redone }
 
 // size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
 // because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
@@ -71,10 +68,13 @@ func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 		s.overlap = nil
 		return count, bytes
 	}
-	if s.overlap == nil {
+	before, again := a.cost, s.overlap != nil
+	if !again {
 		s.overlap = new(rows.Overlap)
 	}
-	a.spend(s.overlap.Update(sets[0], sets[1]))
+	if a.spend(s.overlap.Update(sets[0], sets[1])); again {
+		a.redone += a.cost - before
+	}
 	return count - s.overlap.Len, bytes - s.overlap.Bytes
 }
 
@@ -105,45 +105,65 @@ func (a *audit) overBudget(at registry.Stamp) bool {
 }
 
 func (u *user) setBytes(g *Group, bytes int) {
-	u.bytes += bytes - g.usage.bytes
-	g.usage.bytes = bytes
+	if !g.usage.waived {
+		u.bytes += bytes - g.usage.bytes
+		g.usage.bytes = bytes
+	}
+}
+
+func (u *user) addWeight(g *Group, more int) {
+	u.bytes, u.weight, g.usage.weight = u.bytes+more, u.weight+more, g.usage.weight+more
 }
 
 // overLimit counts the rows that a patch at a tick would leave the client with. If its user would then hold too much,
 // overLimit ends one query and reports true. It also does when the audit is spent.
 func (a *audit) overLimit(at registry.Stamp) bool {
 	g := a.group
-	if !g.queries.mayAnswer() && len(g.patcher.news.endings) == 0 && g.usage.counted.patches < patchesBetweenCounts {
-		return false
+	if !a.count(at.Tick) {
+		return true
 	}
-	total, culprit, culpritBytes := 0, (*subscription)(nil), 0
-	for _, s := range g.queries.all {
-		if !s.complete && !s.answerable(at.Tick) {
-			continue
-		}
-		if a.isSpent() {
-			return true
-		}
-		count, bytes := a.size(s, at.Tick)
-		bytes += rowOverhead * count
+	if more := g.usage.counted - g.usage.bytes; more > 0 && g.user.bytes+more > g.hub.config.Limits.UserBytes && !g.usage.waived {
 		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
-		if total += bytes; bytes > 0 && (culprit == nil || culprit.complete && !s.complete ||
-			culprit.complete == s.complete && bytes > culpritBytes) {
-			culprit, culpritBytes = s, bytes
-		}
-	}
-	closed := len(g.queries.closed)
-	if total > g.usage.bytes {
-		if err := g.user.makeRoom(g, total-g.usage.bytes, culprit); len(g.queries.closed) < closed {
+		isNew := func(s *subscription) int64 { return bit(s.bytes > 0 && !s.complete) }
+		culprit := slices.MaxFunc(g.queries.all, func(a, b *subscription) int {
+			return cmp.Or(cmp.Compare(isNew(a), isNew(b)), a.bytes-b.bytes)
+		})
+		closed := len(g.queries.closed)
+		if err := g.user.makeRoom(g, more, culprit); len(g.queries.closed) < closed {
 			return true
 		} else if err != nil {
 			culprit.refuse(err)
 			return true
 		}
 	}
-	g.user.setBytes(g, total)
-	g.usage.counted = lastCount{version: at.Version}
+	g.user.setBytes(g, g.usage.counted)
 	return false
+}
+
+// count brings the bytes of each subscription to a tick. It reports false if the audit is spent before that.
+func (a *audit) count(tick int64) bool {
+	g := a.group
+	changed := g.queries.all
+	if g.usage.countsUnanswered = g.usage.countsUnanswered || g.queries.mayAnswer(); !g.usage.countsUnanswered {
+		changed = make([]*subscription, 0, 32)
+		for _, i := range g.patcher.slots.stale(g.hub.views, make([]int, 0, 32)) {
+			if of := g.patcher.slots.owners[i]; of != noOwner {
+				changed = append(changed, g.queries.find(of.id()))
+			}
+		}
+	}
+	for _, s := range changed {
+		switch {
+		case !s.complete && !s.answerable(tick):
+			s.setBytes(0)
+		case a.isSpent():
+			return false
+		default:
+			count, bytes := a.size(s, tick)
+			s.setBytes(bytes + rowOverhead*count)
+		}
+	}
+	return true
 }
 
 // makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
@@ -202,8 +222,18 @@ func (u *user) forgetRows(ending *subscription) {
 	u.setBytes(g, max(g.usage.bytes-g.patcher.slots.bytes()[ownerOf(ending)], 0))
 }
 
-// mayWeigh reports whether the user's queries, apart from their rows, weigh no more than a limit, or can be made to.
-func (u *user) mayWeigh(g *Group, most int) bool {
+// mayWeigh reports whether the user's queries, apart from their rows, weigh no more than a limit, or can be made to. Grace periods
+// are cut short first, but for that of a needy subscription.
+func (u *user) mayWeigh(g *Group, most int, needy *subscription) bool {
+	cutShort := func(of *Group) {
+		for closed := &of.queries.closed; u.weight > most && len(*closed) > 0 && (*closed)[0] != needy; {
+			u.dropOldest(of)
+		}
+	}
+	cutShort(g)
+	for i := 0; u.weight > most && i < len(u.groups); i++ {
+		cutShort(u.groups[i])
+	}
 	weight := func(g *Group) int { return g.usage.weight }
 	for u.weight > most && u.takeFromLargest(g, weight, 0, queriesWeighTooMuch(g.hub.config.Limits.mostWeight())) {
 	}

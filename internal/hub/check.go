@@ -28,7 +28,7 @@ func (h *Hub) check() {
 					uses[s.common.watch.View]++
 				}
 				weight += s.weight
-				userBytes[g.user] += s.weight
+				userBytes[g.user] += s.weight * int(bit(!g.usage.waived))
 			}
 		}
 	}
@@ -42,10 +42,12 @@ func (h *Hub) check() {
 
 func (g *Group) check() {
 	var counted counts
+	rowBytes := 0
 	for i, s := range g.queries.all {
 		require(i == 0 || g.queries.all[i-1].id < s.id, "a group's queries are out of order")
 		require((s.expires != 0) == slices.Contains(g.queries.closed, s), "a closed query would never be dropped")
 		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
+		rowBytes += s.bytes
 		counted.unready += int(bit(s.state.unready()))
 		counted.rebinding += int(bit(s.state.unready() && s.complete))
 		counted.unanswered += int(bit(s.state != dormant && !s.complete))
@@ -53,6 +55,7 @@ func (g *Group) check() {
 	if counted != g.queries.count {
 		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.queries.count))
 	}
+	require(rowBytes == g.usage.counted, "a group has miscounted the bytes of its queries' rows")
 	g.patcher.slots.check(g)
 }
 

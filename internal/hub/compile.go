@@ -140,7 +140,7 @@ func (c *compilation) apply() {
 	}
 	if c.err == nil && !s.complete {
 		c.err = g.user.makeRoom(g, 0, s)
-		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && !g.user.mayWeigh(g, 2*most) {
+		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
 			c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
 		}
 	}

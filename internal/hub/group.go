@@ -117,7 +117,7 @@ func (g *Group) Open(queries []protocol.Query) {
 			g.fail(protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case len(g.queries.all) >= most:
 			g.refuse(q.ID, tooManyQueries(most))
-		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight()):
+		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight(), nil):
 			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))
 		default:
 			g.subscribe(&subscription{id: q.ID, text: &q})

@@ -16,6 +16,7 @@ package hub
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -111,6 +112,10 @@ type Arrival struct {
 	// Loaded is called once: at the first patch, when the group ends, or when it waits because its user has taken so much.
 	Loaded func()
 	Drops  *Drops // optional
+	// Unsent, if set, counts the bytes of the user's patches that still wait for their sockets.
+	Unsent *atomic.Int64
+	// Succeeds names a group that has only kept the views of this one open, as in a hand-over, and is about to leave.
+	Succeeds string
 }
 
 // New starts at a whole version, and takes over the tick's snapshot. The Hub is to be shut down and closed.
@@ -167,6 +172,7 @@ func (h *Hub) Poll() (next time.Duration) {
 		g.doChores()
 	}
 	h.freeMemory()
+	h.views.ReviewPayers()
 	return h.patchAlarms.Next(h.choreAlarms.Next(h.migrator.poll()))
 }
 
@@ -213,8 +219,12 @@ func (h *Hub) Join(a Arrival) *Group {
 		}
 		older.fail(reason)
 	}
+	if standIn := h.groups[a.Succeeds]; standIn != nil {
+		standIn.waiveCharges()
+	}
 	g := h.newGroup(h.users.join(a.User), a.Claims, &arrival{held: a.Held, settled: a.Settled, loaded: a.Loaded})
 	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
+	g.patcher.unsent = a.Unsent
 	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)

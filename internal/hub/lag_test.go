@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // latestWithMyTags has the tasks as its shared part, and the user's tags as its personal part.
@@ -65,5 +66,97 @@ func TestASharedPartThatLosesItsTicksStillFeedsItsPersonalParts(t *testing.T) {
 			n.wait(time.Second)
 			n.expect("restarts, rows, and whether the client is current", []any{n.stats.Restarts, d.rows(), d.isCurrent()}, []any{1, 20, true})
 		})
+	}
+}
+
+// A client's one view is repaired as fast as commits come, but a fixed time late. The client then opens a query for one row,
+// which each commit changes too. That query must be answered, or else refused at its deadline of 30 s.
+func openBesideALateView(t *testing.T, lag time.Duration) {
+	const commitEvery = 100 * time.Millisecond
+	n := newNodeOf(t, openRules, trackerTables(), func(c *Config) { c.Limits.Wait = 30 * time.Second })
+	n.notices(10)
+	n.insert("task", 900, func(i int) []int { return []int{i, 1, i} })
+	d := n.connect(1)
+	d.open(`{"from": "task", "where": ["project", "=", {"param": "p"}]}`, 1)
+	n.wait(time.Second)
+	slow := d.group.queries.all[0].parts[0].View
+	n.stuck = func(run *sched.Run) bool { return run.Job() == slow }
+	commits := 0
+	pass := func(d time.Duration, done func() bool) {
+		for end := n.now() + d; n.now() < end && !done(); commits++ {
+			n.commit(n.op(row.Update, "task", 1, 1, 1000+commits), n.op(row.Update, "notice", 1, 1000+commits))
+			if n.wait(commitEvery); commits >= int(lag/commitEvery) {
+				for _, run := range n.parked {
+					n.finish(run)
+				}
+				n.parked = nil
+			}
+		}
+	}
+	pass(5*time.Second, func() bool { return false })
+	id, patches := d.open(notice, 1), d.patches
+	pass(5*time.Minute, d.answered(id))
+	if !d.answered(id)() {
+		t.Errorf("after 5 minutes and %d patches, the query has neither been answered nor refused", d.patches-patches)
+	}
+}
+
+func TestALateViewLeavesNoOtherQueryWaiting(t *testing.T) {
+	t.Run("control: half a second late", func(t *testing.T) { openBesideALateView(t, time.Second/2) })
+	t.Run("two seconds late", func(t *testing.T) { openBesideALateView(t, 2*time.Second) })
+}
+
+// One commit gives a user seconds of work, and also changes a view that this user shares with another.
+func TestASharedViewDoesNotWaitForTheDebtsOfOneSubscriber(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables(), slowReads(1000))
+	n.sevens()
+	n.insert("task", 2000, func(i int) []int { return []int{i, 1, i} })
+	costly, honest := n.connect(1), n.connect(2)
+	costly.open(valued, 7)
+	for i := range 40 {
+		costly.open(`{"from": "task", "where": {"or": [["rank", "<", {"param": "p"}], ["rank", ">", 1000000000]]}}`, -1-i)
+	}
+	n.wait(time.Minute)
+	honest.open(valued, 7)
+	n.wait(time.Minute)
+	n.advance(append(n.ops(row.Update, "task", 2000, func(i int) []int { return []int{i, 1, i + 1} }),
+		n.ops(row.Insert, "notice", 40, func(i int) []int { return []int{10 + i, 7} })...)...)
+	atMost(t, "the other user's wait", n.runUntil(honest.isCurrent), 500*time.Millisecond)
+}
+
+func TestOnlyCommittedRowsCountAgainstAQuerysBudget(t *testing.T) {
+	tags := func(n *node, kind row.OpKind) []row.Op {
+		return n.ops(kind, "tag", 2000, func(i int) []int { return []int{5, 1000 + i} })
+	}
+	tasks := func(n *node, kind row.OpKind, project int) []row.Op {
+		return n.ops(kind, "task", 2000, func(i int) []int { return []int{100 + i, project, i} })
+	}
+	const withMine = `{"from": "task", "where": ["id", "=", 5],
+		"related": {"mine": {"from": "tag", "on": {"task": "id"}, "where": ["label", ">", {"auth": "sub"}]}}}`
+	for _, stays := range []bool{false, true} {
+		n := newNodeOf(t, openRules, trackerTables())
+		n.insert("task", 10, func(i int) []int { return []int{i, 1, i} })
+		early, late := n.connect(1), n.connect(2)
+		early.open(preload, 1)
+		early.open(withMine, 0)
+		n.wait(time.Second)
+		n.advancePartway(append(tasks(n, row.Insert, 1), tags(n, row.Insert)...)...)
+		late.open(tasksOfAProject, 1)
+		late.open(withMine, 0)
+		n.wait(time.Second)
+		n.expect("refusals before the commit", n.Stats.Refusals, 0)
+		if stays {
+			n.commit()
+		} else {
+			n.commit(append(tasks(n, row.Update, 2), tags(n, row.Delete)...)...)
+		}
+		n.wait(time.Second)
+		for _, d := range []*device{early, late} {
+			if stays {
+				n.expect("refusals", []protocol.Code{d.states[0].Code, d.states[1].Code}, []protocol.Code{protocol.OverBudget, protocol.OverBudget})
+			} else {
+				n.expect("complete queries, and rows", []int{d.complete(), d.rows()}, []int{2, 10})
+			}
+		}
 	}
 }

@@ -93,6 +93,7 @@ func (m *migrator) rehearse(g *Group) {
 	h := m.hub
 	r := h.newGroup(g.user, g.claims, &arrival{loaded: func() { m.moveSoon(g) }})
 	r.state, g.schema.rehearsal = rehearsing, r
+	r.waiveCharges()
 	m.rehearsals++
 	h.Stats.Rehearsals++
 	for _, s := range g.queries.all {

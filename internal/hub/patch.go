@@ -170,7 +170,6 @@ func (p *patchStep) Finish(err error) {
 		}
 		g.arrival.endLoading()
 		g.arrival = nil
-		g.usage.counted.sent(&p.patch)
 		h.Stats.countPatch(&p.patch, p.bytes)
 		g.recorder.plan(g)
 	default:

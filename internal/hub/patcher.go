@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -17,6 +18,7 @@ type patcher struct {
 	group  *Group
 	hub    *Hub
 	socket group.Socket
+	unsent *atomic.Int64 // as in an Arrival
 	timer  patchTimer
 	alarm  sched.Alarm // rings when the patch is due
 
@@ -114,13 +116,29 @@ func (p *patcher) mayPatch() bool {
 	case at > max(h.now(), 1) && p.group.state == live:
 		h.patchAlarms.Set(&p.alarm, at, p.group)
 	case p.socket.Busy():
-		t.heldBySocket()
-		h.patchAlarms.Set(&p.alarm, h.now()+busyRetry, p.group)
+		p.awaitSocket()
 	default:
 		h.patchAlarms.Clear(&p.alarm)
 		return true
 	}
 	return false
+}
+
+func (p *patcher) awaitSocket() {
+	p.timer.heldBySocket()
+	p.hub.patchAlarms.Set(&p.alarm, p.hub.now()+busyRetry, p.group)
+}
+
+// awaitsOtherSockets reports whether the user must first read some of the patches that it has been sent. Those stay in memory
+// until then, even if their queries have ended. A group with few rows goes on, since its patches cannot add much.
+func (p *patcher) awaitsOtherSockets() bool {
+	const fewBytes = 64 << 10
+	if p.group.usage.counted <= fewBytes || p.unsent == nil || p.unsent.Load() <= int64(p.hub.config.Limits.UserBytes) {
+		return false
+	}
+	p.group.arrival.endLoading() // or it would keep other users' clients from their turn
+	p.awaitSocket()
+	return true
 }
 
 func (p *patcher) addLedger(e ledgerEntry) {
@@ -138,12 +156,15 @@ func (p *patcher) startPatch() sched.Step {
 	at, ok := p.cut()
 	for a := (audit{group: g}); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = p.cut() {
 		if a.spend(len(g.queries.all) + len(p.slots.ids)); a.isSpent() {
+			g.usage.redone = a.redone
 			g.enqueue(p.sendClass())
 			return nil
 		}
 	}
-	switch {
-	case ok:
+	switch g.usage.redone = 0; {
+	case ok && !p.awaitsOtherSockets():
+		g.usage.countsUnanswered = false // the patch answers them
+		defer p.refusePassedOver()
 		return p.patchAt(at)
 	case g.state == live && len(p.news.endings) > 0:
 		return p.patchInPlace()
@@ -244,6 +265,22 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	return step
 }
 
+// refusePassedOver follows a patch. A ready query is left out of one if it has no result at a tick that the group's other
+// views have reached, which lasts for as long as some view stays over a second late. That wait has a deadline too.
+func (p *patcher) refusePassedOver() {
+	g, now := p.group, p.hub.now()
+	for i := len(g.queries.all) - 1; i >= 0 && g.queries.mayAnswer(); i-- {
+		switch s := g.queries.all[i]; {
+		case s.state != ready || s.complete:
+		case s.passedOver == 0:
+			s.passedOver = max(now, 1)
+		case now-s.passedOver >= p.hub.config.Limits.Wait:
+			p.hub.waits.endWait(g, s.passedOver, forRepair, true)
+			s.refuse(g.waitedTooLong())
+		}
+	}
+}
+
 // awaitNews has the group woken when it may be sent more than what holds at a tick.
 func (p *patcher) awaitNews(after registry.Stamp) {
 	span := p.hub.views.Span(after.Tick)
@@ -263,7 +300,6 @@ func (p *patcher) awaitNews(after registry.Stamp) {
 func (p *patcher) patchInPlace() sched.Step {
 	step := p.newPatchStep(p.replica.told, max(p.replica.position.Version, p.replica.silentlyAt))
 	p.slots.takeInPlace(&step.sets)
-	p.group.usage.counted.patches = patchesBetweenCounts // as if the queries ended with the next patch
 	p.hub.Stats.PatchesInPlace++
 	return step
 }

@@ -32,6 +32,8 @@ const noOwner owner = 0
 
 func ownerOf(s *subscription) owner { return owner(s.id) + 1 }
 
+func (o owner) id() uint32 { return uint32(o - 1) }
+
 // idFilter is a Bloom filter of IDs, with one hash function.
 type idFilter [4]uint64
 

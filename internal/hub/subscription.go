@@ -43,9 +43,12 @@ type subscription struct {
 	parts     [2]registry.Use // the shared part and the personal part; either may have no view
 	overlap   *rows.Overlap   // of their rows when those were last counted, if they have a table in common
 
-	weight  int           // the bytes that it is charged for, apart from its views
-	waits   time.Duration // since when it has not been ready
-	expires time.Duration // when its grace period ends, or 0 if it is open
+	weight int // the bytes that it is charged for, apart from its views
+	bytes  int // for which its rows counted at the last audit
+	// passedOver is when a patch first left it unanswered although it was ready, or 0.
+	passedOver time.Duration
+	waits      time.Duration // since when it has not been ready
+	expires    time.Duration // when its grace period ends, or 0 if it is open
 }
 
 // commonUse is a subscription's hold on a common view, which it shares for as long as that does not mention its user.
@@ -114,6 +117,7 @@ func (s *subscription) become(next subscriptionState) {
 	}
 	g.hub.Stats.Waiting += bit(next.unready()) - bit(s.state.unready())
 	g.queries.update(s, next, s.complete)
+	s.passedOver = 0
 	if next == compiling || next == choosing {
 		g.enqueue(g.bindingClass())
 	}
@@ -351,6 +355,7 @@ func (s *subscription) release() {
 		s.group.patcher.slots.vacate(s)
 	}
 	s.setComplete(false)
+	s.setBytes(0)
 	s.unwatch()
 	views.Release(&s.parts[1])
 	views.Release(&s.parts[0])
@@ -364,10 +369,15 @@ func (s *subscription) setWeight(weight int) {
 	g, more := s.group, weight-s.weight
 	s.weight = weight
 	g.user.Memory += more
-	g.user.bytes += more
-	g.usage.weight += more
-	g.user.weight += more
 	g.hub.users.weight += more
+	if !g.usage.waived {
+		g.user.addWeight(g, more)
+	}
+}
+
+func (s *subscription) setBytes(bytes int) {
+	s.group.usage.counted += bytes - s.bytes
+	s.bytes = bytes
 }
 
 // answerable reports whether a subscription is ready but unanswered, and has all its results at a tick.

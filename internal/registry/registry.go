@@ -57,6 +57,7 @@ type Registry struct {
 	waiters  []Waiter      // for the next whole tick
 	reported time.Duration // when subscribers were last told of views that lag
 	freezer  freezer
+	payers   payerReview
 	router   router
 	steps    []*step // spare ones
 	damage   error

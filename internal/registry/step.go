@@ -40,7 +40,11 @@ const catchUpWithin = 250 * time.Millisecond
 // far behind that hydrating it again is cheaper. Any other view is hydrated at the latest tick.
 func (v *View) Start() sched.Step {
 	r := v.registry
-	at, base := r.ticks.latest(), v.key.base
+	at, base, outgrewAt := r.ticks.latest(), v.key.base, v.extra().outgrewAt
+	if v.awaitsCommit() {
+		r.Await(nil, v)
+		return nil
+	}
 	if v.state == behind {
 		if at = v.skipTo(); at == nil {
 			at = v.hits[0].tick
@@ -56,7 +60,7 @@ func (v *View) Start() sched.Step {
 		if v.state != behind && base.since <= base.through {
 			at = r.ticks.at(min(base.through, max(at.number, base.since)))
 		}
-		if base.through < max(at.number, v.created) {
+		if base.through < max(at.number, v.created, outgrewAt+1) {
 			r.Await(base, v)
 			return nil
 		}
@@ -79,6 +83,9 @@ func (v *View) Start() sched.Step {
 	at.Snapshot.Retain()
 	return s
 }
+
+// awaitsCommit reports whether the view has outgrown its budget inside a transaction that has yet to end.
+func (v *View) awaitsCommit() bool { return v.extra().outgrewAt > v.registry.ticks.latest().whole.Tick }
 
 // meetEvery is how far apart the ticks are that views skip to when they cannot keep up.
 const meetEvery = keepResults
@@ -209,6 +216,10 @@ func (s *step) Finish(err error) {
 		v.body = body{}
 	case v.pinned != s.tick: // it was restarted meanwhile
 		v.hits = nil
+		v.schedule()
+	case errors.Is(failure, ivm.ErrOverBudget) && s.tick.whole.Tick != s.tick.number:
+		v.discard() // those rows may be gone by the commit, and no client may learn of them before it
+		v.extend().outgrewAt = s.tick.number
 		v.schedule()
 	case failure != nil:
 		v.plan.Failures++

@@ -43,6 +43,7 @@ type View struct {
 	hitCount      uint8          // since its routing was last charged
 	isThawed      bool           // it is on the list of the registry's freezer
 	stepped       bool           // since the freezer last looked at it
+	isReviewed    bool           // it is on the list of the registry's payerReview
 	judged        bool           // some user has been looked for among its mentions
 	revision      uint32         // counts the facts of a gate
 	sameHash      ID             // the next in the viewTable
@@ -65,6 +66,7 @@ type extras struct {
 	dependents []*View // personal parts that have this view as their base
 	err        error
 	failedAt   int64         // the tick of the step that failed
+	outgrewAt  int64         // the last tick inside a transaction at which it was over its budget
 	skipped    time.Duration // when it last skipped ticks, or 0
 	facts      sched.Bucket  // limits how often a ValueSet's fact may change
 }
@@ -184,6 +186,21 @@ func (v *View) resultAt(tick int64) *result {
 // Size returns the bytes that the view holds.
 func (v *View) Size() int { return v.size }
 
+// IsChargedTo reports whether the view's size counts as an account's memory.
+func (v *View) IsChargedTo(a *sched.Account) bool { return v.holder == a }
+
+// Users returns how many different users subscribe to the view, which takes a look at each subscriber.
+func (v *View) Users() int {
+	if len(v.subscribers) == 1 {
+		return 1
+	}
+	users := map[*sched.Account]bool{}
+	for _, s := range v.subscribers {
+		users[s.Payer(sched.Opening).Account] = true
+	}
+	return len(users)
+}
+
 func (v *View) setState(s state) {
 	count := func(s state) int64 { return bit(s == empty || s == stale) }
 	v.registry.Stats.Hydrating += count(s) - count(v.state)
@@ -259,6 +276,7 @@ func (v *View) schedule() { v.scheduleAs(sched.Upkeep) }
 
 func (v *View) scheduleAs(class sched.Class) {
 	q := v.registry.queue
+	v.registry.payers.add(v)
 	switch {
 	case v.task.Begun():
 	case v.state == empty || v.state == stale:

@@ -18,6 +18,8 @@ var ErrMigrating = errors.New("for now")
 type Absence struct {
 	Reason  string `json:"reason"`
 	Passing bool   `json:"passing,omitempty"`
+	// Withdrawn says that the configuration no longer lets the column leave a node, not even under an older schema.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // Explain adds the reason, if there is one, to the error for a missing name.

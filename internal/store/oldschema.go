@@ -105,7 +105,7 @@ func (a *SchemaAdapter) migrate(later *row.Schema, before Snapshot) {
 		if t.left != nil {
 			t.left = t.left.Narrow(later)
 		}
-		if t.left != nil && t.losesLocalIndex(before, later) {
+		if t.left != nil && (t.losesLocalIndex(before, later) || t.hasWithdrawnColumn(later)) {
 			t.left = nil
 		}
 		var lost []int
@@ -118,6 +118,13 @@ func (a *SchemaAdapter) migrate(later *row.Schema, before Snapshot) {
 			t.lose(lost, before)
 		}
 	}
+}
+
+// hasWithdrawnColumn reports whether the table's rows have cells that may no longer be sent. Its readers must then move on
+// before they get any further row.
+func (t *oldTable) hasWithdrawnColumn(later *row.Schema) bool {
+	lacks := later.Tables[t.table.ID].Lacks
+	return slices.ContainsFunc(t.table.Columns, func(c row.Column) bool { return lacks[c.Name].Withdrawn })
 }
 
 // losesLocalIndex is Narrow's test of the table's own indexes, for the local ones: it reports whether a plan may be

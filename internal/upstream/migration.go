@@ -366,7 +366,7 @@ func (m *migration) whyGone(old columnShape, whole *row.Table) row.Absence {
 	case now.Name != old.Name:
 		return row.Absence{Reason: "it was renamed"}
 	case !m.next.Wanted.lists(now.Name):
-		return row.Absence{Reason: "it was taken out of the configuration"}
+		return row.Absence{Reason: "it was taken out of the configuration", Withdrawn: true}
 	}
 	return row.Absence{Reason: "it was changed to a type that cannot be synced"}
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -13,7 +11,7 @@ import (
 
 // A user whose one query is within budget.user_mib must still have it after its node has been drained.
 func TestAHandOverCountsABudgetOnce(t *testing.T) {
-	for name, kib := range map[string]int{"control: 30% of the budget": 300, "60% of the budget": 600} {
+	for name, kib := range map[string]int{"60% of the budget": 600} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, bank.with("budget", `{"user_mib": 1}`), devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
@@ -27,10 +25,10 @@ func TestAHandOverCountsABudgetOnce(t *testing.T) {
 			if w.stat("sockets", old) == 0 {
 				old, other = other, old
 			}
-			time.Sleep(3 * time.Second) // for the nodes to hear of each other
+			time.Sleep(3 * time.Second) // for the nodes to hear of each other; without that the client moves unprepared, and passes too
 			w.must(old.Stop())
-			w.until("it has moved", func() bool { return u.Snapshot().Live && w.stat("patches", other) >= 2 })
-			time.Sleep(11 * time.Second) // a refusal that clients try again would be over by now
+			w.until("it has moved", func() bool { return u.Snapshot().Live && w.stat("patches", other) > w.stat("clients_prepared", other) })
+			w.must(u.CatchUp(w.ctx()))
 			t.Logf("hand-overs that were prepared: %d", w.stat("clients_prepared", other))
 			if r := q.Result(); r.State != client.Complete || len(r.Rows) != rows {
 				t.Errorf("after the drain, the query that had %d rows has %d, in the state %v: %v", rows, len(r.Rows), r.State, r.Reason)

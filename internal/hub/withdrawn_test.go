@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package hub
 
 import (
@@ -20,7 +18,7 @@ func TestAColumnThatIsOffTheListNoLongerTravels(t *testing.T) {
 	n.wait(time.Second)
 	n.migrate(func(s *row.Schema) {
 		s.Tables[1].Columns, s.Tables[1].Revision = s.Tables[1].Columns[:1], 1
-		s.Tables[1].Lacks = map[string]row.Absence{"value": {Reason: "it is not listed"}}
+		s.Tables[1].Lacks = map[string]row.Absence{"value": {Reason: "it is not listed", Withdrawn: true}}
 	})
 	n.wait(tellWithin)
 	d.open(notice, 2)
