@@ -78,12 +78,17 @@ func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 	return count - s.overlap.Len, bytes - s.overlap.Bytes
 }
 
+// hasOverHalf reports whether a view has over half of the rows that a query may have.
+func (h *Hub) hasOverHalf(set *rows.Set) bool {
+	env := &h.config.Views.Env
+	return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes
+}
+
 // overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one, or
 // may still be one when the audit is spent. A view that is too large by itself has already ended its run.
 func (a *audit) overBudget(at registry.Stamp) bool {
 	g, env := a.group, &a.group.hub.config.Views.Env
-	hasOverHalf := func(set *rows.Set) bool { return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes }
-	g.usage.hadLargeView = g.usage.hadLargeView || g.patcher.slots.anyStale(g.hub.views, at.Tick, hasOverHalf)
+	g.usage.hadLargeView = g.usage.hadLargeView || g.patcher.slots.anyStale(g.hub.views, at.Tick, g.hub.hasOverHalf)
 	if !g.queries.mayAnswer() && !g.usage.hadLargeView {
 		return false
 	}

@@ -150,7 +150,7 @@ func (g *Group) Refresh(claims query.Values) {
 	if g.state == left {
 		return
 	}
-	g.claims, g.patcher.news.claims = claims, true
+	g.claims, g.patcher.news.claims, g.patcher.last = claims, true, nil
 	g.generation++
 	for _, s := range g.queries.all {
 		if s.state != dormant {
@@ -178,7 +178,7 @@ func (g *Group) Leave() {
 	h.queue.Cancel(&g.task)
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)
-	g.patcher.slots, g.patcher.news, g.arrival = slots{}, news{}, nil
+	g.patcher.slots, g.patcher.news, g.patcher.last, g.arrival = slots{}, news{}, nil, nil
 	h.migrator.leave(g.schema.Version)
 	if was != rehearsing {
 		h.remove(g)

@@ -190,6 +190,9 @@ func (h *Hub) End(r *sched.Run) {
 
 // Advance takes over a tick and its snapshot. It only finds out which views and groups have work, and queues that.
 func (h *Hub) Advance(t store.Tick) {
+	for i := 0; t.Schema != nil && i < len(h.all); i++ {
+		h.all[i].patcher.putNewsAside()
+	}
 	last, before := h.views.Latest()
 	t, migrated, err := h.schemas.Translate(h.now(), t, last+1, before)
 	h.damage = cmp.Or(h.damage, err)

@@ -46,6 +46,17 @@ func (n *news) addEnding(state protocol.QueryState) {
 	n.places[state.ID], n.endings = len(n.endings), append(n.endings, state)
 }
 
+// takeLedger returns the client's row of the ledger as of a tick, or nil if the client knows that.
+func (n *news) takeLedger(tick int64) (latest row.Row) {
+	for len(n.ledger) > 0 && n.ledger[0].tick <= tick {
+		latest, n.ledger = n.ledger[0].row, n.ledger[1:]
+	}
+	if len(n.ledger) == 0 {
+		n.ledger = nil
+	}
+	return latest
+}
+
 func (n *news) hasEnding(id uint32) bool {
 	_, ok := n.places[id]
 	return ok

@@ -25,7 +25,8 @@ type patcher struct {
 	slots   slots
 	replica replica
 	news    news
-	since   int64 // no patch may be made at an earlier tick
+	last    *lastNews // only from a migration to the next patch
+	since   int64     // no patch may be made at an earlier tick
 
 	// It has asked the registry to wake it when this view has moved on, or at the next whole tick.
 	awaited    *registry.View
@@ -166,7 +167,7 @@ func (p *patcher) startPatch() sched.Step {
 		g.usage.countsUnanswered = false // the patch answers them
 		defer p.refusePassedOver()
 		return p.patchAt(at)
-	case g.state == live && len(p.news.endings) > 0:
+	case g.state == live && len(p.news.endings) > 0, !ok && p.last != nil:
 		return p.patchInPlace()
 	}
 	return g.recorder.start(g)
@@ -245,12 +246,7 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 		}
 	}
 	more := p.slots.takeAt(p.hub.views, at.Tick, &step.sets)
-	for len(p.news.ledger) > 0 && p.news.ledger[0].tick <= at.Tick {
-		step.ledger, p.news.ledger = p.news.ledger[0].row, p.news.ledger[1:]
-	}
-	if len(p.news.ledger) == 0 {
-		p.news.ledger = nil
-	}
+	step.ledger, p.last = p.news.takeLedger(at.Tick), nil
 	p.timer.taken(at.Tick > p.since || !more)
 	p.timer.burst = step.burst && more
 	step.patch.Claims, p.news.claims, p.since = p.news.claims, false, at.Tick
@@ -296,9 +292,14 @@ func (p *patcher) awaitNews(after registry.Stamp) {
 }
 
 // patchInPlace takes the queries that have ended out of the replica, and leaves the others' rows as they are. So a grace
-// period ends on time even while the group cannot advance.
+// period ends on time even while the group cannot advance. It does bring the rows that a migration has had put aside.
 func (p *patcher) patchInPlace() sched.Step {
 	step := p.newPatchStep(p.replica.told, max(p.replica.position.Version, p.replica.silentlyAt))
+	if last := p.last; last != nil {
+		last.take(&p.slots, &step.sets)
+		step.patch.Version, step.ledger = last.at.Version, p.news.takeLedger(last.at.Tick)
+		p.since, p.last = max(p.since, last.at.Tick), nil
+	}
 	p.slots.takeInPlace(&step.sets)
 	p.hub.Stats.PatchesInPlace++
 	return step
