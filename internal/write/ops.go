@@ -391,7 +391,10 @@ func (b *opBuilder) refuseFixed() {
 func (b *opBuilder) differs(column int) string {
 	b.value(column)
 	was, now := b.row.exact(column), subject{table: b.table, values: b.given}.exact(column)
-	if !b.table.Type(column).Ordered() { // json has no equality, in an array or alone
+	switch t := b.table.Type(column); {
+	case t.Kind == row.Other: // it may have no equality, or one that is not in the search path
+		was, now = was+"::text", now+"::text"
+	case !t.Ordered(): // json has no equality, in an array or alone
 		was, now = "to_jsonb("+was+")", "to_jsonb("+now+")"
 	}
 	return was + " IS DISTINCT FROM " + now
