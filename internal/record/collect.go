@@ -42,6 +42,22 @@ const collectSQL = `
 DELETE FROM levada.record WHERE ctid = ANY(ARRAY(
 	SELECT ctid FROM levada.record WHERE touched <= $1 LIMIT $2 FOR UPDATE SKIP LOCKED))`
 
+// probeUntil only finds out whether the database works, until done, if there is one, is closed. It keeps no session,
+// which its own node would take for that of another.
+func (s *Store) probeUntil(ctx context.Context, done <-chan struct{}, gap time.Duration) {
+	for done != nil {
+		select {
+		case <-done:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(rand.N(gap)):
+			_ = s.attempt(ctx, collectTimeout, s.pool.Ping)
+			s.pool.Reset()
+		}
+	}
+}
+
 // collect keeps the table small. Every node does so at random times, so none has to be chosen.
 func (s *Store) collect(ctx context.Context, retention time.Duration, most int64) {
 	var expired time.Time // when records were last deleted

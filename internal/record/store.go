@@ -76,13 +76,9 @@ func Open(cfg Config) (*Store, error) {
 	s.running.Go(func() { s.writeBehind(ctx) })
 	s.running.Go(func() { s.answerReads(ctx) })
 	s.running.Go(func() {
-		if cfg.CollectAfter != nil {
-			select {
-			case <-cfg.CollectAfter:
-			case <-ctx.Done():
-			}
-		}
-		s.collect(ctx, cmp.Or(cfg.Retention, 7*24*time.Hour), cmp.Or(cfg.MostBytes, 4<<30))
+		retention := cmp.Or(cfg.Retention, 7*24*time.Hour)
+		s.probeUntil(ctx, cfg.CollectAfter, min(retention, collectGap))
+		s.collect(ctx, retention, cmp.Or(cfg.MostBytes, 4<<30))
 	})
 	return s, nil
 }
