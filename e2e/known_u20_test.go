@@ -3,25 +3,11 @@
 package e2e
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 )
 
 func TestOneLongRowStopsNoOtherTable(t *testing.T) {
-	t.Run("a row of over 256 MiB", func(t *testing.T) {
-		var columns, values []string
-		for i := range 9 {
-			columns, values = append(columns, fmt.Sprintf("c%d text", i)), append(values, "repeat('x', 30 << 20)")
-		}
-		w := startInDatabase(t, openTables("CREATE TABLE t (id int PRIMARY KEY, "+strings.Join(columns, ", ")+")", "t"), "", "", true)
-		v := w.holdTable(`{"from": "t", "where": ["id", "=", -1]}`)
-		w.exec("INSERT INTO t VALUES (1, " + strings.Join(values, ", ") + ")")
-		if v.commitMark(30*time.Second) == nil {
-			t.Error("while one row is over 256 MiB, no commit of another table reached the client in 30 s")
-		}
-	})
 	t.Run("an unsynced value that prints as over 1 GB", func(t *testing.T) {
 		w := startInDatabase(t, openTables("CREATE TABLE t (id int PRIMARY KEY, v text, u jsonb)", `"t": {"exclude": ["u"]}`), "", "", true)
 		v, epoch := w.holdTable(`{"from": "t"}`), w.value(theEpoch)

@@ -128,6 +128,7 @@ func TestARowThatIsTooLongIsNamedAndAwaited(t *testing.T) {
 			others := u.complete(`{"from": "other"}`, nil)
 			w.exec("UPDATE broad SET " + strings.Join(poison, ", ") + "; INSERT INTO other VALUES (1)")
 			w.untilStatus(node, "copying broad", "shorten or delete that row")
+			u.agree(others, "SELECT * FROM other ORDER BY id") // the other tables go on meanwhile
 			w.exec("DELETE FROM broad; INSERT INTO other VALUES (2)")
 			u.agree(others, "SELECT * FROM other ORDER BY id")
 			t.Log(peakMemory(node))

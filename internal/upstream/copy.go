@@ -177,7 +177,7 @@ func (c *copier) work(ctx context.Context, worker int) error {
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
 		rows.table, rows.inBody = p.table, false
 		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.copySQL())
-		if errors.Is(err, errTooLarge) || unprintable(err) || unconvertible(err) {
+		if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
 			err = errors.Join(err, c.hideOversized(ctx, p))
 		}
 		if err != nil {

@@ -766,6 +766,8 @@ begin
     using array(select jsonb_array_elements_text(obstacle->'key')), obstacle->>'xmin';
     if unchanged then
       return;
+    elsif obstacle->>'column' = '' then -- copies have meanwhile left out every row that is too long as a whole
+      update levada.fill set after = null, ended = false where (epoch, birth) = (of_epoch, of_birth);
     end if;
     obstacle := null;
   end if;

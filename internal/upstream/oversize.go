@@ -57,29 +57,36 @@ func elementBytesSQL(elem *row.Type) string {
 var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
 
 // maxRowBytes bounds what is read of one row, since a node needs about ten times that to take the row in. No one column
-// is at fault in such a row, so none is hidden: the epoch ends, and the next one's copy waits until the row is mended.
+// is at fault in such a row. In the stream it ends the epoch. A first copy has its whole table hidden, and the backfill
+// waits at the row until that is mended.
 const maxRowBytes = 2 * maxTextBytes
+
+// rowOverhead is more than a row takes besides the values that oversizeSQL measures.
+const rowOverhead = 1 << 20
 
 var errRowTooLong = fmt.Errorf(`a row takes over %d MiB: shorten or delete that row, `+
 	`or name its long columns under "exclude" in the configuration, and sync goes on by itself`, maxRowBytes>>20)
 
-// oversizeSQL returns an expression for the name of the first column of the row t whose value is too long, or NULL.
+// oversizeSQL returns an expression for the name of the first column of the row t whose value is too long. If there is
+// none, it gives the empty text for a row that is too long as a whole, and otherwise NULL.
 func oversizeSQL(table *row.Table) string {
-	sql := "case when false then null::text"
+	sizes := "(null::text, 0::int8)"
 	for _, c := range table.Columns {
 		value := "t." + pgx.Identifier{c.Name}.Sanitize()
 		name := "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name) + "'"
 		switch c.Type.Kind {
 		case row.Bytes:
-			sql += fmt.Sprintf(" when octet_length(%s) > %d then %s", value, maxValueBytes, name)
+			sizes += fmt.Sprintf(", (%s, octet_length(%s))", name, value)
 		case row.Array:
-			sql += fmt.Sprintf(" when (select sum(%d + coalesce(%s, 0)) from (select unnest(%s) e) a) > %d then %s",
-				elementOverhead, elementBytesSQL(c.Type.Elem), value, maxValueBytes-arrayOverhead, name)
+			sizes += fmt.Sprintf(", (%s, (select %d + sum(%d + coalesce(%s, 0)) from (select unnest(%s) e) a))",
+				name, arrayOverhead, elementOverhead, elementBytesSQL(c.Type.Elem), value)
 		case row.Text, row.JSON, row.Other:
-			sql += fmt.Sprintf(" when levada.printed_bytes(%s) > %d then %s", value, maxValueBytes, name)
+			sizes += fmt.Sprintf(", (%s, levada.printed_bytes(%s))", name, value)
 		}
 	}
-	return sql + " end"
+	return fmt.Sprintf(`(select coalesce((array_agg(v.name) filter (where v.bytes > %d))[1],
+		case when sum(v.bytes) > %d then '' end) from (values %s) v(name, bytes))`,
+		maxValueBytes, maxRowBytes-rowOverhead, sizes)
 }
 
 // unprintable reports whether Postgres failed because a value would take over 1 GB as text, which is its own limit.
@@ -110,7 +117,11 @@ func whyUnreadable(err error) string {
 }
 
 // hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.
+// For a row that is too long as a whole, that is a column of the key, without which nothing of the table is served.
 func (c *copier) hideOversized(ctx context.Context, p part) error {
+	if p.table.Hidden {
+		return errRowTooLong // the next copy succeeds once the backfill has come to that row
+	}
 	conn, err := c.db.connect(ctx, "copy", copySettings)
 	if err != nil {
 		return err
@@ -124,7 +135,12 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 	} else if err != nil {
 		return err
 	}
-	c.db.warnOversized(p.table.Name, column)
+	if column == "" {
+		column = p.table.Columns[p.table.Key[0]].Name
+		c.db.log.Warn("a table is hidden from clients for now, because "+errRowTooLong.Error(), "table", p.table.Name)
+	} else {
+		c.db.warnOversized(p.table.Name, column)
+	}
 	_, err = conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('spoiled',
 		coalesce(note->'spoiled', '{}') || jsonb_build_object($2::int, note->'number')), false)
 		from levada.synced where name = $1`, p.table.Name, c.state.Entries[p.table.Name].Note.Shape.named(column).Number)
@@ -140,12 +156,16 @@ func (db *DB) warnOversized(table, column string) {
 
 // Obstacle is a row at which a backfill waits, because one of its values is too long to be synced.
 type Obstacle struct {
-	Table, Column string
+	Table, Column string // no column if the row is too long as a whole
 	Key           []string
 	Converted     bool // the database is not in UTF-8, so the value may instead be one that cannot be converted
 }
 
 func (o Obstacle) String() string {
+	if o.Column == "" {
+		return fmt.Sprintf("copying %s waits at the row with the key (%s), because %v",
+			o.Table, strings.Join(o.Key, ", "), errRowTooLong)
+	}
 	cause := errTooLarge.Error()
 	if o.Converted {
 		cause += ", or has bytes that cannot be converted to UTF-8 and must be corrected"

@@ -15,12 +15,22 @@ type part struct {
 	table *row.Table
 	rows  string // SQL: what follows FROM
 	bytes int64
+	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
+	awaited bool
 }
 
 // plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
 // no rows, so the file that the snapshot knows must still be the table's.
 func (c *copier) plan(ctx context.Context) error {
 	for _, t := range c.state.schema.Tables {
+		var awaited bool
+		if t.Hidden {
+			err := c.workers[0].QueryRow(ctx, `select count(*) > 0 from levada.fill
+				where (epoch, birth) = ($1, $2) and obstacle->>'column' = ''`, c.epoch, t.Birth).Scan(&awaited)
+			if err != nil {
+				return err
+			}
+		}
 		for _, leaf := range c.state.leaves(t) {
 			var size, pageBytes int64
 			var sameFile bool
@@ -38,7 +48,7 @@ func (c *copier) plan(ctx context.Context) error {
 				end := min(start+partBytes, size)
 				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
 					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{t, rows, end - start})
+				c.parts = append(c.parts, part{t, rows, end - start, awaited})
 			}
 		}
 	}
@@ -46,11 +56,14 @@ func (c *copier) plan(ctx context.Context) error {
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
-// the backfill will bring them once they are mended.
+// the backfill will bring them once they are mended. A row can grow too long as a whole behind a backfill's back, a value
+// at a time, so such rows are left out only if the backfill is sure to begin again.
 func (p part) copySQL() string {
 	t, rows := p.table, p.rows
-	if t.Hidden {
+	if p.awaited {
 		rows += " and " + oversizeSQL(t) + " is null"
+	} else if t.Hidden {
+		rows += " and coalesce(" + oversizeSQL(t) + ", '') = ''"
 	}
 	return fmt.Sprintf("copy (select %s from %s) to stdout (format binary)", selectList(t), rows)
 }
