@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"os"
+	"regexp"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
@@ -33,10 +34,12 @@ func TestSchema(t *testing.T) {
 	}, nil))
 
 	got := must(Schema(must(db.Describe(t.Context())), nil))
+	// An old ICU lacks some capitals, which the module then lists.
+	anyICU := regexp.MustCompile(`fold: "full [^"]+"`).ReplaceAll(got, []byte(`fold: "full"`))
 	if *rewrite {
-		must(0, os.WriteFile("testdata/shop.ts", got, 0o644))
+		must(0, os.WriteFile("testdata/shop.ts", anyICU, 0o644))
 	}
-	if string(got) != string(must(os.ReadFile("testdata/shop.ts"))) {
+	if string(anyICU) != string(must(os.ReadFile("testdata/shop.ts"))) {
 		t.Errorf("it differs from testdata/shop.ts; if that is meant, run with -rewrite:\n%s", got)
 	}
 	if _, err := db.Identity(t.Context()); !errors.Is(err, upstream.ErrSetup) {
