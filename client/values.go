@@ -15,6 +15,7 @@ import (
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
 // bytea, a time.Duration is a time of day, and floats may be NaN or infinite. Give a date as "2026-01-31".
 // A json.RawMessage is written to a JSON column exactly as it is, so its null is JSON's. SQL's NULL is nil.
+// But a row of several values that are all json.RawMessage is taken for literals, as Row.MarshalJSON gives them.
 type Values map[string]any
 
 func (v Values) literals() (replica.Values, error) {
@@ -31,9 +32,13 @@ func (v Values) literals() (replica.Values, error) {
 
 // written is literals for the columns of a write.
 func (v Values) written() (replica.Values, error) {
-	exact := make(Values, len(v))
+	exact, allRaw := make(Values, len(v)), len(v) > 1
 	for name, value := range v {
-		exact[name] = spelled(value)
+		_, raw := value.(json.RawMessage)
+		exact[name], allRaw = spelled(value), allRaw && raw
+	}
+	if allRaw { // even its key, so each null may be an SQL NULL that the row was read with
+		return v.literals()
 	}
 	return exact.literals()
 }

@@ -15,7 +15,7 @@ func (b *opBuilder) assigned(column int) string {
 	case t.Kind != row.Array:
 		return given
 	case t.Elem.Kind != row.JSON:
-		same = "to_json(" + stored + ")::text = to_json(" + given + ")::text"
+		same = stored + "::text = array_dims(" + stored + ") || '=' || " + given + "::text" // as in [0:1]={1,2}
 	default:
 		same = "to_jsonb(" + stored + ") = to_jsonb(" + given + ")"
 		if t.Elem.Name != "jsonb" { // jsonb refuses some of what json takes

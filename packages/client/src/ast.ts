@@ -78,9 +78,10 @@ export function own<V>(object: Readonly<Record<string, V>> | undefined, name: st
   return object && Object.hasOwn(object, name) ? object[name] : undefined;
 }
 
-/** The name in `{auth: NAME}` or `{param: NAME}`, if the operand is that. */
+/** The name in `{auth: NAME}` or `{param: NAME}`, if the operand is that, and not some other object with such a field. */
 export function reference(operand: Operand, source: "auth" | "param"): string | undefined {
-  return (operand as Record<string, string> | null)?.[source];
+  const name = (operand as Record<string, Json> | null)?.[source];
+  return typeof name === "string" && Object.keys(operand!).length === 1 ? name : undefined;
 }
 
 /** Adds the key to an order, as the tie-breaker, and drops repeated columns. */

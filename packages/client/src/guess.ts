@@ -5,7 +5,7 @@ import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds }
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
 import { cell, splitCells, toText } from "./replica/bytes.ts";
-import { longNumber } from "./replica/json.ts";
+import { longNumber, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
 import type { Report } from "./report.ts";
@@ -36,7 +36,9 @@ export interface WriteBody {
 
 /** A write as the app is shown it. */
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
-  mutator ? { mutator, args: decodeArgs(args) } : { ops };
+  mutator
+    ? { mutator, args: decodeArgs(args) }
+    : { ops: ops?.map((op) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
 
 /** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
 export function nameOf({ ops = [], mutator }: WriteContents): string {

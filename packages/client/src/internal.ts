@@ -1,8 +1,8 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
-export { nullsFirst, toLiteral, totalOrder } from "./ast.ts";
+export { nullsFirst, reference, toLiteral, totalOrder } from "./ast.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, foldCase, takesElements } from "./replica/equality.ts";
-export { literalText, parseJson } from "./replica/json.ts";
+export { jsonText, literalText, parseJson } from "./replica/json.ts";
 export { claimLiterals, writtenLiteral } from "./replica/literal.ts";
 export * as words from "./view/words.ts";
 export { average } from "./view/aggregate.ts";

@@ -8,6 +8,7 @@ import {
   claimLiterals,
   foldCase,
   nullsFirst,
+  reference,
   takesElements,
   totalOrder,
   words,
@@ -15,7 +16,7 @@ import {
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { arrayText, fromJson, jsonPlace, readingCast, toText, type JsonTexts } from "./values.ts";
+import { arrayText, fromJson, readingCast, toText } from "./values.ts";
 
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
 export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
@@ -32,25 +33,16 @@ function shownColumns(schema: Schema, { from, select, order }: QueryAst): string
 }
 
 /** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
-export function readAnswer(schema: Schema, query: QueryAst, answer: Json, texts?: JsonTexts): unknown {
+export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
   if (query.aggregate) return readAggregate(schema, query, answer as Json[][]);
-  const types = schema[query.from]!.columns;
   const columns = shownColumns(schema, query);
   const related = Object.entries(query.related ?? {});
-  const rows = (answer as Json[][]).map((cells) => {
-    const row = Object.fromEntries(columns.map((name, i) => [name, fromJson(types[name]!, cells[i]!)]));
-    columns.forEach((name, i) => {
-      if (types[name]!.kind !== "json") return;
-      const place = jsonPlace(schema, query.from, row, name);
-      if (cells[i] === null) texts?.delete(place);
-      else texts?.set(place, cells[i] as string);
-    });
-    const lists = related.map(([name, child], i) => [
-      name,
-      readAnswer(schema, child, cells[columns.length + i]!, texts),
-    ]);
-    return { ...row, ...Object.fromEntries(lists) };
-  });
+  const rows = (answer as Json[][]).map((cells) =>
+    Object.fromEntries([
+      ...columns.map((name, i) => [name, fromJson(schema[query.from]!.columns[name]!, cells[i]!)]),
+      ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
+    ]),
+  );
   return query.one ? rows[0] : rows;
 }
 
@@ -280,7 +272,7 @@ class Compiler {
 
   #resolve(type: ColumnType, operand: Operand, list = false): Json {
     if (Array.isArray(operand)) return operand.map((element) => this.#resolve(type, element));
-    const name = (operand as { auth?: string } | null)?.auth;
+    const name = reference(operand, "auth");
     if (name === undefined) return operand;
     const literals = claimLiterals(type, this.#claims, name, list);
     return list ? literals : literals[0]!;

@@ -6,7 +6,6 @@ import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
-import type { JsonTexts } from "./values.ts";
 
 /** From the weakest to the strongest. */
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
@@ -64,7 +63,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #open = new Set<object>();
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
-  readonly #jsonTexts: JsonTexts = new Map();
   #finished = false;
   #asked = 0;
   #queue: Promise<unknown> = Promise.resolve();
@@ -84,7 +82,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       const before = styled && (await this.#setStyles(nodeStyles));
       const { rows } = await this.#session.query(text, values);
       if (before) await this.#setStyles(before);
-      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string), this.#jsonTexts) as Data;
+      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
     });
   }
 
@@ -121,9 +119,10 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
   #change<T>(verb: Verb, table: string, row: object, read: (result: QueryResult) => T): Promise<T> {
-    const { text, values } = change(this.#schema, verb, table, row, this.#jsonTexts);
+    const { text, values, stored } = change(this.#schema, verb, table, row);
     return this.#start(async (number) => {
       this.#savepoints.ran({ owner: undefined, number });
+      if (stored) stored.respell((await this.#session.query(stored.text, stored.values)).rows[0]);
       return read(await this.#session.query(text, values));
     });
   }

@@ -1,13 +1,6 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
-import type { ColumnType, Json, Schema } from "@levada/client";
+import type { ColumnType, Json } from "@levada/client";
 import { literalText, parseJson } from "@levada/client/internal";
-
-/** The texts of the JSON that a transaction has read, by `jsonPlace`, so that it can write back what it does not change. */
-export type JsonTexts = Map<string, string>;
-
-export function jsonPlace(schema: Schema, table: string, row: object, column: string): string {
-  return JSON.stringify([table, column, ...schema[table]!.key.map((name) => String((row as never)[name]))]);
-}
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {

@@ -4,9 +4,10 @@ import { createServer } from "node:http";
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { secret } from "../../client/test/rig.ts";
-import { startWorld } from "../../client/test/world.ts";
+import { answerOrRefusal, startWorld } from "../../client/test/world.ts";
 import { freePort } from "../../testing/dev.ts";
 import { createMutatorHandler, toNodeHandler } from "../src/index.ts";
+import { select } from "../src/select.ts";
 
 const numbers = `"id": 1234567890123456789, "rate": 0.12345678901234567891, "price": 19.90, "huge": 1e400, "one": 1.0`;
 const sql = String.raw`
@@ -59,13 +60,12 @@ test("a row that is saved back keeps every value", async () => {
     for (const { id } of rows) await saved(client.mutate.retitle({ verb, id }));
     expect(await stored(), `tx.${verb}`).toEqual(before);
   }
-  // The backend has not read this row, and the arguments do not have the text of a `json` column.
-  const columns = all.replace("raw, ratio, ratios, ", "");
+  // Arguments are JSON, which has no -0 or NaN. Nor may they have a number that Postgres would expand.
+  const columns = all.replace("ratio, ratios, ", "");
   const others = await stored(columns);
-  for (const { raw: _, needed, ...row } of rows) {
-    await saved(client.mutate.save({ verb: "update", row: { ...row, needed } }));
-    await saved(client.mutate.save({ verb: "upsert", row }));
-  }
+  for (const verb of ["update", "upsert"])
+    for (const row of rows)
+      await saved(client.mutate.save({ verb, row: row.id === 1 ? { ...row, raw: undefined } : row }));
   expect(await stored(columns)).toEqual(others);
 });
 
@@ -77,6 +77,14 @@ test.for(["client", "backend"])("changing one field on the %s keeps the others",
   expect(await rig.saved("SELECT raw::text FROM doc WHERE id = 1")).toEqual([
     `{"b":-0,"2":1E2,${numbers.replaceAll(" ", "")},"theme":"light"}`,
   ]);
+});
+
+test("so does changing one field in a mutator's arguments", async () => {
+  const { rig, client, doc } = await start();
+  const expected = await rig.sql(`SELECT (meta || '{"theme": "light"}')::text FROM doc WHERE id = 1`);
+  const { meta } = await client.fetch(doc(1));
+  await saved(client.mutate.save({ verb: "update", row: { id: 1, meta: { ...meta, theme: "light" } } }));
+  expect(await rig.saved("SELECT meta::text FROM doc WHERE id = 1")).toEqual(expected);
 });
 
 test("long numbers are read and written with all their digits, and changes are still made", async () => {
@@ -110,4 +118,23 @@ test("a row that has left the device is still saved back as it was", async () =>
   await expect.poll(() => live.current.data).toEqual([]);
   for (const row of rows) await saved(client.update("doc", { ...structuredClone(row), title: "new" }));
   expect(await stored()).toEqual(before);
+});
+
+test("a failed write shows its JSON as the app may write it again", async () => {
+  const { rig, client, doc } = await start();
+  const failed = new Promise<any>((resolve) => client.onFailedWrite(resolve));
+  const { meta } = await client.fetch(doc(1));
+  client.update("doc", { id: 9, meta });
+  await saved(client.insert("doc", (await failed).ops[0].row));
+  expect(await rig.saved("SELECT count(DISTINCT meta::text) FROM doc WHERE id IN (1, 9)")).toEqual(["1"]);
+});
+
+test("an operand that merely has a field called auth is not taken for a claim", async () => {
+  const { schema, q, client } = await start();
+  for (const operand of [{ auth: "sub", via: "password" }, { auth: true }]) {
+    const query = q.doc.where(["meta", "one"], "=", operand);
+    expect(await answerOrRefusal(client, query)).toBe("refused");
+    expect(await answerOrRefusal(client, query.local())).toEqual([]);
+    expect(() => select(schema, query.ast, { sub: 1 })).toThrow("needs a string");
+  }
 });

@@ -107,10 +107,18 @@ export function jsonText(type: ColumnType, value: unknown, before?: string): str
   return type.name === "json" && before && text === spell(parseJson(before), tagged) ? before : text;
 }
 
+function spelledText(literal: Json): string | undefined {
+  const { $json: text } = Object(literal);
+  return typeof text === "string" && Object.keys(literal!).length === 1 ? text : undefined;
+}
+
 /** The text that a literal of the protocol stands for. */
-export function literalText(literal: Json): string {
-  const { $json: text } = literal as { $json?: Json };
-  return typeof text === "string" && Object.keys(literal!).length === 1 ? text : JSON.stringify(literal);
+export const literalText = (literal: Json): string => spelledText(literal) ?? JSON.stringify(literal);
+
+/** A literal as the app may write it again, with JSON values in the place of their texts. */
+export function plainLiteral(literal: Json): Json {
+  const text = spelledText(literal);
+  return text ? parseJson(text) : Array.isArray(literal) ? literal.map(plainLiteral) : literal;
 }
 
 /** The literal for a text: the value itself where that says all, and otherwise `{ $json: TEXT }`. */
