@@ -14,7 +14,7 @@ A `json` column lost its order and white space, an array its bounds, a `jsonb[]`
 
 **Tests.** `packages/server/test/round-trip.test.ts` and `TestARowThatIsSavedBackKeepsEveryValue` compare Postgres's text before and after. `TestAnExponentCannotHideInSpelledJSON` guards the new literal.
 
-**Cost.** A new literal, so nodes must be upgraded before clients. An app sees an object where it saw a rounded number. Reading a JSON cell takes one more pass over its text. A mutator's update or upsert of a JSON column takes one more statement. The bundle grew by 1.1 KB gzipped.
+**Cost.** A new literal, so nodes must be upgraded before clients. An app sees an object where it saw a rounded number. Reading a JSON cell takes one more pass over its text. A mutator's update or upsert of a JSON column takes one more statement. The bundle grew by 1.2 KB gzipped.
 
 **What failed.** Leaving unchanged columns out of an update would make a write depend on what the device happened to hold: setting a value back to the one shown would not undo another user's change.
 Taking `null` for JSON's in a `NOT NULL` column changed SQL's NULLs when the app's schema did not say that the column may have them.
