@@ -30,6 +30,7 @@ type ticker struct {
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
 	compared      time.Time
+	unheardAt     uint64 // how far the slot was confirmed when watchStall last heard no tailer; only that uses it
 }
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
