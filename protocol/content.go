@@ -118,6 +118,15 @@ func (c Content) Index() (ContentIndex, bool) {
 	return x, true
 }
 
+// TellsApart reports whether each of the rows that the content was made from can be found in it.
+func (c Content) TellsApart(fingerprints []uint64) bool {
+	index, _ := c.Index()
+	return !slices.ContainsFunc(fingerprints, func(f uint64) bool {
+		_, found := index.Find(f)
+		return !found
+	})
+}
+
 // Len returns the number of rows.
 func (x ContentIndex) Len() int { return max(len(x.starts)-1, 0) }
 

@@ -48,7 +48,7 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	if c.replica == nil || c.distrust {
 		return nil, nil
 	}
-	content := c.salt.NewContent(c.fingerprints(), c.link.Brief(false))
+	content := c.content(c.link.Brief(false))
 	if len(content) > maxContentBytes {
 		return nil, nil
 	}
@@ -74,6 +74,21 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 
 func compareItems(a, b replica.Item) int {
 	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+}
+
+// content describes the replica. Two rows that a brief content cannot tell apart would both be sent again, which
+// happens under up to one salt in eight, so it then draws another.
+func (c *Core) content(brief bool) protocol.Content {
+	const mostDraws = 4
+	for draws := 1; ; draws++ {
+		fingerprints := c.fingerprints()
+		content := c.salt.NewContent(fingerprints, brief)
+		if !brief || draws == mostDraws || content.TellsApart(fingerprints) {
+			return content
+		}
+		c.salt = protocol.Salt(c.config.Rand.Uint64() | 1)
+		c.replica.Salt = c.salt
+	}
 }
 
 func (c *Core) fingerprints() []uint64 {

@@ -55,7 +55,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 			c.welcome.SchemaID, c.welcome.Schema = m.ID, m.Schema
 		}
 	case *protocol.NeedContent:
-		c.send(&protocol.Have{Content: c.salt.NewContent(c.fingerprints(), c.link.Brief(true))})
+		c.send(&protocol.Have{Content: c.content(c.link.Brief(true))})
 	case *protocol.Verify:
 		if m.Holds(c.fingerprints()) {
 			c.send(&protocol.Verified{})
