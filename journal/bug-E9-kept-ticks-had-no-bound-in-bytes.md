@@ -11,3 +11,5 @@ The same writes now grow that node by 230 to 300 MiB.
 **Test.** The case "bytes" of `TestASharedPartThatLosesItsTicksStillFeedsItsPersonalParts`.
 
 **Cost.** A view whose hydration takes longer than that many bytes of changes take to arrive cannot finish meanwhile, and its query is refused as `overloaded` after `wait_s`.
+
+The first reproduction made its changes by a client's writes. Those now wait for the bytes that they touch, so it was repeated with the same updates in SQL.

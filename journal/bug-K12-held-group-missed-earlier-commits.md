@@ -6,7 +6,7 @@
 
 **Fix.** Just before a migration's tick, each group with a patch due puts aside its views' rows at the latest version that all of them have reached (`hub/lastnews.go`). If the group then cannot advance, it is sent those, with the writes that they settle, under the schema that it has.
 
-**Test.** `TestAHeldGroupGetsTheCommitsFromBeforeTheChangeOfRules`. The simulation checks such patches as it does any other.
+**Test.** `TestAHeldGroupGetsTheCommitsFromBeforeTheChangeOfRules`. In a quarter of the simulation's lagging cases, sockets stay busy across migrations, and `TestRandomLags` asserts that such patches are made.
 
 **Cost.** One more pass over the groups at each migration.
 

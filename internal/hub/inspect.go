@@ -9,6 +9,7 @@ type Stats struct {
 
 	Patches, PatchBytes int64
 	PatchesInPlace      int64 // of the patches: those that only ended queries, because the group could not advance
+	LastNews            int64 // of those: the ones that also brought the commits from before a migration
 	Puts, Deletes       int64
 	Resumes, Resets     int64
 	Records             int64

@@ -296,6 +296,7 @@ func (p *patcher) awaitNews(after registry.Stamp) {
 func (p *patcher) patchInPlace() sched.Step {
 	step := p.newPatchStep(p.replica.told, max(p.replica.position.Version, p.replica.silentlyAt))
 	if last := p.last; last != nil {
+		p.hub.Stats.LastNews++
 		last.take(&p.slots, &step.sets)
 		step.patch.Version, step.ledger = last.at.Version, p.news.takeLedger(last.at.Tick)
 		p.since, p.last = max(p.since, last.at.Tick), nil

@@ -55,10 +55,11 @@ type Knobs struct {
 	Polled   bool       `json:"polled,omitempty"`   // no change is routed
 	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
 
-	Starve      int `json:"starve,omitempty"`       // of so many slices of views, one stands still for up to some seconds
-	KeptMS      int `json:"kept_ms,omitempty"`      // for how long ticks are kept for a view that is behind
-	KeptChanges int `json:"kept_changes,omitempty"` // and how many changes
-	KeptBytes   int `json:"kept_bytes,omitempty"`
+	Starve      int  `json:"starve,omitempty"`       // of so many slices of views, one stands still for up to some seconds
+	Busy        bool `json:"busy,omitempty"`         // meanwhile, sockets stay busy for several steps
+	KeptMS      int  `json:"kept_ms,omitempty"`      // for how long ticks are kept for a view that is behind
+	KeptChanges int  `json:"kept_changes,omitempty"` // and how many changes
+	KeptBytes   int  `json:"kept_bytes,omitempty"`
 
 	// Budgets. With either of the first two, any query may be refused as over budget. For the third, see excuse.
 	Rows      int `json:"rows,omitempty"`

@@ -40,7 +40,7 @@ func (g *generator) lagging() *Case {
 		}
 		g.add(step)
 	}
-	if g.chance(15) {
+	if k.Busy = g.c.Seed%4 == 0; g.chance(15) || k.Busy {
 		g.migrations()
 	}
 	if g.chance(25) {
@@ -78,6 +78,9 @@ func (w *world) pace(step Step) {
 	defer func() { w.starves = false }()
 	if w.rand.IntN(8) == 0 {
 		w.stir()
+	}
+	for _, s := range w.sockets {
+		s.busy = w.Knobs.Busy && s.busy != (w.rand.IntN(4) == 0)
 	}
 	w.work(w.happened)
 	w.pass(time.Duration(step.Pace) * time.Millisecond)

@@ -116,6 +116,9 @@ func TestRandomLags(t *testing.T) {
 			t.Errorf("%d cases had only %d %s", total["seeds"], total[name], name)
 		}
 	}
+	if name := "patches with the news from before a migration"; *seedCount >= 500 && total[name] == 0 {
+		t.Errorf("no case had %s", name)
+	}
 }
 
 func runSeeds(t *testing.T, first uint64) Counts {

@@ -229,6 +229,7 @@ func (n *simNode) count() {
 		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
 		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
 		"views that skip ticks": views.Skips, "views that lose their ticks": views.Restarts,
+		"patches with the news from before a migration": groups.LastNews,
 		"vain repairs": views.VainRepairs, "work of hydrations": views.HydrationWork, "work of repairs": views.RepairWork,
 	} {
 		n.counts[name] += int(count)

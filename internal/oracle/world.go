@@ -281,7 +281,7 @@ func (w *world) work(happened func()) (worked bool) {
 		worked = true
 	}
 	for _, s := range slices.Clone(w.sockets) {
-		for s.busy = false; s.deliverUp() || s.deliverDown(); happened() {
+		for s.busy = s.busy && w.starves; s.deliverUp() || s.deliverDown(); happened() {
 			worked = true
 		}
 		if s.cut {
