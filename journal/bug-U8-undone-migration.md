@@ -14,4 +14,4 @@ change it too. It does serve for a generated column, which is not in the stream.
 **Cost.** Without the event trigger, `VACUUM FULL`, `CLUSTER` or `TRUNCATE` of a partition has its table backfilled, and a further generated column has the other generated ones backfilled.
 
 **What is left.** Backfilling after every new file of a partition failed `TestHarmlessDDLChangesNoSchema`, so a file that a new or retyped column explains does not count. An unlogged load between the same two looks is
-then missed, unless that column is synced. A partition that came and went leaves no trace: the final rows are right, but the versions between lack its rows.
+then missed, unless that column is synced (U34). A partition that came and went leaves no trace: the final rows are right, but the versions between lack its rows.
