@@ -59,7 +59,10 @@ func checkSchemaIsFree(ctx context.Context, conn *pgx.Conn) error {
 	rows, _ := conn.Query(ctx, `
 		select format('the schema levada has the table %s, and Levada needs that schema for itself: '
 			'run ALTER SCHEMA levada RENAME TO another name', min(relname))
-		from pg_class where relnamespace = to_regnamespace('levada') and relkind in ('r', 'p') and relname <> 'record'
+		from pg_class c where relnamespace = to_regnamespace('levada') and relkind in ('r', 'p')
+			and not exists ( -- records and a ledger are Levada's own, and can be there without the rest
+				select from pg_attribute
+				where attrelid = c.oid and (relname, attname) in (('record', 'fence'), ('ledger', 'rejected')))
 		having count(*) > 0
 		union all
 		select format('the role levada owns %s, and would take the schema levada for its own: '
