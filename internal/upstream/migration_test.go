@@ -151,10 +151,20 @@ func TestAbsencesAreExplained(t *testing.T) {
 		"alter table m alter mood type regclass using null; drop table t")
 	f.verify()
 	got := fmt.Sprint(f.schema.Table("m").Lacks, f.schema.Lacks)
-	want := `map[mood:{it was changed to a type that cannot be synced false} n:{it was dropped false} ` +
-		`v:{it was renamed to "w" false}] map[t:{it was dropped or renamed false}]`
+	want := `map[mood:{it was changed to a type that cannot be synced false false} n:{it was dropped false false} ` +
+		`v:{it was renamed to "w" false false}] map[t:{it was dropped or renamed false false}]`
 	if got != want {
 		t.Fatal(got)
+	}
+}
+
+func TestAColumnThatIsNoLongerListedIsWithdrawn(t *testing.T) {
+	f := follow(t, pgtest.Database(t, migrated), migratedTables)
+	narrower := newFixture(f.TB, f.url, []Table{{Name: "m", Columns: []string{"id", "n"}}}).db
+	_, err := narrower.Apply(f.ctx, func(*row.Schema) error { return nil })
+	f.must(err)
+	if f.verify(); !f.schema.Table("m").Lacks["v"].Withdrawn {
+		t.Fatal("it may still be sent under the old schema:", f.schema.Table("m").Lacks)
 	}
 }
 
@@ -176,7 +186,7 @@ func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
 		f.must(err)
 		f.verify()
 		got := fmt.Sprint(changed, columnsOf(f.schema.Table("t")), string(f.schema.Rules), len(f.copy), f.schema.Lacks)
-		if got != `[m other t]id part{"other":{"read":true}}21 map[m:{it was taken out of the configuration false}]` {
+		if got != `[m other t]id part{"other":{"read":true}}21 map[m:{it was taken out of the configuration false false}]` {
 			f.Fatal(got)
 		}
 		f.awaitSQL("not exists (select from pg_publication_rel where prrelid = 'm'::regclass)")
