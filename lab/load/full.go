@@ -40,6 +40,7 @@ type full struct {
 	lastID  int
 	writes  uint64
 	node    *node
+	salted  saltedRows
 
 	// Under the client's lock.
 	socket     int
@@ -206,6 +207,9 @@ func (f *full) beforeHello(addr string) {
 }
 
 func (f *full) sent(frame []byte) {
+	if salt, ok := offeredSalt(frame); ok {
+		f.tell(func(measure.Time) { f.salted.salt = salt })
+	}
 	if is[*protocol.Close](frame) {
 		f.recorder.Queued(f.socket, frame)
 	} else {
@@ -262,6 +266,8 @@ func (f *full) received(frame []byte, binary bool) {
 func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
 	f.setServed(true)
 	f.tell(func(at measure.Time) {
+		f.user.replica.salted = &f.salted
+		defer func() { f.user.replica.salted = nil }()
 		if err := f.user.patched(p, f.node, at); err != nil {
 			f.user.crowd.violation(f.user, check.RightPatches, "the Go client applied a patch that did not fit", err)
 		}

@@ -103,6 +103,7 @@ type replica struct {
 	digest   uint32
 	scratch  row.Row              // for the key of a put
 	older    map[part.RowID]older // the rows that have lost a column since they were put
+	salted   *saltedRows          // set while a full client's patch is applied
 
 	moves  []byte // for each key that entered or left after the step since: a varint step, and an item
 	since  uint64
@@ -135,7 +136,7 @@ func (r *replica) forget() {
 	for ref := range r.rows.all() {
 		ref.release()
 	}
-	*r = replica{position: r.position}
+	*r = replica{position: r.position, salted: r.salted}
 }
 
 // apply returns the rows that a commit may have caused: not those that came with a newly opened query.
@@ -202,7 +203,7 @@ func (r *replica) checkStart(p *protocol.Patch, from *node) error {
 
 // deleteUnkept deletes the rows that a patch by content neither keeps nor puts again.
 func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
-	content, _ := r.content(p.Brief).Index()
+	keeps := r.keptBy(p)
 	replaced := map[part.RowID]bool{}
 	for table, data := range p.Puts.All() {
 		if r.fits(table, data) {
@@ -210,7 +211,7 @@ func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
 		}
 	}
 	for _, ref := range slices.Collect(r.rows.all()) {
-		if h := ref.row(); !p.Keeps(content, h.fingerprint) && !replaced[h.id] {
+		if h := ref.row(); !keeps(h) && !replaced[h.id] {
 			changes = r.delete(h.table, ref.key(), changes)
 		}
 	}
@@ -219,9 +220,9 @@ func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
 
 // carryOver takes the rows that a patch by content keeps to another schema, and returns what the others were.
 func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change {
-	content, _ := r.content(p.Brief).Index()
+	keeps := r.keptBy(p)
 	emptied := r.adopt(to, p.FromVersion, func(h *heldRow) *row.Table {
-		if !p.Keeps(content, h.fingerprint) {
+		if !keeps(h) {
 			return nil
 		} else if h.table == row.AggregateTable {
 			return to.Tables[h.table]
@@ -323,6 +324,9 @@ func (r *replica) put(table uint32, data row.Row) (change, part.RowID) {
 			term: protocol.Hash(table, data), content: content, byPlace: byPlace, table: table,
 		}, r.scratch
 	})
+	if r.salted != nil {
+		r.salted.note(r, ref.row().fingerprint, r.schema.Tables[table].Name, data)
+	}
 	r.digest += ref.row().term
 	if old := r.rows.put(ref); old != 0 {
 		return r.retire(old), ref.row().id
