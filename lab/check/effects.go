@@ -200,8 +200,9 @@ func (e *effects) migrated(tx *transaction) {
 	}
 }
 
+// sameRow goes by the tables' indexes, since each migration describes the tables anew.
 func (e *effect) sameRow(other *effect) bool {
-	return e.table == other.table && slices.Equal(e.key, other.key)
+	return e.table != nil && other.table != nil && e.table.Index == other.table.Index && slices.Equal(e.key, other.key)
 }
 
 func (e *effect) lost() Violation {

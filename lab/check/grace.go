@@ -28,6 +28,7 @@ type closing struct {
 	queued  bool      // it has not left the client yet
 	opens   int       // how many queries the socket had opened by then
 	overdue time.Time // when the node made its first frame after the grace period
+	untimed bool      // the client lagged so that the drop cannot be timed; it must still have come by the end
 }
 
 // nodeClock is a time that the node had certainly reached when it made the latest frame. It stands in for the time of
@@ -115,7 +116,8 @@ func (c *client) checkGrace(atEnd bool) {
 	}
 	for id, q := range c.socket.queries {
 		due := q.closed.heard.Add(c.socket.grace)
-		if q.closed.sent.IsZero() || q.closed.queued && !atEnd || now.Before(due) || c.current.complete[id] == nil {
+		if q.closed.sent.IsZero() || (q.closed.untimed || q.closed.queued) && !atEnd || now.Before(due) ||
+			c.current.complete[id] == nil {
 			continue
 		}
 		if atEnd {
@@ -128,9 +130,10 @@ func (c *client) checkGrace(atEnd bool) {
 		}
 		if c.lagged.After(due) && c.socket.clock.reached.Sub(due) <= graceLate && !atEnd {
 			c.findings.count(func(r *Result) { r.UntimedDrops++ })
+			q.closed.untimed = true
 		} else {
 			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
+			delete(c.socket.queries, id)
 		}
-		delete(c.socket.queries, id)
 	}
 }

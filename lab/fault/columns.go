@@ -26,14 +26,16 @@ type column struct {
 	rebuild     []string // SQL that gives it its constraints and indexes again
 }
 
-// columnSQL finds a plain column of a small table.
+// columnSQL finds a plain column of a small table. Its constraints come back as NOT VALID where they can, since the
+// workload goes on while they are away, and may delete a row that the column refers to.
 const columnSQL = `
 SELECT c.oid::regclass::text, quote_ident(attname), format_type(atttypid, atttypmod), typname,
 	EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND attnum = ANY (conkey)),
 	EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey)),
 	ARRAY(SELECT 'SET DEFAULT ' || pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = attnum
 		UNION ALL SELECT 'SET NOT NULL' WHERE attnotnull),
-	ARRAY(SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', c.oid::regclass, conname, pg_get_constraintdef(oid))
+	ARRAY(SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s%s', c.oid::regclass, conname, pg_get_constraintdef(oid),
+				CASE WHEN contype IN ('f', 'c') AND convalidated THEN ' NOT VALID' END)
 			FROM pg_constraint WHERE conrelid = c.oid AND attnum = ANY (conkey) AND contype <> 'n'
 		UNION ALL SELECT DISTINCT pg_get_indexdef(objid) FROM pg_depend JOIN pg_index ON indexrelid = objid
 			WHERE classid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid = attnum)

@@ -188,13 +188,26 @@ func (t *timeline) carried(h *heldRow, id part.RowID, old older, now *columns) (
 		has = t.content(kept, now.only(regained))
 		now = now.only(func(i int) bool { return !regained(i) })
 	}
-	if at < 0 && t.touches[after].op == part.Migrate {
-		at = after
-	} else if at < 0 {
+	if at < 0 {
+		at = t.standIn(id, after, now)
+	}
+	if at < 0 {
 		return content{unknown: true}, -1
 	}
 	rest := t.content(at, now)
 	return content{sum: has.sum + rest.sum, deleted: has.deleted || rest.deleted, unknown: has.unknown || rest.unknown}, -1
+}
+
+// standIn is for a row that no commit had touched. It returns the first of the migrations from a touch on under which the
+// row has all these columns, or -1 if some other change comes before that.
+func (t *timeline) standIn(id part.RowID, touch int32, c *columns) int32 {
+	for touch >= 0 && t.touches[touch].op == part.Migrate {
+		if t.touches[touch].cells < 0 || !t.fit(c, t.touches[touch].layout).extra {
+			return touch
+		}
+		_, touch = t.around(id, t.commits[t.touches[touch].commit].version)
+	}
+	return -1
 }
 
 // differsByPlace says that a touch certainly left a row with other cells than a client has. That can be told only if

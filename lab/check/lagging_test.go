@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package check
 
 import (
@@ -26,6 +24,10 @@ func TestALaggingClientsClosedQueryIsRemembered(t *testing.T) {
 		c.takeQueries(&protocol.Patch{Queries: []protocol.QueryState{{ID: 1, State: protocol.Complete}}}, c.current)
 		if r := c.findings.result; len(r.ByPromise) > 0 {
 			t.Errorf("read %v after the close, a patch from before the close is blamed: %v", after, r.Violations)
+		}
+		c.now = closed.Add(2 * time.Minute)
+		if c.checkGrace(true); c.findings.result.ByPromise[GraceEnds] != 1 {
+			t.Errorf("a query that is never dropped gives %v", c.findings.result.Violations)
 		}
 	}
 }

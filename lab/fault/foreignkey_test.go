@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package fault
 
 import (
@@ -24,8 +22,7 @@ func TestADroppedForeignKeyComesBackAfterADelete(t *testing.T) {
 			err := conn.QueryRow(t.Context(), columnSQL, "alert", "post_id", mostMigrated).
 				Scan(&c.table, &c.name, &c.declared, &c.kind, &c.key, &c.indexed, &c.settings, &c.rebuild)
 			if err != nil || c.drop().there == "" {
-				t.Log("the lab no longer draws this column:", err)
-				return
+				t.Fatal("the lab does not draw this column:", err)
 			}
 			for _, sql := range []string{c.drop().there, fmt.Sprint("DELETE FROM post WHERE id = ", deleted), c.drop().back} {
 				if _, err := conn.Exec(t.Context(), sql); err != nil {

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package load
 
 import (
@@ -17,6 +15,7 @@ func TestTheAuditAcceptsARowKeptAcrossMigrations(t *testing.T) {
 	for name, migrations := range map[string][]string{
 		"control": {after},
 		"renamed": {"z=1 a= b=", before, after},
+		"missed":  {"z=1 a= b=", before, after, "k=1 b=2 a="}, // the client lacks the last change
 	} {
 		line := newTimeline(measure.NewTally())
 		for i, text := range migrations {
@@ -36,8 +35,8 @@ func TestTheAuditAcceptsARowKeptAcrossMigrations(t *testing.T) {
 		if _, err := r.apply(p, &node{Welcome: protocol.Welcome{Epoch: "e"}, schema: next}); err != nil {
 			t.Fatal(err)
 		}
-		if stale := line.stale(r, measure.Second(9).Start(), true); len(stale) > 0 {
-			t.Errorf("%s: a row that is exactly Postgres's is blamed for missing version %d", name, stale[0].version)
+		if stale := line.stale(r, measure.Second(9).Start(), true); len(stale) > 0 != (name == "missed") {
+			t.Errorf("%s: the row is blamed for missing %v", name, stale)
 		}
 	}
 }

@@ -1,0 +1,13 @@
+# F8. The lab's audit blamed a right row that was kept across migrations
+
+**How it showed.** A client was offline while one column was renamed and named back, and another moved to the end. It rightly kept a row whose bytes were unchanged, and the audit said that the row was not Postgres's.
+
+**Cause.** For a row that no commit has touched, the audit takes the cells of the first later migration for the client's. That migration had renamed a column, so its sum lacked a cell.
+
+**Fix.** It takes the first migration under which the row has all the client's columns.
+
+**Test.** `TestTheAuditAcceptsARowKeptAcrossMigrations`, whose last case has the client miss a real change, which is still found.
+
+**What failed.** Making the same exception for a row that a commit has touched hid a real fault in `TestARowThatIsKeptByContentMayRegainAColumn`, so that branch is as it was.
+
+**Cost.** None.

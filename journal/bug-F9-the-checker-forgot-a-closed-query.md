@@ -1,0 +1,11 @@
+# F9. The checker forgot a closed query of a client that lagged
+
+**How it showed.** On a starved machine the checker reported "query 1 is called complete, but is not open". The patch had been made before the node heard of the close.
+
+**Cause.** When a client lags so much that a drop cannot be timed, the checker excuses it. It also forgot the query then, although later patches could still name it.
+
+**Fix.** It keeps the query, and only stops timing it. At the end of the run the query must be gone, which was not checked before.
+
+**Test.** `TestALaggingClientsClosedQueryIsRemembered`, which also has a query that is never dropped.
+
+**Cost.** None.
