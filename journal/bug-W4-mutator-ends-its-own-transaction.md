@@ -10,3 +10,6 @@ Each other statement goes by the extended protocol, which takes only one, so Pos
 **Test.** `script.test.ts`, and "through sql" and "through pool" in `atomicity.test.ts`.
 
 **Cost.** A text of several statements takes a round trip for each. With `pg` 8.11, which cannot be told to use the extended protocol, only the splitting guards the transaction.
+
+**A missing semicolon.** At first, whatever followed `BEGIN` or `COMMIT` up to the next semicolon was dropped with it. So `BEGIN INSERT …; COMMIT` was reported saved without its row, where Postgres gives a syntax error.
+Now only a statement that has no further words is left out, and Postgres refuses the others.

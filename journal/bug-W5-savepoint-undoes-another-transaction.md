@@ -11,4 +11,8 @@ Ids that a rollback undoes are no longer reported. Taking turns lost: a mutator 
 
 **Cost.** Such a write is rejected, where a real pool would have saved its good part.
 
-**What is left.** A savepoint that is made with `sql` or on the pool itself belongs to the whole mutator. It undoes whatever was begun after it, as it would on any one connection.
+**Savepoints made with `sql`.** At first such a savepoint owned whatever was asked for after it existed, so it still undid in silence the insert of another part that had begun with a read or a request.
+The order of statements cannot tell that from the savepoint's own work. The handler now follows the mutator's code across its awaits (`trace.ts`): a statement is inside a savepoint only if its code has waited for that savepoint.
+A rollback that may have met another part's savepoint of the same name is refused too. The first fix also refused a savepoint and its rollback in one text, which works again.
+
+**What is left.** A part that waits for a signal from inside the savepoint may count as inside it, as it would on any one connection.

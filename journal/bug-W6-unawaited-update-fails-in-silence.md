@@ -11,4 +11,9 @@ An ORM's transaction that has not ended by then rejects the write.
 
 **Cost.** One turn of the event loop for each mutator.
 
-**What is left.** If an async function of the app awaits the operation, and nobody awaits that function, the handler cannot tell it from a `catch`. JavaScript reports an unhandled rejection then.
+**Helpers that nobody awaits.** At first, an operation counted as handled if anything awaited it. So half of a write was still saved if the operation was inside an async helper, a `finally` or a `Promise.all`
+that nobody awaited, or if such a helper threw an error of its own. Only JavaScript knows of that, as an unhandled rejection, which many frameworks merely log.
+The handler now marks the promises that a mutator makes (`trace.ts`), and an unhandled rejection of one of them rejects the write. Any other is left to the app's listeners, or handed back to Node.
+That costs an async hook in the backend's process, which slows its promises while any mutator runs.
+
+**What is left.** A helper that is waiting for a timer or another service when the mutator returns is not waited for, since a mutator may also start work that is meant to outlive it. If it uses `tx` later, that throws.

@@ -4,17 +4,19 @@
  * Making the other parts wait instead would hang a mutator that awaits one of them inside the savepoint.
  */
 
-/** Who asked for a statement, and when. */
+/** Who asked for a statement. */
 export interface Origin {
   /** The library's transaction that it is in, if any. */
-  readonly owner: object | undefined;
-  /** How many statements had been asked for, with this one. */
-  readonly number: number;
+  owner: object | undefined;
+  /** The number of the latest savepoint that its code had waited for, or 0. It cannot be meant to be inside a later one. */
+  after: number;
 }
 
-/** Its number is that of the last statement that was asked for before it existed. None of those can be meant to be inside it. */
-interface Savepoint extends Origin {
+interface Savepoint {
   readonly name: string;
+  readonly owner: object | undefined;
+  /** Counts the mutator's savepoints from 1. */
+  readonly number: number;
   /** How many ids the write had made by then. */
   readonly ids: number;
   /** Another's statement has run since. */
@@ -23,17 +25,21 @@ interface Savepoint extends Origin {
 
 export class Savepoints {
   readonly #stack: Savepoint[] = [];
+  #made = 0;
 
-  add(name: string, { owner, number }: Origin, ids: number): void {
-    this.#stack.push({ name, owner, number, ids, shared: false });
+  /** Returns the new savepoint's number. Making it counts as a change, since what follows it has a later number than all. */
+  add(name: string, origin: Origin, ids: number): number {
+    this.ran(origin);
+    this.#stack.push({ name, owner: origin.owner, number: ++this.#made, ids, shared: false });
+    return this.#made;
   }
 
   /** Notes a statement that may change something. */
-  ran({ owner, number }: Origin): void {
+  ran({ owner, after }: Origin): void {
     for (const savepoint of this.#stack) {
-      // A savepoint outside any library's transaction belongs to the whole mutator.
+      // A savepoint outside any library's transaction may have such transactions inside it.
       const foreign = savepoint.owner !== undefined && savepoint.owner !== owner;
-      savepoint.shared ||= foreign || number <= savepoint.number;
+      savepoint.shared ||= foreign || after < savepoint.number;
     }
   }
 
@@ -43,10 +49,12 @@ export class Savepoints {
   }
 
   /** Notes a rollback. Returns how many ids remain, or nothing if it has undone another's work. */
-  undo(name: string, { owner }: Origin): number | undefined {
+  undo(name: string, { owner, after }: Origin): number | undefined {
     this.#stack.length = this.#find(name) + 1;
     const savepoint = this.#stack.at(-1);
-    return savepoint && !savepoint.shared && savepoint.owner === owner ? savepoint.ids : undefined;
+    if (!savepoint || savepoint.shared || savepoint.owner !== owner) return undefined;
+    const meantEarlier = after < savepoint.number && this.#stack.slice(0, -1).some((other) => other.name === name);
+    return meantEarlier ? undefined : savepoint.ids;
   }
 
   #find(name: string): number {

@@ -13,10 +13,14 @@ export interface Command {
 const token =
   /[ \t\n\r\f\v]+|--[^\n\r]*|\/\*|[eE]'(?:[^'\\]+|\\[^]|'')*'?|'[^']*'?|"[^"]*(?:""[^"]*)*"?|\$(?:[A-Za-z_\x80-\uffff][\w\x80-\uffff]*)?\$|[\w\x80-\uffff][\w$\x80-\uffff]*|[^]/y;
 
+const modes =
+  "(work|transaction|isolation|level|serializable|repeatable|read|(un)?committed|write|only|not|deferrable|,)";
+
+/** What is not sent must have no further words, as after a missing semicolon. Postgres is left to refuse such a statement. */
 const kinds: [RegExp, Command["kind"]][] = [
-  [/^(begin|start transaction)\b/, "begin"],
-  [/^set (local |session )?transaction (?!snapshot)/, "configure"],
-  [/^(commit|end)\b(?! prepared)/, "commit"],
+  [new RegExp(`^(begin|start transaction)( ${modes})*$`), "begin"],
+  [new RegExp(`^set (local |session )?transaction( ${modes})+$`), "configure"],
+  [/^(commit|end)( work| transaction)?( and( no)? chain)?(?! ?\w)/, "commit"],
   [/^rollback( work| transaction)? to /, "undo"],
   [/^(rollback|abort)\b(?! prepared)/, "rollback"],
   [/^prepare transaction\b/, "prepare"],

@@ -6,6 +6,7 @@ import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
+import { nextTurn, Trace } from "./trace.ts";
 
 /** From the weakest to the strongest. */
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
@@ -42,9 +43,6 @@ const nodeStyles = ["ISO", "postgres", "UTC"];
 const ignore = () => {};
 const noResult: QueryResult = { command: "", rowCount: null, rows: [] };
 
-/** Taken now, so that a test's fake timers do not stop it. */
-const nextTurn: (callback: () => void) => unknown = globalThis.setImmediate ?? setTimeout;
-
 /**
  * Only the handler may begin or end the transaction, since the write must commit together with its entry in the ledger.
  * So the transactions that a mutator or a library makes join that one. They are not made savepoints, because two that ran
@@ -57,6 +55,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #savepoints = new Savepoints();
+  readonly #trace = new Trace();
   readonly #running = new Set<Promise<unknown>>();
   readonly #failures: { error: unknown; attention: { handled: boolean } }[] = [];
   /** The libraries' transactions that have yet to end. */
@@ -64,7 +63,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
   #finished = false;
-  #asked = 0;
   #queue: Promise<unknown> = Promise.resolve();
   /** Why the write must fail, even if its mutator goes on and returns. */
   #doom: TypeError | undefined;
@@ -120,15 +118,15 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
   #change<T>(verb: Verb, table: string, row: object, read: (result: QueryResult) => T): Promise<T> {
     const { text, values, stored } = change(this.#schema, verb, table, row);
-    return this.#start(async (number) => {
-      this.#savepoints.ran({ owner: undefined, number });
+    return this.#start(async (origin) => {
+      this.#savepoints.ran(origin);
       if (stored) stored.respell((await this.#session.query(stored.text, stored.values)).rows[0]);
       return read(await this.#session.query(text, values));
     });
   }
 
   sql(text: string, values: unknown[]): Promise<QueryResult["rows"]> {
-    return this.#start(async (number) => (await this.#script({ text }, values, undefined, number)).at(-1)?.rows ?? []);
+    return this.#start(async (origin) => (await this.#script({ text }, values, undefined, origin)).at(-1)?.rows ?? []);
   }
 
   /** Gives a list of results for a text of several statements, as the driver does. */
@@ -136,18 +134,18 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (typeof query === "object" && "submit" in query)
       throw new TypeError("a mutator cannot use a cursor or a stream");
     const config = typeof query === "string" ? { text: query } : query;
-    return this.#start(async (number) => {
-      const results = await this.#script(config, values, borrower, number);
+    return this.#start(async (origin) => {
+      const results = await this.#script(config, values, borrower, origin);
       return results.length > 1 ? results : (results[0] ?? noResult);
     });
   }
 
   /** Sends each statement by the extended protocol, which takes only one. So Postgres refuses what was split wrongly. */
-  async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, number: number) {
+  async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, origin: Origin) {
     const results: QueryResult[] = [];
     for (const command of split(config.text)) {
       const send = () => this.#session.query({ ...config, text: command.text, queryMode: "extended" }, values);
-      const origin = { owner: borrower?.transaction, number };
+      origin.owner = borrower?.transaction;
       results.push(this.#joins(command, borrower) ? noResult : await this.#send(command, origin, send));
     }
     return results;
@@ -179,7 +177,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
     if (kind === "other") this.#savepoints.ran(origin);
     const result = await send();
-    if (kind === "savepoint") this.#savepoints.add(name, { ...origin, number: this.#asked }, this.#ids.length);
+    if (kind === "savepoint") origin.after = this.#savepoints.add(name, origin, this.#ids.length);
     if (kind === "release") this.#savepoints.release(name);
     if (kind === "undo") {
       const ids = this.#savepoints.undo(name, origin);
@@ -190,29 +188,36 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /** Runs operations one at a time, in the order in which they were asked for. */
-  #start<T>(work: (number: number) => Promise<T>): Promise<T> {
+  #start<T>(work: (origin: Origin) => Promise<T>): Promise<T> {
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
-    const number = ++this.#asked;
-    const result = this.#queue.then(() => work(number));
-    const operation = new Operation<T>((resolve) => resolve(result));
+    const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
+    const result = this.#queue.then(() => work(origin));
+    let settle!: () => void;
+    const operation = new Operation<T>((resolve) => (settle = () => resolve(result)));
     Promise.prototype.then.call(operation, undefined, ignore); // its failure is the write's, and not the process's
     this.#running.add(result);
     this.#queue = result
       .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
-      .then(() => this.#running.delete(result));
+      .then(() => this.#running.delete(result))
+      .then(() => this.#trace.resume(origin.after, settle));
     return operation;
   }
 
   /** Runs a mutator, and then waits for any operations that it did not wait for. Returns the result for `levada.report`, if any. */
-  async run(mutator: () => unknown): Promise<string | undefined> {
+  run(mutator: () => unknown): Promise<string | undefined> {
+    return this.#trace.run(() => this.#run(mutator));
+  }
+
+  async #run(mutator: () => unknown): Promise<string | undefined> {
     try {
       const value = await mutator();
       do {
         await Promise.all(this.#running);
-        await new Promise<void>((resolve) => nextTurn(resolve)); // a library may begin a statement a little after its call
+        await nextTurn(); // a library may begin a statement a little after its call
       } while (this.#running.size > 0);
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
+      if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;
       if (this.#doom) throw this.#doom;
       if (this.#open.size > 0)
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");

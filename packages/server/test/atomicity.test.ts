@@ -1,5 +1,7 @@
 /** Whatever a mutator sends or forgets to await, its write is saved whole or not at all, and only its own faults end it. */
+import { spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import type { Mutator } from "@levada/client";
 import { drizzle, type NodePgDatabase } from "drizzle-orm/node-postgres";
@@ -13,6 +15,7 @@ import { poolOf } from "../src/orm.ts";
 
 type Shop = typeof schema;
 type It = Mutator<Shop, any>;
+type Tx = Parameters<It>[0];
 
 let dev: Dev;
 let pool: pg.Pool;
@@ -46,7 +49,9 @@ async function effect(it: It) {
 }
 
 const add = (message: string) => `INSERT INTO outbox VALUES ('${message}')`;
-const ways: Record<string, (tx: Parameters<It>[0], text: string) => Promise<unknown>> = {
+/** Stands for a call to another service. */
+const pause = () => new Promise((resolve) => setTimeout(resolve));
+const ways: Record<string, (tx: Tx, text: string) => Promise<unknown>> = {
   sql,
   pool: (tx, text) => poolOf(tx).query(text),
 };
@@ -76,6 +81,8 @@ describe.each(Object.entries(ways))("through %s", (_, send) => {
     [[add("a"), "ROLLBACK", add("b")]],
     [[`${add("a")}; ROLLBACK AND CHAIN; ${add("b")}`]],
     [[add("a"), "PREPARE TRANSACTION 'x'"]],
+    [[`BEGIN\n${add("a")}; COMMIT`]],
+    [[`${add("a")}; COMMIT\n${add("b")}`]],
     [["SET LOCAL standard_conforming_strings = off", String.raw`${add("a")}; SELECT '\''; COMMIT; SELECT 1/0 --'`]],
   ])("%j rejects the write, and leaves nothing", async (texts) => {
     expect(await effect(sending(texts))).toBe("rejected: ");
@@ -118,6 +125,73 @@ describe("a savepoint", () => {
     expect(await effect(it)).toBe("rejected: ");
   });
 
+  const undoing = async (tx: Tx, work: () => Promise<unknown>) => {
+    await sql(tx, "SAVEPOINT a");
+    await work();
+    await sql(tx, "ROLLBACK TO a");
+  };
+
+  test.each<[string, (tx: Tx, opened: () => boolean) => Promise<unknown>]>([
+    ["a read", (tx) => tx.read({ ast: { from: "users" } } as never)],
+    [
+      "calls to another service",
+      async (_, opened) => {
+        while (!opened()) await pause();
+      },
+    ],
+  ])("made with sql rejects the write if it undoes what another part did after %s", async (_, first) => {
+    const it: It = (tx) => {
+      let opened = false;
+      const work = () => ((opened = true), other);
+      const own = undoing(tx, work);
+      const other = first(tx, () => opened).then(() => sql(tx, add("good")));
+      return Promise.all([own, other]);
+    };
+    expect(await effect(it)).toBe("rejected: ");
+  });
+
+  test("made with sql rejects the write if it is taken for another of the same name", async () => {
+    const it: It = async (tx) => {
+      let [begun, done] = [false, false];
+      const until = async (condition: () => boolean) => {
+        while (!condition()) await pause();
+      };
+      const other = async () => {
+        await until(() => begun);
+        await sql(tx, `SAVEPOINT a; ${add("good")}`);
+        done = true;
+      };
+      await Promise.all([other(), undoing(tx, () => ((begun = true), until(() => done)))]);
+    };
+    expect(await effect(it)).toBe("rejected: ");
+  });
+
+  test("made with sql may be rolled back to by the caller of the function that made it", async () => {
+    const attempt = (tx: Tx) => sql(tx, `SAVEPOINT a; ${add("a")}`).then(pause);
+    expect(await effect((tx) => attempt(tx).then(() => sql(tx, `ROLLBACK TO a; ${add("b")}`)))).toBe("done: b");
+  });
+
+  test("made with sql undoes its own part, whatever that waits for", async () => {
+    const it: It = async (tx) => {
+      const addLater = (item: string) => pause().then(() => drizzle(poolOf(tx)).execute(add(item)));
+      await addLater("before");
+      await undoing(tx, async () => {
+        for (const item of ["a", "b"]) await addLater(item);
+        await Promise.all(["c", "d"].map(addLater));
+        await undoing(tx, () => addLater("e"));
+        await addIfGood(drizzle(poolOf(tx)), "bad", pause);
+        await sql(tx, "RELEASE a");
+        await addLater("f").then(pause);
+      });
+      await addLater("later");
+    };
+    expect(await effect(it)).toBe("done: before,later");
+  });
+
+  test("may be made and rolled back to in one text", async () => {
+    expect(await effect((tx) => sql(tx, `SAVEPOINT a; ${add("a")}; ROLLBACK TO a; ${add("b")}`))).toBe("done: b");
+  });
+
   test("takes back the ids of the rows that it undoes", async () => {
     const tickets = { ticket: { key: ["id"], columns: { id: { kind: "int", serial: true } } } };
     const it: It = async (tx) => {
@@ -138,10 +212,26 @@ describe("what the mutator does not await", () => {
   test.each<[string, It]>([
     ["an update of a missing row", (tx) => tx.update("users", missing)],
     ["a value that cannot be sent", (tx) => sql(tx, "SELECT $1::json", [{ n: 1n }])],
+    ["an update with a finally", (tx) => tx.update("users", missing).finally(() => {})],
+    ["a list of updates", (tx) => Promise.all([tx.update("users", missing)])],
+    [
+      "a helper that awaits an update",
+      async (tx) => {
+        await sql(tx, add("one half"));
+        await tx.update("users", missing);
+      },
+    ],
+    [
+      "a helper that refuses",
+      async (tx) => {
+        await sql(tx, add("one half"));
+        throw new Error("Not today");
+      },
+    ],
   ])("rejects the write if it fails: %s", async (_, failing) => {
     const it: It = async (tx) => {
       void failing(tx, {});
-      await sql(tx, add("the other half"));
+      for (const part of ["the", "other", "half"]) await sql(tx, add(part));
     };
     expect(await effect(it)).toBe("rejected: ");
   });
@@ -169,6 +259,40 @@ describe("what the mutator does not await", () => {
       }
     };
     expect(await effect(it)).toBe("done: instead");
+  });
+
+  test("unlike a helper's failure that it catches later", async () => {
+    const it: It = async (tx) => {
+      const helper = (async () => void (await tx.update("users", missing)))();
+      await sql(tx, "SELECT");
+      await helper.catch(() => sql(tx, add("instead")));
+    };
+    expect(await effect(it)).toBe("done: instead");
+  });
+
+  test("unlike a failure elsewhere in the process, which the app hears of", async () => {
+    let fail!: (error: Error) => void;
+    void new Promise((_, reject) => (fail = reject));
+    const it: It = async (tx) => {
+      const heard = once(process, "unhandledRejection");
+      fail(new Error("elsewhere"));
+      await heard;
+      await sql(tx, add("mine"));
+    };
+    expect(await effect(it)).toBe("done: mine");
+  });
+
+  test.each([
+    ["throw", "1 ended"],
+    ["none", "0 went on"],
+  ])("and Node treats that as ever, with --unhandled-rejections=%s", (mode, expected) => {
+    const script = `import { Trace } from "${root}packages/server/dist/trace.js";
+      setTimeout(() => Promise.reject(new Error("elsewhere")));
+      await new Trace().run(() => new Promise((resolve) => setTimeout(() => setTimeout(resolve))));
+      console.log("went on");`;
+    const flags = [`--unhandled-rejections=${mode}`, "--input-type=module", "-e", script];
+    const { status, stdout, stderr } = spawnSync(process.execPath, flags, { encoding: "utf8" });
+    expect(`${status} ${stderr.includes("Error: elsewhere") ? "ended" : stdout.trim()}`).toBe(expected);
   });
 });
 

@@ -163,6 +163,19 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect([runs, ...(await outbox())]).toEqual([2, "abc"]);
   });
 
+  test("what it does inside a savepoint is undone with that", async () => {
+    const it: Mutator<Schema> = async (tx) => {
+      const orm = open(poolOf(tx));
+      await orm.execute("SAVEPOINT s");
+      await Promise.all([orm.execute(add("a")), orm.transaction((execute) => execute(add("b")))]);
+      await orm.execute(add("c"));
+      await orm.execute("ROLLBACK TO s");
+      await orm.execute(add("d"));
+    };
+    expect(await connect({ it }).call()).toEqual(saved);
+    expect(await outbox()).toEqual(["d"]);
+  });
+
   test("it cannot be used once its connection may be another's", async () => {
     let kept!: Orm;
     await connect(using(async (orm) => (kept = orm))).call();
@@ -179,6 +192,22 @@ test("a savepoint undoes only its part", async () => {
     });
   expect(await connect({ it }).call()).toEqual(saved);
   expect(await outbox()).toEqual(["a", "b"]);
+});
+
+test("a mutator that outlasts Prisma's limit on a transaction has timed out, and is tried again", async () => {
+  let runs = 0;
+  const it: Mutator<Schema> = async (tx) => {
+    const db = new PrismaClient({ adapter: new PrismaPg(poolOf(tx)) });
+    const work = async (inner: any) => {
+      await inner.$executeRawUnsafe(add("a"));
+      while (runs === 1) await inner.$executeRawUnsafe("SELECT pg_sleep(0.01)");
+    };
+    await db.$transaction(work, { maxWait: 60_000, timeout: ++runs === 1 ? 50 : 60_000 });
+  };
+  const { call, errors } = connect({ it });
+  expect(await call()).toEqual(saved);
+  expect(errors).toMatchObject([{ code: "P2028" }]);
+  expect(await outbox()).toEqual(["a"]);
 });
 
 test("a value that the driver cannot send rejects the write, and is not taken for an outage", async () => {
