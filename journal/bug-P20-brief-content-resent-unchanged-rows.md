@@ -8,4 +8,7 @@
 
 **Test.** `TestABriefContentTellsEveryRowApart`, and the tests above.
 
-**Cost.** Each brief content is searched once, and up to one in eight is made again. The TypeScript client still has such pairs sent again, which costs two rows and is never wrong.
+**Cost.** Each brief content is searched once, and up to one in eight is made again.
+
+**The TypeScript client** now does the same. Two tests in `migrate.test.ts` allow no unchanged row in a resume of 100 rows, which one salt in 80 would have failed. Its test is "a brief content tells every row apart".
+A *changed* row can still be taken for one that the client holds. That fails the verification, and costs another connection but no rows.

@@ -1,6 +1,6 @@
 import { createHash } from "node:crypto";
 import { expect, test } from "vitest";
-import { fromText } from "../src/replica/bytes.ts";
+import { cell, fromText } from "../src/replica/bytes.ts";
 import { encodeContent, fingerprint, saltedFingerprint } from "../src/sync/content.ts";
 import { Held } from "../src/sync/held.ts";
 
@@ -25,6 +25,21 @@ test("each replica has a salt of its own", () => {
   const [one, other] = [0, 1].map(() => atob(new Held('{"tables":[]}', 0).content(false)));
   expect(one).toHaveLength(9);
   expect(one).not.toBe(other);
+});
+
+// Under one salt in 70, two of these rows have the same bucket and check, and a node would send both again.
+test("a brief content tells every row apart", () => {
+  const layout = JSON.stringify({
+    tables: [{ id: 1, name: "note", key: [0], columns: [{ name: "id", type: "text" }] }],
+  });
+  const rows = Array.from({ length: 120 }, (_, i) => cell(String(i)));
+  for (let tries = 0; tries < 1000; tries++) {
+    const held = new Held(layout, 0);
+    for (const row of rows) held.put(1, row);
+    const salt = atob(held.content(true)).slice(-8);
+    const prints = rows.map((row) => saltedFingerprint(salt, "note", row));
+    expect(new Set(prints.map(([high, low]) => `${high % 120} ${low % 4096}`)).size).toBe(120);
+  }
 });
 
 test.each([

@@ -80,13 +80,22 @@ const checkBits = (rows: number, brief: boolean) => (brief && rows >= 64 ? Math.
 /** About how many bytes describe so many rows. */
 export const contentSize = (rows: number, brief: boolean): number => (rows * (2 + checkBits(rows, brief))) / 8;
 
-/** Returns the bytes to send, and `order`: for each place in them, the index of its fingerprint. */
-export function encodeContent(fingerprints: readonly Fingerprint[], brief: boolean): { bytes: Bytes; order: number[] } {
+interface Content {
+  bytes: Bytes;
+  /** For each place in the bytes, the index of its fingerprint. */
+  order: number[];
+  /** Two rows have the same bucket and check, so a node would send both again. */
+  tied: boolean;
+}
+
+export function encodeContent(fingerprints: readonly Fingerprint[], brief: boolean): Content {
   const n = fingerprints.length;
   const width = checkBits(n, brief);
   const bucket = (i: number) => fingerprints[i]![0] % n;
   const check = (i: number) => fingerprints[i]![1] % 2 ** width;
-  const order = Array.from(fingerprints.keys()).sort((a, b) => bucket(a) - bucket(b) || check(a) - check(b));
+  const compare = (a: number, b: number) => bucket(a) - bucket(b) || check(a) - check(b);
+  const order = Array.from(fingerprints.keys()).sort(compare);
+  const tied = order.some((i, place) => place && !compare(i, order[place - 1]!));
   const sizes = Math.ceil(n / 4);
   const bytes = new Uint8Array(sizes + Math.ceil((n * width) / 8));
   const set = (bit: number) => (bytes[bit >> 3]! |= 1 << (bit & 7));
@@ -94,7 +103,7 @@ export function encodeContent(fingerprints: readonly Fingerprint[], brief: boole
     set(place + bucket(i)); // each earlier row has taken one bit, and so has each earlier bucket
     for (let bit = 0, low = check(i); bit < width; bit++) if ((low >>> bit) & 1) set(8 * sizes + place * width + bit);
   });
-  return { bytes: varint(n) + fromArray(bytes), order };
+  return { bytes: varint(n) + fromArray(bytes), order, tied };
 }
 
 export const hasBit = (bitmap: Bytes, i: number): boolean => ((bitmap.charCodeAt(i >> 3) >> (i & 7)) & 1) === 1;

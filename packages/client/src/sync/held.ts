@@ -19,7 +19,7 @@ export class Held {
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Bytes>();
   #digest = 0;
-  readonly #salt = newSalt();
+  #salt = newSalt();
   /** The last step at which each key entered or left, for all that did after the step `#since`. */
   readonly #moved = new Map<Bytes, number>();
   #since: number;
@@ -95,22 +95,29 @@ export class Held {
     this.#recorded = false;
   }
 
-  /** Returns the content's bytes, and its rows in the order of their places there. */
-  #content(brief: boolean): { bytes: Bytes; rows: { key: Bytes; print: Fingerprint }[] } {
+  /**
+   * Returns the content's bytes, and its rows in the order of their places there. Up to one salt in eight cannot tell two
+   * rows apart, and is replaced if `redraws` allows.
+   */
+  #content(brief: boolean, redraws = 0): { bytes: Bytes; rows: { key: Bytes; print: Fingerprint }[] } {
     const rows = Array.from(this.#rows, ([key, row]) => ({
       key,
       print: saltedFingerprint(this.#salt, fromText(this.#tableOf(key).name), row),
     }));
-    const { bytes, order } = encodeContent(
+    const { bytes, order, tied } = encodeContent(
       rows.map((row) => row.print),
       brief,
     );
+    if (tied && redraws) {
+      this.#salt = newSalt();
+      return this.#content(brief, redraws - 1);
+    }
     return { bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) };
   }
 
   /** In base64. */
   content(brief: boolean): string {
-    return btoa(this.#content(brief).bytes);
+    return btoa(this.#content(brief, 4).bytes);
   }
 
   /** Whether the rows that a node has matched to a brief content are the replica's own. */
