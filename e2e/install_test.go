@@ -65,6 +65,19 @@ func TestAStrayNodeLeavesTheRulesInForceAlone(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsRefusedForItsFolderInstallsNothing(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{"CREATE TABLE item (id int PRIMARY KEY)", openItems.config}, devcluster.Options{})
+	w.must(w.Nodes[0].Stop())
+	other := pgtest.Server(t, localpg.Options{}).URL("postgres")
+	pgtest.Exec(t, other, "CREATE TABLE item (id int PRIMARY KEY)")
+	s := w.shell("LEVADA_UPSTREAM=" + other)
+	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), openItems.configText(), 0o600))
+	s.run("levada serve --listen 127.0.0.1:0 --admin '' --any-query --allow-weak-secrets --data "+w.Nodes[0].Data).
+		want(1, "another database")
+	wantNothingOfLevada(t, other)
+}
+
 // asTheGuideSays makes the database and the two roles of docs/deploying.md, neither of which is a superuser, and has the
 // role app run the app's migrations. It returns the URLs of both roles.
 func asTheGuideSays(t *testing.T, migrations ...string) (asApp, asLevada string) {
@@ -99,6 +112,9 @@ func TestUninstallRemovesNothingWhileTheAppWouldLoseAnObject(t *testing.T) {
 	for _, c := range []struct{ make, name, drop string }{
 		{"CREATE TABLE levada.invoice (id serial PRIMARY KEY)", "levada.invoice", "DROP TABLE"},
 		{"CREATE FUNCTION levada.total() RETURNS int RETURN 1", "levada.total", "DROP FUNCTION"},
+		{"CREATE TABLE levada.note (id int)", "levada.note", "DROP TABLE"}, // Levada has a function of this name
+		{"CREATE SEQUENCE levada.ids", "levada.ids", "DROP SEQUENCE"},      // and a setting of this
+		{"CREATE FUNCTION levada.ledger() RETURNS int RETURN 1", "levada.ledger", "DROP FUNCTION"},
 		{"CREATE TYPE levada.mood AS ENUM ('good')", "levada.mood", "DROP TYPE"},
 		{"CREATE VIEW public.devices AS SELECT client FROM levada.ledger", "public.devices", "DROP VIEW"},
 	} {

@@ -13,3 +13,8 @@ predecessor to leave, and then exits. `levada dev` makes the same test. A node a
 
 **Cost.** A single node with a changed file starts 0.1 s later. If the machine of its predecessor died, Postgres may keep that one's sessions for a while, and the new node then exits.
 `levada apply` stores the file all the same, and after that the node starts.
+
+**A database that had no schema.** A node that was refused for its folder had still installed the schema and the event triggers there. The first installation now asks the folder beforehand
+(`TestANodeThatIsRefusedForItsFolderInstallsNothing`). A node with a new folder and another database's log still installs it before it is refused.
+
+**What held.** A cluster's idle node, with its records elsewhere and no tailer, kept a session throughout 100 s, so it is seen. A single node whose clients keep knocking does not take itself for another.

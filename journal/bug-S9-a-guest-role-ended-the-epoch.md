@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**What is left.** A forged message that begins like a backfill's is still read whole before it is ignored, so it takes twice its size in memory for a moment. Revoke `EXECUTE` on `pg_logical_emit_message` from roles that you do not trust.
+**A forged backfill.** A message that began like a backfill's was still read whole, and took twice its size in memory. Now it must also name the current epoch, which such a role cannot look up in Postgres
+(`TestOnlyTheEpochsOwnBackfillIsReadWhole`). Somebody who is also a user of the app can learn the epoch, and so still take that memory for a moment. Revoke `EXECUTE` on `pg_logical_emit_message` from roles that you do not trust.

@@ -12,3 +12,8 @@ That keeps soft deletes, merges by key and `suppress_redundant_updates_trigger` 
 **Cost.** One more small statement for each operation. A trigger that skips the row and writes only some other row in its place cannot be told from one that refuses, so such a write is now rejected. It needs a mutator.
 
 **What was not done.** Counting the rows that a trigger wrote in any table would tell those apart. It needs a sum over the statistics of all tables before each operation, and an audit row would pass for the effect.
+
+**In mutators.** On the backend, a `tx.insert`, `tx.upsert` or `tx.delete` that a trigger skipped was a success too. They now throw by the same rule (packages/server/test/row-operations.test.ts), and `sql` remains for a trigger that writes only other rows.
+That costs a `SELECT` before each update, upsert and delete.
+
+`TestEveryKindOfColumnGoesThroughEveryRowOperation` takes over 60 types through the comparison of values, on partitioned tables with keys of two columns.

@@ -74,10 +74,18 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	})
 }
 
-// Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
-func (f *Follower) Check(ctx context.Context, database string) error {
+// CheckFolder fails if the data folder belongs to another database.
+func (f *Follower) CheckFolder(database string) error {
 	if ours := f.copy.Origin().Database; ours != "" && ours != database {
 		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
+	}
+	return nil
+}
+
+// Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
+func (f *Follower) Check(ctx context.Context, database string) error {
+	if err := f.CheckFolder(database); err != nil {
+		return err
 	}
 	if f.logOf == database { // asking again would wait for JetStream, which no copy needs
 		return nil

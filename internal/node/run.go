@@ -16,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
@@ -65,6 +66,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
 		n.db.Remember(database)
 	}
+	n.db.MayInstall = n.follower.CheckFolder
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
@@ -174,7 +176,8 @@ func (s Shared) install(
 		if err == nil {
 			db.Remember(identity.Database)
 		}
-		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) || errors.Is(err, errNotAlone) {
+		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) ||
+			errors.Is(err, errNotAlone) || errors.Is(err, follow.ErrWrongDatabase) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {

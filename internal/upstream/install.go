@@ -126,8 +126,12 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		}
 		version, err := installedVersion(ctx, conn)
+		database := db.databaseID()
 		if err == nil && version == 0 {
 			err = checkSchemaIsFree(ctx, conn)
+		}
+		if err == nil && version == 0 && db.MayInstall != nil {
+			err = db.MayInstall(database)
 		}
 		if err != nil || version >= installVersion {
 			return err
@@ -138,7 +142,7 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
 		secret := make([]byte, 32)
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
-			on conflict (one) do update set version = excluded.version`, installVersion, db.databaseID(), secret)
+			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
 		return err
 	})
 }

@@ -42,6 +42,7 @@ type stream struct {
 	drained bool      // the last read emptied the socket
 	bulk    bool
 	second  bool
+	epoch   string // whose backfills are read whole; set before the first message
 }
 
 // openStream takes the slot, or for a second Tail a copy of it.
@@ -51,7 +52,7 @@ func (db *DB) openStream(ctx context.Context, slot string, second, text bool) (*
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = r
-		return pgproto3.NewFrontend(newTrimmer(s, trimChange), w)
+		return pgproto3.NewFrontend(newTrimmer(s, func(t *trimmer) { trimChange(t, s.epoch) }), w)
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {

@@ -114,6 +114,7 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		t.guard.close()
 		return err
 	}
+	t.stream.epoch = t.epoch.ID
 	nameSQL := slotNameSQL
 	if t.second {
 		nameSQL = secondNameSQL

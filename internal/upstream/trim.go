@@ -130,8 +130,8 @@ func (t *trimmer) text(most int) (kept []byte) {
 	return kept
 }
 
-// trimChange rewrites a message of the replication stream.
-func trimChange(t *trimmer) {
+// trimChange rewrites a message of the replication stream of an epoch.
+func trimChange(t *trimmer, epoch string) {
 	const walHeader = 1 + 3*8
 	t.copy(walHeader)
 	switch t.copy(1).byte() {
@@ -150,7 +150,8 @@ func trimChange(t *trimmer) {
 	case 'M':
 		t.copy(1 + 8)
 		prefix := t.text(maxPrefixBytes)
-		if !bytes.HasPrefix(prefix, []byte("levada.fill ")) { // levada.fill_next has bounded that
+		// levada.fill_next has bounded its own, and a role that may not read Levada's tables cannot look up the epoch.
+		if !bytes.HasPrefix(prefix, []byte("levada.fill "+epoch+" ")) {
 			t.value(maxValueBytes)
 		}
 	}

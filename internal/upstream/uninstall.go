@@ -45,14 +45,14 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error, 
 	return explainDependents(err)
 }
 
-var qualifiedName = regexp.MustCompile(`\blevada\.(\w+)`)
+var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if (?:not )?exists)? levada\.(\w+)`)
 
-// dropSQL returns the statements that drop the objects of the schema levada that a script names, and then the schema.
+// dropSQL returns the statements that drop the objects of the schema levada that a script declares, and then the schema.
 // Only the functions of Levada's triggers take anything with them, so Postgres refuses if the app would lose an object.
 func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, err error) {
-	var names []string
-	for _, match := range qualifiedName.FindAllStringSubmatch(script, -1) {
-		names = append(names, match[1])
+	names := map[string][]string{} // by kind, since a table of the app's may have the name of one of Levada's functions
+	for _, match := range declaration.FindAllStringSubmatch(strings.ToLower(script), -1) {
+		names[match[1]] = append(names[match[1]], match[2])
 	}
 	err = conn.QueryRow(ctx, `
 		with function as (
@@ -60,7 +60,8 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 			from pg_proc where pronamespace = to_regnamespace('levada') and proname = any ($1)),
 		relation as (
 			select oid::regclass::text as name, relkind
-			from pg_class where relnamespace = to_regnamespace('levada') and relname = any ($1))
+			from pg_class where relnamespace = to_regnamespace('levada')
+				and (relkind = 'r' and relname = any ($2) or relkind = 'S' and relname = any ($3)))
 		select concat_ws('; ',
 			'drop publication if exists levada', -- first, or Postgres would refuse updates of the tables without an identity
 			(select 'select ' || name from function where name = 'levada.reset_identities()'),
@@ -68,7 +69,7 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 			(select 'drop function ' || string_agg(name, ', ') from function where not fired),
 			(select 'drop table ' || string_agg(name, ', ') from relation where relkind = 'r'),
 			(select 'drop sequence if exists ' || string_agg(name, ', ') from relation where relkind = 'S'),
-			'drop schema if exists levada')`, names).Scan(&sql)
+			'drop schema if exists levada')`, names["function"], names["table"], names["sequence"]).Scan(&sql)
 	return sql, err
 }
 

@@ -106,6 +106,8 @@ type DB struct {
 	BackfillRate int
 	// FailoverMayLoseWrites has a Tail wait for no standby but a synchronous one. It too is set only before any use.
 	FailoverMayLoseWrites bool
+	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
+	MayInstall func(database string) error
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables

@@ -1,17 +1,18 @@
-/** The four row operations, each as one statement. An insert returns its serial column, if it has one, as `id`. */
+/** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
 import type { ColumnType, Schema } from "@levada/client";
 import { jsonText, serialColumn, writtenLiteral } from "@levada/client/internal";
+import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { toText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
 
+type Run = (statement: Statement) => Promise<QueryResult>;
+
+/** The statement that makes the change, if no trigger is in the way and no stored value has to be kept. */
 export interface Change extends Statement {
-  /**
-   * Set if the change replaces JSON. This is run first, and locks the row. Given that row, `respell` amends the change's
-   * values, so that the parts of the JSON which are read the same stay as they are stored.
-   */
-  readonly stored?: Statement & { respell(row: Record<string, unknown> | undefined): void };
+  /** Makes the change in any case. For an insert, it gives the row's serial column as text, if it has one. */
+  make(run: Run): Promise<string | undefined>;
 }
 
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
@@ -27,37 +28,46 @@ function readsAs(type: ColumnType, stored: string, given: string): string | unde
 export function change(schema: Schema, verb: Verb, table: string, row: object): Change {
   const target = new Source(schema, table);
   const { key } = target.table;
-  const written = ([column, value]: [string, unknown]) => value !== undefined && !target.type(column).generated;
+  const written = ([column, value]: [string, unknown]) =>
+    value !== undefined && !target.type(column).generated && (verb !== "delete" || key.includes(column));
   const given = new Map(Object.entries(row).filter(written));
   const serial = verb === "insert" ? serialColumn(schema, table) : undefined;
   const missing = key.find((column) => !given.has(column) && column !== serial);
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 
-  const parameters = new Parameters();
-  const json: { column: string; at: number }[] = [];
-  const value = (column: string, into = parameters) => {
-    const type = target.type(column);
-    if (type.kind === "json") json.push({ column, at: into.values.length });
-    return into.add(toText(type, writtenLiteral(type, given.get(column))));
-  };
-  const assign = (column: string, to: string) => {
-    const stored = target.column(column);
-    const typed = `CASE WHEN false THEN ${stored} ELSE ${to} END`; // gives a parameter the column's type
-    const same = readsAs(target.type(column), stored, typed);
-    return `${target.bare(column)} = ${same ? `CASE WHEN ${same} THEN ${stored} ELSE ${to} END` : to}`;
-  };
   const columns = [...given.keys()];
   const others = columns.filter((column) => !key.includes(column));
+  const json = others.filter((column) => target.type(column).kind === "json");
+  const texts = new Map(columns.map((c) => [c, toText(target.type(c), writtenLiteral(target.type(c), given.get(c)))]));
+  const findable = key.every((column) => given.has(column) && !/json|array/.test(target.type(column).kind));
+
+  let parameters = new Parameters();
+  /** Takes the parameters that its text has just added. */
+  const statement = (text: string): Statement => {
+    const { values } = parameters;
+    parameters = new Parameters();
+    return { text, values };
+  };
+  const value = (column: string) => parameters.add(texts.get(column)!);
+  const typed = (column: string, to: string) => `CASE WHEN false THEN ${target.column(column)} ELSE ${to} END`;
+  const assign = (column: string, to: string) => {
+    const stored = target.column(column);
+    const same = readsAs(target.type(column), stored, typed(column, to));
+    return `${target.bare(column)} = ${same ? `CASE WHEN ${same} THEN ${stored} ELSE ${to} END` : to}`;
+  };
+  const hasValue = (column: string) => {
+    const [was, now] = [target.column(column), typed(column, value(column))];
+    return `(${was}::text COLLATE "C" IS NOT DISTINCT FROM ${now}::text OR to_jsonb(${was}) = to_jsonb(${now}))`;
+  };
   const quote = (column: string) => target.bare(column);
   const list = (names: readonly string[], each = quote) => names.map(each).join(", ");
-  const where = (into = parameters) =>
-    `WHERE ${key.map((column) => target.equals(column, () => value(column, into))).join(" AND ")}`;
-  const values = () =>
-    columns.length > 0 ? `(${list(columns)}) VALUES (${list(columns, (column) => value(column))})` : "DEFAULT VALUES";
-  const insert = () => `INSERT INTO ${target} ${values()}`;
+  const where = () => `WHERE ${key.map((column) => target.equals(column, () => value(column))).join(" AND ")}`;
+  const insert = () =>
+    `INSERT INTO ${target} ${columns.length > 0 ? `(${list(columns)}) VALUES (${list(columns, value)})` : "DEFAULT VALUES"}`;
+  const id = serial === undefined ? "NULL" : `${target.column(serial)}::text`;
 
-  const texts: Record<Verb, () => string> = {
-    insert: () => (serial === undefined ? insert() : `${insert()} RETURNING ${quote(serial)}::text AS id`),
+  const sql: Record<Verb, () => string> = {
+    insert: () => (serial === undefined ? insert() : `${insert()} RETURNING ${id} AS id`),
     delete: () => `DELETE FROM ${target} ${where()}`,
     update: () =>
       others.length === 0
@@ -67,20 +77,44 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
       `${insert()} ON CONFLICT (${list(key)}) DO ` +
       (others.length === 0 ? "NOTHING" : `UPDATE SET ${list(others, (c) => assign(c, `excluded.${quote(c)}`))}`),
   };
-  const statement = { text: texts[verb](), values: parameters.values };
-  const findable = !key.some((column) => /json|array/.test(target.type(column).kind));
-  if (verb === "insert" || json.length === 0 || !findable) return statement;
 
-  const keys = new Parameters();
-  const replaced = json.map(({ column, at }) => `${quote(column)}::text AS json${at}`);
-  const respell = (stored: Record<string, unknown> = {}) => {
-    for (const { column, at } of json) {
-      const [type, now, before] = [target.type(column), given.get(column), stored[`json${at}`]];
+  /** Returns the row's place. The parts of its JSON that are read the same will stay as they are stored. */
+  async function find(run: Run): Promise<string | undefined> {
+    const read = ["ctid::text AS place", ...json.map((column, i) => `${quote(column)}::text AS json${i}`)];
+    const lock = others.length > 0 ? "FOR NO KEY UPDATE" : ""; // which a role may take only if it may update
+    const { rows } = await run(statement(`SELECT ${read.join(", ")} FROM ${target} ${where()} ${lock}`));
+    for (const [i, column] of json.entries()) {
+      const [type, now, before] = [target.type(column), given.get(column), rows[0]?.[`json${i}`]];
       // A mutator that does not await its change may have edited the value since.
-      if (typeof before === "string" && jsonText(type, now) === statement.values[at])
-        statement.values[at] = jsonText(type, now, before);
+      if (typeof before === "string" && jsonText(type, now) === texts.get(column))
+        texts.set(column, jsonText(type, now, before));
     }
-  };
-  const text = `SELECT ${replaced.join(", ")} FROM ${target} ${where(keys)} FOR NO KEY UPDATE`;
-  return { ...statement, stored: { text, values: keys.values, respell } };
+    return rows[0]?.place as string | undefined;
+  }
+
+  /** A BEFORE trigger may have skipped the row. That is fine if the row is as was asked, or the trigger has changed it. */
+  async function judgeUnwritten(run: Run, place: string | undefined) {
+    if (place === undefined && verb === "delete") return undefined;
+    if (place === undefined && verb === "update") throw new Error(`there is no such row in ${table}`);
+    if (!findable && verb === "upsert" && others.length === 0) return undefined;
+    if (findable) {
+      const touched = place === undefined ? "age(xmin) <= 0" : `ctid <> ${parameters.add(place)}`;
+      const asAsked = verb === "delete" ? "false" : ["true", ...others.map(hasValue)].join(" AND ");
+      const { rows } = await run(
+        statement(`SELECT ${touched} OR ${asAsked} AS fine, ${id} AS id FROM ${target} ${where()}`),
+      );
+      if (rows[0] ? rows[0].fine : verb === "delete") return rows[0];
+    }
+    throw new Error(`a trigger skipped the row of ${table}`);
+  }
+
+  async function make(run: Run) {
+    const place = verb !== "insert" && findable ? await find(run) : undefined;
+    if (verb === "upsert" && place && others.length === 0) return undefined;
+    // Postgres would want a whole row for an INSERT, and one without a column that is GENERATED ALWAYS AS IDENTITY.
+    const { rowCount, rows } = await run(statement(sql[verb === "upsert" && place ? "update" : verb]()));
+    return (rowCount === 0 ? await judgeUnwritten(run, place) : rows[0])?.id as string | undefined;
+  }
+
+  return { ...statement(sql[verb]()), make };
 }

@@ -95,33 +95,28 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   readonly insert = (table: string, row: object): Promise<never> =>
-    this.#change("insert", table, row, ({ rows: [inserted] }) => {
+    this.#change("insert", table, row, (id) => {
       const serial = serialColumn(this.#schema, table);
       if (serial === undefined) return undefined as never;
-      if (!inserted) throw new TypeError(`a trigger dropped the new row of ${table}, so it has no id`);
       if (leftOut(row, serial) && this.#ids.length < MAX_IDS) {
-        this.#ids.push([this.#schema[table]!.sqlName ?? table, inserted.id as string]);
+        this.#ids.push([this.#schema[table]!.sqlName ?? table, id!]);
       }
-      return readId(this.#schema, table, inserted.id) as never;
+      return readId(this.#schema, table, id) as never;
     });
   readonly update = this.#operation("update");
   readonly upsert = this.#operation("upsert");
   readonly delete = this.#operation("delete");
 
   #operation(verb: Verb) {
-    return (table: string, row: object): Promise<void> =>
-      this.#change(verb, table, row, ({ rowCount }) => {
-        if (verb === "update" && rowCount === 0) throw new Error(`there is no such row in ${table}`);
-      });
+    return (table: string, row: object): Promise<void> => this.#change(verb, table, row, ignore);
   }
 
-  /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
-  #change<T>(verb: Verb, table: string, row: object, read: (result: QueryResult) => T): Promise<T> {
-    const { text, values, stored } = change(this.#schema, verb, table, row);
+  /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
+  #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T): Promise<T> {
+    const { make } = change(this.#schema, verb, table, row);
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
-      if (stored) stored.respell((await this.#session.query(stored.text, stored.values)).rows[0]);
-      return read(await this.#session.query(text, values));
+      return read(await make(({ text, values }) => this.#session.query(text, values)));
     });
   }
 
