@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -306,4 +307,46 @@ func TestTriggersOfAClientsWriteFindWhatTheyFindInTheApp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASkippedOperationTakesNoOtherChangeForItsTriggers(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{`
+		CREATE TABLE cart (id int PRIMARY KEY, owner int NOT NULL, n numeric(4, 1)); INSERT INTO cart VALUES (1, 1, 1), (2, 1, 1);
+		CREATE FUNCTION first_wins() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_advisory_xact_lock(NEW.id); RETURN CASE WHEN NOT EXISTS (SELECT FROM cart WHERE id = NEW.id) THEN NEW END; END $$;
+		CREATE FUNCTION drop_empty() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			DELETE FROM cart WHERE id = OLD.id; RETURN NULL; END $$;
+		CREATE TRIGGER first_wins BEFORE INSERT ON cart FOR EACH ROW EXECUTE FUNCTION first_wins();
+		CREATE TRIGGER drop_empty BEFORE UPDATE ON cart FOR EACH ROW WHEN (NEW.n = 0) EXECUTE FUNCTION drop_empty();
+		CREATE TRIGGER quiet BEFORE UPDATE ON cart FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`,
+		`{"tables": {"cart": {}}, "rules": {"cart": ` + anyColumn("id", "owner", "n") + `}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	item := func(id int, n string) client.Values { return client.Values{"id": id, "owner": 1, "n": n} }
+	want := func(what string, err error, code protocol.Code, left string) {
+		u.untilVisible()
+		if got := w.value("SELECT coalesce(string_agg(c::text, '' ORDER BY id), '') FROM cart c"); codeOf(err) != code || got != left {
+			t.Errorf("%s gave %v and left %s; want %q and %s", what, err, got, code, left)
+		}
+	}
+	try := func(ops ...client.Op) error { return u.write(ops...).Wait(w.ctx()) }
+	want("a value that is rounded to the stored one", try(client.Update("cart", item(1, "1.04"))), "", "(1,1,1.0)(2,1,1.0)")
+	want("an update that a trigger makes a delete", try(client.Update("cart", item(1, "0"))), "", "(2,1,1.0)")
+	want("such an upsert", try(client.Upsert("cart", item(2, "0"))), "", "")
+	want("a second insert in one write", try(client.Insert("cart", item(3, "1")), client.Insert("cart", item(3, "2"))),
+		protocol.Constraint, "")
+
+	// The other transaction gets its id after the write has, and commits first.
+	other, err := pgtest.Connect(w, w.Upstream).Begin(w.ctx())
+	w.must(err)
+	_, err = other.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(4)")
+	w.must(err)
+	write := u.write(client.Insert("cart", item(4, "2")))
+	w.until("the write waits", func() bool {
+		return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") != "0"
+	})
+	_, err = other.Exec(w.ctx(), "INSERT INTO cart VALUES (4, 1, 1)")
+	w.must(errors.Join(err, other.Commit(w.ctx())))
+	want("an insert that lost a race", write.Wait(w.ctx()), protocol.Constraint, "(4,1,1.0)")
 }

@@ -17,3 +17,8 @@ That keeps soft deletes, merges by key and `suppress_redundant_updates_trigger` 
 That costs a `SELECT` before each update, upsert and delete.
 
 `TestEveryKindOfColumnGoesThroughEveryRowOperation` takes over 60 types through the comparison of values, on partitioned tables with keys of two columns.
+
+**Holes in the first fix.** A skipped insert counted any row that was newer than its transaction's start as its trigger's work. So under a trigger that drops duplicates, an insert that lost a race, or that followed another of
+the same write, was still reported saved without effect. Now the row must have been written by this transaction, and since the operation began. That costs each insert one look at its key.
+The fix had also refused two things that used to work: an update that a trigger turns into a delete, and a redundant update whose number or time the column rounds to the stored one.
+`TestASkippedOperationTakesNoOtherChangeForItsTriggers` has all four. A mutator's skipped insert still passes if that mutator itself wrote the row before.

@@ -9,3 +9,5 @@
 **Tests.** `TestARuleMayHaveAPrefixPattern` and `TestARuleMayLookIntoAnArrayOfAnExtensionsType`.
 
 **Cost.** A read rule's literal prefix no longer narrows a scan, as was intended all along.
+
+`TestRulesMeanInSQLWhatTheyMeanInViews` now has a `text` column in human order too, and with it fails without the fix.

@@ -276,7 +276,9 @@ func (b *opBuilder) refusal(why *protocol.Error) string {
 
 // check gives a row that the user can neither write nor read the verdict of a missing row. It locks a row that exists.
 func (b *opBuilder) check() {
-	b.add("SELECT levada.expect(CASE WHEN ", noteRow("''"), " = '' THEN ")
+	b.add("SELECT levada.expect(CASE WHEN ")
+	b.noteStart()
+	b.add(" THEN ")
 	switch {
 	case b.verb == insert:
 		b.checkFresh(b.unwanted)

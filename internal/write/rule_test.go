@@ -17,12 +17,13 @@ CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy');
 CREATE DOMAIN feeling AS mood;
 CREATE TABLE t (id int8 PRIMARY KEY, folded extensions.citext, sorted text COLLATE "en-x-icu", padded char(8),
-                f float8, n numeric, m feeling, doc jsonb, sizes int2[], emails extensions.citext[]);
+                f float8, n numeric, m feeling, human text COLLATE "und-x-icu",
+                doc jsonb, sizes int2[], emails extensions.citext[]);
 CREATE INDEX ON t (folded);`
 
 var (
 	awkward = row.NewSchema([]*row.Table{row.Ledger(), withTraits(table("t", 1,
-		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood"))})
+		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood", "human text"))})
 	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
 	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", "A_______", "% ", `\%`, `_\\`, "", "[a]", "%"}
 	samples  = map[row.Kind][]any{
@@ -31,9 +32,10 @@ var (
 	}
 )
 
-// withTraits puts a column in human order, gives text its way of lowercasing, and adds the columns that have parts.
+// withTraits puts two columns in human order, gives text its way of lowercasing, and adds the columns that have parts.
 func withTraits(t *row.Table) *row.Table {
 	t.Type(t.Column("padded")).Collated = true
+	t.Type(t.Column("human")).Collated, t.Type(t.Column("human")).Lower = true, row.FoldFull
 	t.Type(t.Column("padded")).Lower, t.Type(t.Column("sorted")).Lower = row.FoldFull, row.FoldFull
 	t.Columns = append(t.Columns, row.Column{Name: "doc", Type: row.Type{Kind: row.JSON, Name: "jsonb", Lower: row.FoldFull}},
 		row.Column{Name: "sizes", Type: row.Type{Kind: row.Array, Elem: &row.Type{Kind: row.Int, Name: "int2"}}},
@@ -41,7 +43,7 @@ func withTraits(t *row.Table) *row.Table {
 	return t
 }
 
-const scalarColumns = 7
+const scalarColumns = 8
 
 var scalars = []any{1, 1.5, -2, "a", "B", `"\`, "1", true, nil}
 
@@ -98,7 +100,7 @@ func randomCond(random *rand.Rand, depth int) any {
 	case !strings.HasSuffix(op, "like"):
 		return []any{column.Name, op, pick(random, values)}
 	default:
-		return []any{pick(random, []string{"folded", "sorted", "padded"}), op, pick(random, patterns)}
+		return []any{pick(random, []string{"folded", "sorted", "padded", "human"}), op, pick(random, patterns)}
 	}
 }
 
@@ -118,7 +120,7 @@ func (f *fixture) randomRows(random *rand.Rand, t *row.Table) (rows []row.Row) {
 			}
 			r, args = r.Append(cell), append(args, cellText(t.Type(i), cell))
 		}
-		f.rows("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", args)
+		f.rows("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)", args)
 		rows = append(rows, r)
 	}
 	return rows

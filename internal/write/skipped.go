@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A BEFORE trigger that returns NULL makes Postgres skip a row without an error, and no RETURNING is run for it. Such a
@@ -15,6 +16,12 @@ const (
 	rowWritten = "'written'"
 	notedRow   = "pg_catalog.current_setting(" + rowSetting + ")"
 	rowPlace   = "r.ctid::text"
+	sqlSkipped = "'" + verdictSkipped + "'"
+
+	// rowTouched tests whether this transaction has written the row r since its place was noted. A row that can be seen
+	// while its writer is still in progress is this transaction's own.
+	rowTouched = "CASE WHEN " + rowPlace + " <> " + notedRow + " AND age(r.xmin) <= 0 THEN " +
+		"pg_xact_status((pg_current_xact_id()::text::int8 - age(r.xmin))::text::xid8) = 'in progress' END"
 )
 
 func noteRow(value string) string {
@@ -28,40 +35,67 @@ func (b *opBuilder) onceNoted(verdict func()) {
 	b.add(" END")
 }
 
+// noteStart adds a test that always holds. It clears the setting, or for an insert notes the row that already has its key.
+func (b *opBuilder) noteStart() {
+	if b.verb != insert || slices.ContainsFunc(b.table.Key, b.lacks) {
+		b.add(noteRow("''"), " = ''")
+		return
+	}
+	b.add("coalesce((SELECT ", noteRow(rowPlace))
+	b.fromRow()
+	b.add("), ", noteRow("''"), ") IS NOT NULL")
+}
+
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
 // row in its place. The row must then pass the rule.
 func (b *opBuilder) checkSkipped() {
-	b.add("SELECT levada.expect(CASE ", notedRow, " WHEN ", rowWritten, " THEN ", sqlOK, " WHEN '' THEN ")
-	switch {
-	case b.verb == remove || b.verb == update:
-		b.add(sqlOK) // there was no row to delete
-	case needs(b.fresh, b.lacks):
-		b.add("'forbidden'") // the rule was never tested, so the trigger has worked for anybody
-	case slices.ContainsFunc(b.table.Key, b.lacks):
-		b.add("'", verdictSkipped, "'")
-	default:
-		b.judgeSkipped(b.fresh, b.columns, "pg_catalog.age(r.xmin) <= 0")
+	b.add("SELECT levada.expect(CASE WHEN ", notedRow, " = ", rowWritten, " THEN ", sqlOK)
+	if b.verb == upsert {
+		b.add(" WHEN ", notedRow, " = '' THEN ")
+		b.judgeSkippedFresh()
 	}
+	b.add(" ELSE ")
 	switch b.verb {
+	case insert:
+		b.judgeSkippedFresh()
 	case remove:
-		b.add(" ELSE coalesce((SELECT '", verdictSkipped, "'")
+		b.add("coalesce((SELECT ", sqlSkipped)
 		b.fromRow()
 		b.add(" AND ", rowPlace, " = ", notedRow, "), ", sqlOK, ")")
-	case update, upsert:
-		b.add(" ELSE ")
-		b.judgeSkipped(b.stored.After, b.changed, rowPlace+" <> "+notedRow)
+	default: // the row was locked, so if it is gone, a trigger has deleted it
+		b.judgeSkipped(b.stored.After, b.changed, sqlOK)
 	}
 	b.add(" END)")
 }
 
-// judgeSkipped adds the verdict on the row that has the operation's key. touched tests whether a trigger has written it.
-func (b *opBuilder) judgeSkipped(rule *query.Cond, columns []int, touched string) {
+func (b *opBuilder) judgeSkippedFresh() {
+	switch {
+	case needs(b.fresh, b.lacks):
+		b.add("'forbidden'") // the rule was never tested, so the trigger has worked for anybody
+	case slices.ContainsFunc(b.table.Key, b.lacks):
+		b.add(sqlSkipped)
+	default:
+		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
+	}
+}
+
+// judgeSkipped adds the verdict on the row that has the operation's key, or else the verdict missing.
+func (b *opBuilder) judgeSkipped(rule *query.Cond, columns []int, missing string) {
 	lacksChange := "false"
 	for _, column := range columns {
-		lacksChange += " OR " + b.differs(column)
+		lacksChange += " OR " + b.differsOnceRounded(column)
 	}
 	b.add("coalesce((SELECT ")
-	b.verdict(rule, b.row, "CASE WHEN "+touched+" OR NOT ("+lacksChange+") THEN "+sqlOK+" END")
+	b.verdict(rule, b.row, "CASE WHEN NOT ("+lacksChange+") OR "+rowTouched+" THEN "+sqlOK+" ELSE "+sqlSkipped+" END")
 	b.fromRow()
-	b.add("), '", verdictSkipped, "')")
+	b.add("), ", missing, ")")
+}
+
+// differsOnceRounded is differs for the value that the column's precision would make of the given one.
+func (b *opBuilder) differsOnceRounded(column int) string {
+	if kind := b.table.Type(column).Kind; kind != row.Numeric && kind != row.Timestamp {
+		return b.differs(column)
+	}
+	change := "jsonb_build_object(" + b.arg([]byte(b.table.Columns[column].Name)) + "::text, " + b.value(column) + ")"
+	return b.row.column(column) + " IS DISTINCT FROM (jsonb_populate_record(r.*, " + change + "))." + b.columnName(column)
 }

@@ -15,6 +15,10 @@ export interface Change extends Statement {
   make(run: Run): Promise<string | undefined>;
 }
 
+/** A row that can be seen while its writer is still in progress is this transaction's own. */
+const ownRow = `CASE WHEN age(xmin) <= 0
+  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
+
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
   if (type.name === "bpchar" && !type.width) return `${stored}::text COLLATE "C" = ${given}::text`;
@@ -98,12 +102,12 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
     if (place === undefined && verb === "update") throw new Error(`there is no such row in ${table}`);
     if (!findable && verb === "upsert" && others.length === 0) return undefined;
     if (findable) {
-      const touched = place === undefined ? "age(xmin) <= 0" : `ctid <> ${parameters.add(place)}`;
+      const touched = `(ctid::text IS DISTINCT FROM ${parameters.add(place ?? null)} AND ${ownRow})`;
       const asAsked = verb === "delete" ? "false" : ["true", ...others.map(hasValue)].join(" AND ");
       const { rows } = await run(
         statement(`SELECT ${touched} OR ${asAsked} AS fine, ${id} AS id FROM ${target} ${where()}`),
       );
-      if (rows[0] ? rows[0].fine : verb === "delete") return rows[0];
+      if (rows[0] ? rows[0].fine : place !== undefined) return rows[0];
     }
     throw new Error(`a trigger skipped the row of ${table}`);
   }
