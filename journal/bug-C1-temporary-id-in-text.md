@@ -12,6 +12,9 @@ Outside one, the decimals of a number are no id. The TypeScript client also coun
 
 **Cost.** None that we know of.
 
-**What lost, and what remains.** Inside a longer run of digits, the TypeScript client counts only ids that the page has given out, or that have a real
-id. Going by blocks there would reject writes with long numbers by chance. So it misses an id among digits that is still pending and was made by
-another page's row operation, or by the same write.
+**Found later.** Two cases among digits were still saved: a pending id that another page's row operation had made, and an id in the write that
+makes it. A page now notes the ids of the stored writes that it reads, and the node looks at every 16 digits of a run. The Go client did not count the longest
+real ids in a write's size, so a node could close its socket for good; see `TestAWriteThatTheLongestRealIDsWouldMakeTooLargeIsRefused`.
+
+**What lost.** Inside a longer run of digits, the TypeScript client counts only ids that the page has seen, or that have a real id. Going by blocks
+there would reject writes with long numbers by chance.

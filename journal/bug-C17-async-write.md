@@ -4,7 +4,7 @@
 
 **Cause.** The function's result was ignored, and `rows` went on taking operations into a list that had already been stored.
 
-**Fix.** `client.write` throws, and writes nothing, if the function returns a promise. `rows` throws once the function has returned.
+**Fix.** `client.write` throws, and writes nothing, if the function returns a promise, or a list with one, as `map(async …)` does. `rows` throws once the function has returned.
 
 **Test.** packages/client/test/isolation.test.ts.
 

@@ -13,4 +13,8 @@ those are known when it is sent. A saved mutator whose guess took an id is remem
 
 **Cost.** A stored write has a further field. A page keeps up to 200,000 numbers.
 
-**What lost, and what remains.** An id that the app keeps across a reload is taken for an ordinary number if the device does not remember it.
+**Found later.** The Go client sent an id unchanged once 10,000 later ones had pushed it out. It now saves the spans in which forgotten ids lie, about one for
+each run of the app. It also forgot the ids of a stored insert that it could no longer send. See `TestAForgottenIDIsMissingAlsoAfterARestart` and
+`TestTheIDOfAStoredInsertThatCannotBeSentIsMissing`.
+
+**What lost, and what remains.** In TypeScript, an id that the app keeps across a reload is taken for an ordinary number if the device does not remember it.

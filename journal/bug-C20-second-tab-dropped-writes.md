@@ -11,3 +11,5 @@ exchange no longer sends the device's writes under it. A leader that reads anoth
 **Test.** "storage that is full loses no write" in packages/client/test/chromium.test.ts.
 
 **Cost.** None that we know of.
+
+packages/client/test/handover.test.ts has a test for each of those two suspicions, and both were real: a write was saved twice, and one was wrongly rejected.

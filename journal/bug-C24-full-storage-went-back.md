@@ -11,4 +11,6 @@ them.
 
 **Cost.** A reload without a network then shows no rows.
 
-**What lost, and what remains.** A power cut can still take back patches that concern no write, since their transactions do not wait for the disk.
+**Found later.** A power cut took back patches that concerned no write, since their transactions did not wait for the disk. Now each one that changes a row
+does; see packages/client/test/handover.test.ts. In Chromium on a fast disk, the median time from a frame to its listener rose from 1.8 to 3.9 ms. Patches that
+come meanwhile share the next transaction, so a slow disk delays them by at most two flushes.

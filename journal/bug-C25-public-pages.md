@@ -13,3 +13,6 @@ times in two minutes.
 
 **What lost, and what remains.** More than four busy processes behind one address still reach the limit. Raise the node's limit of sockets for each
 user then.
+
+**Found later.** Sharing broke two things. A page got an earlier page's query at once and its others later, so its snapshot could mix versions; all answers are now
+read at one moment. And the pages of two seconds could have more than a client's 1,000 queries, of which the rest were refused; a full client is now followed by a new one.

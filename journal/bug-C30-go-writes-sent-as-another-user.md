@@ -5,7 +5,7 @@ next process gave.
 
 **Cause.** Only the node knew whose a client was, by its id.
 
-**Fix.** The state names the user of its tokens. While writes are pending, another user's token stops the client with `wrong_user`.
+**Fix.** The state names the user of its tokens. While writes are pending, another user's token, or a signed-out one, stops the client with `wrong_user`.
 
 **Test.** `TestWritesThatNoNodeHasSeenAreNotSentAsAnotherUser`.
 

@@ -24,6 +24,12 @@ const (
 
 	// maxRememberedIDs is how many temporary ids of settled writes can still be used.
 	maxRememberedIDs = 10_000
+	// Older ids are still known to be temporary, by the spans in which they lie: about one for each run of the app.
+	maxSpans   = 1000
+	maxSpanGap = 1 << 16
+
+	// maxIDGrowth is how much longer a real id can be than the temporary one.
+	maxIDGrowth = len("-9223372036854775808") - idDigits
 )
 
 var (
@@ -70,6 +76,28 @@ func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(ran
 type madeID struct {
 	Temporary string `json:"temporary"`
 	Real      string `json:"real,omitempty"` // empty if the row was not saved
+}
+
+// span is the first and the last of some temporary ids.
+type span [2]int64
+
+// spans are oldest first.
+type spans []span
+
+func (ss spans) has(id []byte) bool {
+	n, _ := strconv.ParseInt(string(id), 10, 64) // replaceIDs gives only numbers
+	return slices.ContainsFunc(ss, func(s span) bool { return s[0] <= n && n <= s[1] })
+}
+
+func (ss spans) with(id string) spans {
+	n, _ := strconv.ParseInt(id, 10, 64) // introduce was given a number
+	for i, s := range slices.Backward(ss) {
+		if s[0]-maxSpanGap <= n && n <= s[1]+maxSpanGap {
+			ss[i] = span{min(s[0], n), max(s[1], n)}
+			return ss
+		}
+	}
+	return append(ss[max(len(ss)+1-maxSpans, 0):], span{n, n})
 }
 
 // Guess is a Mutator's transaction.
@@ -134,6 +162,30 @@ func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
 	}
 }
 
+// growth is how many bytes real ids may add to a new write.
+func (ws *writes) growth(w *pendingWrite) (n int) {
+	w.rewrite(func(id []byte) []byte {
+		if ws.realIDs[string(id)] != "" || anyMakes(ws.pending, id) {
+			n += maxIDGrowth
+		}
+		return id
+	})
+	return n
+}
+
+func (w *pendingWrite) makes(id []byte) bool {
+	for _, ids := range w.Temporary {
+		if slices.Contains(ids, string(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+func anyMakes(pending []pendingWrite, id []byte) bool {
+	return slices.ContainsFunc(pending, func(w pendingWrite) bool { return w.makes(id) })
+}
+
 // resolve puts in a write the real ids that are known, and dooms it if one will never be.
 func (ws *writes) resolve(w *pendingWrite) {
 	w.rewrite(func(id []byte) []byte {
@@ -141,7 +193,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 		if real != "" {
 			return []byte(real)
 		}
-		w.Doomed = w.Doomed || settled
+		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
 		return id
 	})
 }
@@ -149,11 +201,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 // waits reports whether the pending write at a place uses a temporary id of an earlier one.
 func (ws *writes) waits(place int) (waits bool) {
 	ws.pending[place].rewrite(func(id []byte) []byte {
-		for _, earlier := range ws.pending[:place] {
-			for _, ids := range earlier.Temporary {
-				waits = waits || slices.Contains(ids, string(id))
-			}
-		}
+		waits = waits || anyMakes(ws.pending[:place], id)
 		return id
 	})
 	return waits
@@ -235,6 +283,7 @@ func (ws *writes) passOnIDs() {
 func (ws *writes) forgetOldIDs() {
 	for len(ws.madeIDs) > maxRememberedIDs {
 		delete(ws.realIDs, ws.madeIDs[0].Temporary)
+		ws.forgotten = ws.forgotten.with(ws.madeIDs[0].Temporary)
 		ws.madeIDs = ws.madeIDs[1:]
 	}
 }

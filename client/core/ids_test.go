@@ -120,3 +120,55 @@ func TestTheIDOfARefusedInsertIsMissingUntilTheInsertIsTriedAgain(t *testing.T) 
 	h.patch(savedWith(2, "note", "3"), map[int64]string{3: "new"})
 	h.sentText(`{"id":3,"text":"see 3"}`)
 }
+
+func TestAWriteThatTheLongestRealIDsWouldMakeTooLargeIsRefused(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	list := func(length int) error {
+		_, err := h.Mutate("any", json.RawMessage(`"`+strings.Repeat(temporary+" ", length)+`"`))
+		return err
+	}
+	if tooLong, fits := list(60_000), list(49_000); tooLong == nil || fits != nil {
+		t.Errorf("the errors of a list that may outgrow a message and of one that cannot are %v and %v", tooLong, fits)
+	}
+}
+
+func TestTheIDOfAStoredInsertThatCannotBeSentIsMissing(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.write(editNote)
+	h.disk = []byte(strings.Replace(string(h.disk), `"new"`, "\"caf\xe9\"", 1))
+	h.crash()
+	h.connect()
+	h.patch(first(ledger(1, 1)), nil)
+	h.sentText(`[{"id":2,"settled":1,"barrier":true}]`)
+}
+
+func TestAForgottenIDIsMissingAlsoAfterARestart(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.patch(savedWith(1, "note", "3"), map[int64]string{3: "new"})
+	later := make([]protocol.Op, maxRememberedIDs+5)
+	for i := range later {
+		id := fmt.Append(nil, leastTemporaryID+3+i)
+		later[i] = protocol.Op{Insert: "note", Serial: "id", Row: map[string]json.RawMessage{"id": id}}
+	}
+	h.Refuse(later)
+	h.write(editNote)
+	h.sentText(`"barrier":true`)
+	h.patch(ledger(2), nil)
+
+	h.crash()
+	h.connect()
+	h.patch(first(ledger(2)), nil)
+	h.write(editNote)
+	h.sentText(`"barrier":true`)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "card 5105105105105100"}}`)
+	h.sentText(`card 5105105105105100`)
+
+	// An operation may be written long after it was made, so its id can lie among the forgotten ones.
+	h.write(strings.ReplaceAll(newNote, temporary, "5000000000000002"))
+	h.write(strings.ReplaceAll(editNote, temporary, "5000000000000002"))
+	h.patch(savedWith(5, "note", "4"), map[int64]string{4: "new"})
+	h.sentText(`{"id":4,"text":"see 4"}`)
+}

@@ -30,6 +30,7 @@ type saved struct {
 	LastRef uint64         `json:"last_ref"`
 	Pending []pendingWrite `json:"pending,omitempty"`
 	MadeIDs []madeID       `json:"made_ids,omitempty"`
+	Forgot  spans          `json:"forgotten_ids,omitempty"`
 	User    string         `json:"user,omitempty"`
 	Untold  []failure      `json:"untold,omitempty"`
 	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
@@ -64,7 +65,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
 		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
-		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, User: c.token.user,
+		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -100,13 +101,14 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
+	c.writes.forgotten = s.Forgot
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}
 	for i, w := range s.Pending {
 		if _, err := measure(w); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.
-			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}}
+			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}
 		}
 	}
 	if restored, err := replica.New(s.Schema); err == nil {

@@ -42,7 +42,8 @@ func (c *Core) SetToken(now time.Time, text string) {
 		return
 	}
 	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
-	if user := strings.Trim(string(claimsOf(text)["sub"]), `"`); !c.live() && user != "" && user != c.token.user {
+	user := strings.Trim(string(claimsOf(text)["sub"]), `"`)
+	if !c.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
 		if c.token.user != "" && len(c.writes.pending) > 0 {
 			c.stopped = protocol.Errorf(protocol.WrongUser,
 				"the pending writes are those of the user %s; give each user a Storage of their own", c.token.user)

@@ -48,6 +48,8 @@ type writes struct {
 	lastID  int64             // the last temporary id that a guess was given
 	madeIDs []madeID          // of settled writes, oldest first
 	realIDs map[string]string // the same, by the temporary id
+
+	forgotten spans // of the ids that no longer fit in madeIDs
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
@@ -98,7 +100,11 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if len(c.writes.pending) >= MaxPendingWrites {
 		return 0, ErrTooManyWrites
 	}
-	if _, err := measure(w); err != nil {
+	size, err := measure(w)
+	if err == nil && size+c.writes.growth(&w) > maxBodyBytes {
+		err = protocol.Errorf(protocol.TooLarge, "with its real ids it may be over the limit of %d bytes", maxBodyBytes)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
 	c.writes.lastRef++

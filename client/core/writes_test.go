@@ -214,13 +214,13 @@ func TestWritesThatNoNodeHasSeenAreNotSentAsAnotherUser(t *testing.T) {
 	h.Core = New(testConfig(), h.now)
 	h.SetToken(h.now, jwt(`{"sub": 1}`))
 	h.write(`{"delete": "note", "row": {"id": 1}}`)
-	for sub, stops := range map[string]bool{`2`: true, `"1"`: false} {
+	for token, stops := range map[string]bool{jwt(`{"sub": 2}`): true, protocol.SignedOut: true, jwt(`{"sub": "1"}`): false} {
 		c, err := Restore(testConfig(), h.now, h.disk)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if c.SetToken(h.now, jwt(`{"sub": `+sub+`}`)); (c.Status().Stopped != nil) != stops || c.mayDial() == stops {
-			t.Errorf("with a token of the user %s, it has stopped with %v", sub, c.Status().Stopped)
+		if c.SetToken(h.now, token); (c.Status().Stopped != nil) != stops || c.mayDial() == stops {
+			t.Errorf("with the token %s, it has stopped with %v", token, c.Status().Stopped)
 		}
 	}
 }

@@ -20,6 +20,9 @@ import (
 // of this, its next write waits for the acknowledgement.
 const maxResultBytes = 128 << 10
 
+// clientIDDigits is the length of the temporary ids of our own clients. A shorter one would occur among digits by chance.
+const clientIDDigits = 16
+
 // temporaryIDs are those that a write's operations have introduced so far, in decimal.
 type temporaryIDs struct {
 	known    map[string]bool
@@ -28,6 +31,21 @@ type temporaryIDs struct {
 
 // longNumber matches at least every number from leastClientID on.
 var longNumber = regexp.MustCompile(`\d{13,}`)
+
+// occurIn reports whether a value has one of the ids. An id may touch other digits there, as in an encoded URL.
+func (ids *temporaryIDs) occurIn(value []byte) bool {
+	for _, digits := range longNumber.FindAll(value, -1) {
+		if ids.known[string(digits)] {
+			return true
+		}
+		for ; len(digits) >= clientIDDigits; digits = digits[1:] {
+			if ids.known[string(digits[:clientIDDigits])] {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // resolve marks those of the operation's values that are temporary ids, and then takes the value of the generated
 // column, if it names one, as a new temporary id.
@@ -39,7 +57,7 @@ func (ids *temporaryIDs) resolve(o *operation, generated string) *protocol.Error
 		switch c := &o.table.Columns[o.columns[i]]; {
 		case c.Type.Kind == row.Int && ids.known[string(o.values[i])]:
 			o.references = append(o.references, o.columns[i])
-		case slices.ContainsFunc(longNumber.FindAll(o.values[i], -1), func(n []byte) bool { return ids.known[string(n)] }):
+		case ids.occurIn(o.values[i]):
 			return bad("column %q is not an integer, so it can take a temporary id only in a later write", c.Name)
 		}
 	}

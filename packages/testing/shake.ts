@@ -6,6 +6,7 @@ import type { Browser } from "playwright-core";
 
 function delayMessages() {
   const queues = new WeakMap<object, Promise<void>>();
+  const unsent = new WeakMap<object, (() => void)[]>();
   function later(owner: object, action: () => void) {
     const due = performance.now() + (Math.random() < 0.3 ? Math.random() * 60 : 0);
     const wait = () => due > performance.now() && new Promise((done) => setTimeout(done, due - performance.now()));
@@ -25,9 +26,18 @@ function delayMessages() {
   for (const [prototype, method] of senders) {
     const send: Function = Reflect.get(prototype, method);
     Reflect.set(prototype, method, function (this: object, ...args: unknown[]) {
-      later(this, () => send.apply(this, args));
+      const waiting = unsent.get(this) ?? [];
+      unsent.set(this, waiting);
+      waiting.push(() => send.apply(this, args));
+      later(this, () => waiting.shift()?.());
     });
   }
+  // A browser delivers what was posted before a channel was closed.
+  const { close } = BroadcastChannel.prototype;
+  BroadcastChannel.prototype.close = function () {
+    for (const send of unsent.get(this)?.splice(0) ?? []) send();
+    close.call(this);
+  };
 }
 
 export function shakePages(browser: Browser): void {

@@ -68,7 +68,7 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
 function refusal(group: Group, json: string): Problem | undefined {
   if (group.screen.signedOut) return { code: "forbidden", message: "a signed-out client cannot write" };
   // A real id can be four characters longer than the temporary one.
-  if (fromText(json).length + 4 * idsIn(json).length > MAX_BODY_BYTES)
+  if (fromText(json).length + 4 * idsIn(json, group.screen.state.ids).length > MAX_BODY_BYTES)
     return { code: "too_large", message: "a write may have at most 1 MiB" };
   if (group.screen.pending.length < MAX_PENDING_WRITES) return group.ended;
   return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
@@ -85,7 +85,7 @@ interface Submission {
 function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   const uses = new Set<number>();
   let pending: Set<number | undefined> | undefined;
-  for (const id of idsIn(JSON.stringify(body))) {
+  for (const id of idsIn(JSON.stringify(body), screen.state.ids)) {
     const block = blockOf(id);
     if (block === body.block) continue;
     pending ??= new Set(screen.pending.map((write) => write.body.block));
@@ -136,9 +136,9 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       return insertedId(schema, ops[ops.push(op()) - 1]!);
     });
     try {
-      const returned = operations(rows) as Partial<Promise<unknown>> | undefined;
-      if (typeof returned?.then === "function") {
-        returned.then(undefined, () => {}); // its later operations throw the same error
+      const returned = [operations(rows)].flat() as (Partial<Promise<unknown>> | undefined)[];
+      if (returned.some((value) => typeof value?.then === "function")) {
+        void Promise.allSettled(returned); // its later operations throw the same error
         throw new TypeError(late);
       }
     } finally {

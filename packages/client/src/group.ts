@@ -5,6 +5,7 @@
  */
 import type { Problem } from "./api.ts";
 import type { WriteBody } from "./guess.ts";
+import { give } from "./ids.ts";
 import { differ, throwLater } from "./live.ts";
 import { reversed, sqlWrite } from "./names.ts";
 import { isServer } from "./platform.ts";
@@ -50,6 +51,7 @@ function readWrite(fromSql: Schema, number: number, json: string | undefined): P
     const body: WriteBody = JSON.parse(json!);
     const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
     if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) {
+      for (const { row, serial } of body.ops ?? []) if (serial) give(Number(row[serial]));
       return { number, json, body: sqlWrite(fromSql, body), seenAt };
     }
   } catch {

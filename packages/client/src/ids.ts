@@ -28,7 +28,7 @@ let lastBlock = 5e15 + Math.floor(Math.random() * 2e9) * BLOCK;
 
 export const newBlock = (): number => (lastBlock += BLOCK);
 
-export const blockOf = (id: string): number => Number(id) - (Number(id) % BLOCK);
+export const blockOf = (id: string | number): number => Number(id) - (Number(id) % BLOCK);
 
 /** A short name for a block, which does not itself look like a temporary id. */
 export const blockName = (block: number): number => block / BLOCK;
@@ -39,6 +39,13 @@ let [given, givenBefore] = [new Set<number>(), new Set<number>()];
 
 /** Whether this page has given out an id, or any id of a block. */
 export const wasGiven = (id: number): boolean => given.has(id) || givenBefore.has(id);
+
+/** Notes an id that the app is about to see. */
+export function give(id: number): number {
+  if (given.size > 2 * GIVEN_KEPT) [given, givenBefore] = [new Set(), given];
+  given.add(blockOf(id)).add(id);
+  return id;
+}
 
 /**
  * Passes through `replace` each run of digits in some JSON that could be a temporary id. The digits of an escape do not
@@ -63,9 +70,9 @@ function replaceIds(json: string, replace: (id: string) => string, settled?: Set
 }
 
 /** The numbers in some JSON that could be temporary ids. */
-export function idsIn(json: string): string[] {
+export function idsIn(json: string, settled?: SettledIds): string[] {
   const ids: string[] = [];
-  replaceIds(json, (id) => (ids.push(id), id));
+  replaceIds(json, (id) => (ids.push(id), id), settled);
   return ids;
 }
 
@@ -91,10 +98,7 @@ export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: rea
     const count = counts.get(slot) ?? MAX_IDS;
     if (count === MAX_IDS) throw new RangeError(`a write may have Postgres make ${MAX_IDS} ids`);
     counts.set(slot, count + 1);
-    const id = block + slot * MAX_IDS + count;
-    if (given.size > 2 * GIVEN_KEPT) [given, givenBefore] = [new Set(), given];
-    given.add(block).add(id);
-    return id;
+    return give(block + slot * MAX_IDS + count);
   };
 }
 

@@ -48,6 +48,7 @@ test("a write whose function is async throws, and saves nothing", async () => {
     await rows.insert("card", { id: 3 });
   };
   expect(() => client.write(awaiting)).toThrow("all its operations at once");
+  expect(() => client.write((rows) => [rows].map(awaiting))).toThrow("all its operations at once");
   await client.catchUp();
   expect(await rig.saved("SELECT id FROM card")).toEqual(["1"]);
 });

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { DatabaseSync } from "@photostructure/sqlite";
 import pg from "pg";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createMutatorHandler, toNodeHandler } from "../../server/src/index.ts";
 import { freePort } from "../../testing/dev.ts";
@@ -46,7 +46,7 @@ beforeAll(async () => {
 afterAll(() => rig.stop());
 
 /** After `die`, the page stores nothing more. A frame that has the text `loses` never leaves it. */
-function connect({ db = new DatabaseSync(":memory:"), loses = "\0" } = {}) {
+function connect({ db = new DatabaseSync(":memory:"), loses = "\0", create = createClient } = {}) {
   const [sent, failed] = [[] as string[], [] as FailedWrite[]];
   let dead = false;
   class Socket extends WebSocket {
@@ -57,7 +57,7 @@ function connect({ db = new DatabaseSync(":memory:"), loses = "\0" } = {}) {
   }
   const storage = sqliteStorage((sql, params) => (dead ? new Promise(() => {}) : db.prepare(sql).all(...params)));
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket: Socket, connectOnServer: true };
-  const client = createClient({ ...options, schema, mutators, storage, log() {} });
+  const client = create({ ...options, schema, mutators, storage, log() {} });
   client.onFailedWrite((write) => failed.push(write));
   onTestFinished(() => void client.close());
   return { client, sent, failed, die: () => (dead = true) };
@@ -76,6 +76,43 @@ test.each(["of:\n#", "id\t#", "\u0001#", "note_#", "uploads/#_small.png", "1.#.2
     expect(client.realId(first.id)).not.toBe(first.id);
   },
 );
+
+test.each(["note_#", "see%20#", "#0"])("the write that makes an id cannot have it in the text %j", async (text) => {
+  const write = connect().client.write((rows) => {
+    const id = rows.insert("note", { name: "first" });
+    rows.insert("note", { name: text.replace("#", String(id)) });
+  });
+  expect(await write.outcome).toMatchObject({ status: "rejected", code: "bad_write" });
+});
+
+test.each([
+  ["first", { status: "saved" }],
+  ["bad", missing],
+])("among digits, a page finds the id of the row %j, which the page before it queued", async (name, outcome) => {
+  const db = new DatabaseSync(":memory:");
+  const before = connect({ db }).client;
+  before.setOffline(true);
+  const { id } = before.insert("note", { name });
+  await before.close();
+
+  vi.resetModules(); // a new page has given out no ids
+  const { client } = connect({ db, create: (await import("../src/index.ts")).createClient });
+  client.setOffline(true);
+  await client.loaded;
+  const write = client.insert("note", { name: `see%20${id}` });
+  client.setOffline(false);
+  expect(await write.outcome).toMatchObject(outcome);
+  expect(await lastNote()).not.toEqual([`see%20${id}`]);
+});
+
+test("a write that the longest real ids would make too large is refused, and the client goes on", async () => {
+  await rig.sql("SELECT setval('audit_log_id_seq', 9e18::bigint)");
+  const { client } = connect();
+  const { id } = client.insert("audit_log", { name: "first" });
+  const list = (length: number) => client.insert("note", { name: `${id} `.repeat(length) }).outcome;
+  expect(await list(60_000)).toMatchObject({ code: "too_large" });
+  expect(await list(49_000)).toMatchObject({ status: "saved" });
+});
 
 test("the decimals of a number are no id", () => {
   expect(idsIn('["\\\\",0.5123456789012345,"\\"",6123456789012345]')).toEqual(["6123456789012345"]);

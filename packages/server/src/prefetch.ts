@@ -27,6 +27,8 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
 
 /** A node lets one address join about twice a second, so the signed-out requests of this long share one client. */
 const SHARED_MS = 2000;
+/** A node refuses a client's queries beyond this number, so further requests then get a new client. */
+const MAX_QUERIES = 1000;
 
 /** A client, which is closed when the last of those who hold it lets go. */
 interface Lease {
@@ -39,15 +41,18 @@ const shared = new WeakMap<Schema, Map<string, Lease>>();
 
 const release = async (lease: Lease) => void (--lease.holders === 0 && (await lease.client.close()));
 
-function leaseClient({ url, schema, user, token, WebSocket }: PrefetchOptions<Schema>): Lease {
+function leaseClient({ url, schema, user, token, WebSocket, queries }: PrefetchOptions<Schema>): Lease {
   const connect = () =>
     createClient({ url, schema, user, token, WebSocket, connectOnServer: true, storage: "memory", log() {} });
   if (user !== null) return { client: connect(), holders: 1 };
   const [leases, key] = [shared.get(schema) ?? new Map<string, Lease>(), String(url)];
-  if (!leases.has(key)) {
+  if ((leases.get(key)?.client.inspect().queries.length ?? Infinity) + queries.length > MAX_QUERIES) {
     const lease = { client: connect(), holders: 1 };
     shared.set(schema, leases.set(key, lease));
-    setTimeout(() => (leases.delete(key), void release(lease)), SHARED_MS);
+    setTimeout(() => {
+      if (leases.get(key) === lease) leases.delete(key);
+      void release(lease);
+    }, SHARED_MS);
   }
   const lease = leases.get(key)!;
   lease.holders++;
@@ -76,18 +81,19 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
     if (connection === "stopped") giveUp();
   };
   follow(client.status.current);
-  const stop = client.status.subscribe(follow);
+  const watched = queries.map((query) => client.watch(query));
+  const stops = [client.status.subscribe(follow), ...watched.map((live) => live.subscribe(() => {}))];
   const timer = setTimeout(giveUp, timeoutMs);
-  await Promise.all(
-    queries.map((query) =>
-      Promise.race([client.fetch(query), givenUp]).then(
-        (data) => (answers[queryKey(query.ast)] = { data, position: client.inspect().position }),
-        ({ message }) => console.warn(`levada: a query of ${query.ast.from} was not prefetched: ${message}`),
-      ),
-    ),
-  );
+  await Promise.allSettled(queries.map((query) => Promise.race([client.fetch(query), givenUp])));
   clearTimeout(timer);
-  stop();
+  // The answers may have come at different versions, so all are read now.
+  const { position } = client.inspect();
+  queries.forEach(({ ast }, i) => {
+    const { data, status, reason } = watched[i]!.current;
+    if (status === "complete" || status === "local") answers[queryKey(ast)] = { data, position };
+    else console.warn(`levada: a query of ${ast.from} was not prefetched: ${reason?.message ?? trouble}`);
+  });
+  for (const stop of stops) stop();
   await release(lease);
   return snapshot;
 }

@@ -27,3 +27,32 @@ test("400 signed-out pages get their rows over a few sockets, which then close",
   expect(sockets.length).toBeLessThan(20);
   await expect.poll(() => sockets.filter((socket) => socket.readyState !== WebSocket.CLOSED)).toEqual([]);
 });
+
+test("signed-out pages get their rows, also if they have more queries in all than one client may", async () => {
+  const options = { url: rig.addresses, schema: { ...schema }, user: null, WebSocket, headers: new Headers() };
+  const page = (_: unknown, page: number) => {
+    const queries = Array.from({ length: 30 }, (_, i) => q.person.where("id", "=", 30 * page + i));
+    return prefetch({ ...options, queries, timeoutMs: 30_000 });
+  };
+  const pages = await Promise.all(Array.from({ length: 50 }, page));
+  expect(pages.flatMap(({ answers }) => Object.keys(answers))).toHaveLength(1500);
+});
+
+test("a page's answers are of one version, also if an earlier page has opened some of its queries", async () => {
+  const [byId, byRange] = [q.person.where("id", "=", 1), q.person.where("id", "<", 2)];
+  let rename: (() => Promise<unknown>) | undefined;
+  /** The row changes just before the node hears of the second query. */
+  class Late extends WebSocket {
+    override send(frame: string) {
+      if (!rename || !frame.includes('"<"')) return super.send(frame);
+      void rename().then(() => super.send(frame));
+    }
+  }
+  const options = { url: rig.addresses, schema: { ...schema }, user: null, WebSocket: Late, headers: new Headers() };
+  await prefetch({ ...options, queries: [byId], timeoutMs: 30_000 });
+  rename = () => rig.sql("UPDATE person SET name = 'renamed' WHERE id = 1").then(rig.caughtUp);
+  const { answers } = await prefetch({ ...options, queries: [byId, byRange], timeoutMs: 30_000 });
+  const [first, second] = Object.values(answers);
+  expect(first!.data).toHaveLength(1);
+  expect(second).toEqual(first);
+});

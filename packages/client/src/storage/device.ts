@@ -56,8 +56,10 @@ export class DeviceStorage implements Storage {
 
   async exchange(request: Request): Promise<News> {
     const { seen, adds, commit, look } = request;
-    // Rows can be fetched again, so only what concerns a write waits for the disk.
-    const precious = adds.length > 0 || (commit !== undefined && Math.max(commit.state.sent, seen.last) > seen.settled);
+    // What concerns a write or changes a row waits for the disk, so that a power cut takes back nothing that was shown.
+    const precious =
+      adds.length > 0 ||
+      (commit && (commit.changes.length > 0 || Math.max(commit.state.sent, seen.last) > seen.settled));
     const mode = precious ? "durable write" : commit ? "write" : "read";
     if (commit?.state.commits === seen.commits + 1 && adds.length === 0 && !look) {
       const news = await this.#db.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => {});
