@@ -12,3 +12,6 @@
 
 **The Go client** now has a checksum over its id and the numbering of its writes, and refuses a state that does not match, as it does any other damage.
 `TestAStateWhoseNumberingIsDamagedIsRefused` shows that.
+
+**Found later.** The TypeScript checksum depended on the order of fields. With a driver that does not keep it, each load gave up the queued writes as if the state
+were damaged. It is now a sum over the fields.

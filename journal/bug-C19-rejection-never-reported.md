@@ -15,3 +15,6 @@ again.
 
 **The Go client** had the same window, between `Storage.Save` and `Observer.Settled`. With such an observer, it now saves a failure with the state, and
 saves again once it has told of it. `TestARejectionThatWasStoredJustBeforeACrashIsReportedAfterIt` shows that.
+
+**Found later.** An earlier page's write that was rejected just after a load, before any component had a listener, was heard by nobody. That failure now
+waits for the page's first listener too.

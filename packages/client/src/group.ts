@@ -261,7 +261,8 @@ export class Group {
     }
     if (news.writes.size > 0) {
       const place = (write: PendingWrite) => write.number ?? last + 1;
-      const theirs = Array.from(news.writes, ([number, json]) => this.#read(number, json));
+      const inherited = screen.status.current.storage === "loading";
+      const theirs = Array.from(news.writes, ([number, json]) => ({ ...this.#read(number, json), inherited }));
       screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
       screen.rebase();
     }

@@ -18,6 +18,8 @@ export interface PendingWrite extends Guessable {
   readonly json: string | undefined;
   /** Unset until it is stored. */
   number?: number;
+  /** Set if the page found it on the device when it loaded. */
+  readonly inherited?: boolean;
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
 }
@@ -46,7 +48,7 @@ export class Screen {
   pending: PendingWrite[] = [];
   readonly #app: App;
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
-  /** Writes that failed before this page, and that wait for its first listener. */
+  /** Failed writes of earlier pages, which wait for its first listener. */
   readonly #missed: FailedWrite[] = [];
   #claims: Claims;
   #ended = false;
@@ -168,10 +170,12 @@ export class Screen {
     this.status.set({ pendingWrites: this.pending.length });
     tell();
     this.status.tell();
-    for (const [{ promises, body }, outcome] of outcomes) {
+    for (const [{ promises, body, inherited }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
-      if (outcome.status !== "saved" && !this.#ended) this.report(body, outcome);
+      if (outcome.status === "saved" || this.#ended) continue;
+      if (inherited) this.reportMissed(body, outcome);
+      else this.report(body, outcome);
     }
   }
 
@@ -183,7 +187,7 @@ export class Screen {
     return listen(this.#failureListeners, listener);
   }
 
-  /** Reports a write whose failure was stored by a page that did not live to tell of it. */
+  /** Reports the failure of an earlier page's write, which may come before this page has a listener. */
   reportMissed(body: WriteBody, failure: Failure): void {
     if (this.#failureListeners.size === 0) this.#missed.push({ ...failure, ...contentsOf(body) });
     this.report(body, failure);

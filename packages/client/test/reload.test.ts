@@ -75,3 +75,30 @@ test("800 queries, of the 1,000 allowed, complete on a device that last had 300 
     await client.close();
   }
 });
+
+test("the rejection of an earlier page's write waits for a listener that comes late", async () => {
+  const [db, failed] = [new DatabaseSync(":memory:"), [] as FailedWrite[]];
+  const before = load(db).client;
+  before.setOffline(true);
+  before.insert("comment", { id: 2, issue_id: 100, author_id: 2, body: "forged" });
+  await before.close();
+  const { client } = load(db);
+  await client.catchUp();
+  client.onFailedWrite((write) => failed.push(write));
+  await client.catchUp();
+  expect(failed).toMatchObject([{ code: "forbidden" }]);
+});
+
+test("it is no damage if storage gives an object's fields in another order", async () => {
+  const db = new DatabaseSync(":memory:");
+  const before = load(db).client;
+  await before.catchUp();
+  before.setOffline(true);
+  before.update("issue", { id: 300, title: "queued" });
+  await before.close();
+  const { value } = db.prepare("SELECT value FROM levada WHERE key = 'state'").get();
+  const reversed = Object.fromEntries(Object.entries(JSON.parse(value)).toReversed());
+  db.prepare("UPDATE levada SET value = ? WHERE key = 'state'").run(JSON.stringify(reversed));
+  await load(db).client.catchUp();
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 300")).toEqual(["queued"]);
+});

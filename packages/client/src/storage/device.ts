@@ -22,7 +22,11 @@ interface LogEntry {
   readonly snapshot: Change | undefined;
 }
 
-const checksum = (state: object) => hash(0, JSON.stringify({ ...state, check: undefined }));
+/** It does not depend on the order of fields, which a driver need not keep. */
+function checksum(value: unknown, seed = 0): number {
+  if (!value || typeof value !== "object") return value === undefined ? 0 : hash(seed, JSON.stringify(value));
+  return Object.entries(value).reduce((sum, [k, v]) => (k === "check" ? sum : sum ^ checksum(v, hash(seed, k))), 0);
+}
 
 /** The checksum names its commit, since a tab with an older client passes it on unchanged to later states. */
 function putState(tx: StorageTransaction, state: GroupState): void {
