@@ -21,13 +21,13 @@ beforeAll(async () => {
 afterAll(() => rig.stop());
 
 /** `before` sees each statement first. */
-function newStorage(before = (_: string) => {}, db = new DatabaseSync(":memory:")) {
+function newStorage(before = (_sql: string) => {}, db = new DatabaseSync(":memory:")) {
   return sqliteStorage((sql, params) => (before(sql), db.prepare(sql).all(...params)));
 }
 
 /** The app's socket hears nothing while `deaf`, loses each frame that has the text `loses`, and can be told anything. */
 function load(storage: StorageDriver, loses = "\0") {
-  const link = { deaf: false, loses, sent: [] as string[], tell: (_: object) => {} };
+  const link = { deaf: false, loses, sent: [] as string[], tell: (_message: object) => {} };
   class Socket extends WebSocket {
     override send(frame: string) {
       link.sent.push(String(frame));
