@@ -8,6 +8,9 @@
 
 **Test.** `TestATableKeyedByAUniqueIndexSurvivesMigrations`, `TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity`.
 
+Each identity that the event trigger set fired it again, and every level set all the remaining ones: attaching 8 partitions at once took 36 statements, and 32 took 4 s under the table's lock.
+Each level now sets one (`TestEachOfManyNewPartitionsIsGivenItsIdentityOnce`).
+
 **Cost.** Updates and deletes of such a table log the whole old row. A table that spends five seconds between two primary keys, and has another unique index, is left with `FULL`.
 
 **What is left.** On Postgres 18 a table with a generated column cannot have `FULL`, so it still gets the index. If it then gets a primary key on other columns, it is hidden until the statement in the log is run.

@@ -12,4 +12,13 @@ by one with the other name, or if the column was dropped and another added, whic
 
 **Cost.** After an excluded column is dropped, new columns of its table are left out, with a warning, until `exclude` is corrected.
 
+**Three more ways,** each of which served the excluded values:
+
+- One migration dropped `v`, renamed `hash` to `v` and added `hash`. The same names in the same order were taken for a restore. A restore never raises a column's number, so a higher one now rules that out.
+- The column was renamed, and another given its name, while the table had another name. A note of a missing table now keeps the last shape that it had.
+- Without the event trigger, a column was dropped, and two later ones swapped names around an update. The excluded one then had the name and the place that the other had before the drop. A column that has moved
+  between two notes is now trusted only if the stream's whole list of columns is that of one of them. So writes between two steps of a migration that drops a column can cost the later columns a backfill.
+
+The tests are `TestAnExcludedColumnIsFollowedWhenTheNamesMoveOnByOne`, `TestAnExcludedColumnIsFollowedWhileItsTableHasAnotherName` and `TestAnExcludedColumnIsNotTakenForTheOneThatHadItsPlace`.
+
 **What is left.** A column that is added while the excluded one is still there is synced, whatever the app copies into it. Listing `columns` is the way to prevent that.

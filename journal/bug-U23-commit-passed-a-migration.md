@@ -10,5 +10,5 @@
 
 **Cost.** With a synchronous standby and no event trigger, each look reads `pg_stat_activity` and `pg_locks`.
 
-**What is left.** Nothing in SQL shows that a commit is in the WAL before it is visible, so some microseconds remain, and all of the wait if Levada's role may not see the migration's session (U35). What is delivered then is a state that
+**What is left.** Nothing in SQL shows that a commit is in the WAL before it is visible, so some microseconds remain. A session that Levada's role may not see was [U35](bug-U35-another-roles-migration-and-a-standby.md). What is delivered then is a state that
 a `SELECT` could see. Waiting for every lock would close that, but would stop all sync during each migration.

@@ -13,5 +13,4 @@ change it too. It does serve for a generated column, which is not in the stream.
 
 **Cost.** Without the event trigger, `VACUUM FULL`, `CLUSTER` or `TRUNCATE` of a partition has its table backfilled, and a further generated column has the other generated ones backfilled.
 
-**What is left.** Backfilling after every new file of a partition failed `TestHarmlessDDLChangesNoSchema`, so a file that a new or retyped column explains does not count. An unlogged load between the same two looks is
-then missed, unless that column is synced (U34). A partition that came and went leaves no trace: the final rows are right, but the versions between lack its rows.
+**Later.** A file that a new column explained did not count at first, which was [U34](bug-U34-unlogged-load-beside-a-rewrite.md). For a partition that came and went, see [U40](bug-U40-partition-that-came-and-went.md).

@@ -81,17 +81,13 @@ func (r *reconciler) outlastWriters(f *backfill, shape *tableShape) error {
 	if f.writers != nil && len(f.writers) == 0 {
 		return nil
 	}
-	var leaves []uint32
-	for _, leaf := range shape.Leaves {
-		leaves = append(leaves, leaf.OID)
-	}
 	var processes string
 	err := r.conn.QueryRow(r.running, `
 		select coalesce(array_agg(distinct virtualtransaction), '{}'),
 			coalesce(string_agg(distinct coalesce(pid::text, 'a prepared transaction'), ', '), '')
 		from pg_locks where database = (select oid from pg_database where datname = current_database())
 			and relation = any ($1) and mode = 'RowExclusiveLock' and granted
-			and ($2::text[] is null or virtualtransaction = any ($2))`, leaves, f.writers).Scan(&f.writers, &processes)
+			and ($2::text[] is null or virtualtransaction = any ($2))`, shape.leafOIDs(), f.writers).Scan(&f.writers, &processes)
 	if err == nil && len(f.writers) > 0 && time.Since(f.since) > progressEvery {
 		return fmt.Errorf("it begins once the transactions that were writing the table have ended: "+
 			"commit them, or end their processes (%s)", processes)

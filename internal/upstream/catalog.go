@@ -45,6 +45,13 @@ func (t *tableShape) leaf(oid uint32) *leafShape {
 	return nil
 }
 
+func (t *tableShape) leafOIDs() (oids []uint32) {
+	for _, leaf := range t.Leaves {
+		oids = append(oids, leaf.OID)
+	}
+	return oids
+}
+
 type indexShape struct {
 	Order     []Sort
 	Predicate string // a hash of it, or "" if the index is not partial

@@ -29,6 +29,8 @@ type ddlPoller struct {
 	gathered chan *segment // has room for one, to which gather goes on adding until it is taken
 	messages row.Row       // that have been vouched for
 	restEnds time.Time
+	// synchronous reports whether commits wait for a standby.
+	synchronous func() bool
 
 	// What the catalog last looked like, which spares the next call a whole comparison.
 	stamp   int64
@@ -88,6 +90,11 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 		case s = <-p.gathered:
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if len(s.xids) > 0 && p.synchronous() {
+			if _, err := p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched); err != nil {
+				return nil, err
+			}
 		}
 		if len(s.xids) > 0 {
 			if err := p.vouch(ctx, s, &d.late); err != nil {

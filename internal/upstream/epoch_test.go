@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
@@ -36,7 +37,7 @@ func eachRole(t *testing.T, test func(f *fixture, triggered bool)) {
 
 func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 	t.Parallel()
-	eachRole(t, func(f *fixture, _ bool) {
+	eachRole(t, func(f *fixture, triggered bool) {
 		for _, ddl := range []string{
 			"alter table other add v int default 1", "create temp table scratch (id int)", "create index on other (id)",
 			"alter table t add unsynced serial", "alter table t alter secret type text", "create index on t (secret)",
@@ -45,9 +46,16 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			"cluster m using m_pkey", "reindex table concurrently m", "analyze", "alter table m add check (n > 0)",
 			"begin; alter table m add rolled_back int; rollback",
 		} {
+			before := f.schema
 			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note()")
 			f.catchUp()
-			if f.schema.Number != 0 {
+			// Without the event trigger, nothing tells a partition that was rewritten from one that was also loaded unlogged.
+			if !triggered && strings.HasPrefix(ddl, "alter table t ") {
+				f.verify()
+				if f.schema.Table("t").Birth == before.Table("t").Birth || f.schema.Table("m").Revision != 0 {
+					f.Fatalf("%q should have t backfilled, and no other table: %s", ddl, f.schema.Text())
+				}
+			} else if f.schema.Number != before.Number {
 				f.Fatalf("%q led to the schema %s", ddl, f.schema.Text())
 			}
 		}
@@ -152,5 +160,15 @@ func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 	f.verify()
 	if len(f.tail.Epoch().Schema.Table("m").Type(3).Labels) != 3 {
 		t.Fatal("the epoch lacks the new label")
+	}
+}
+
+func TestRewritingATableForAnUnsyncedColumnChangesNoSchemaWithoutTheEventTrigger(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, migrated, []Table{{Name: "m", Columns: []string{"id", "v"}}})
+	f.exec("alter table m add unsynced serial", "select levada.note()", "alter table m alter n type text", "select levada.note()")
+	f.verify()
+	if f.schema.Number != 0 {
+		t.Fatalf("it led to the schema %s", f.schema.Text())
 	}
 }

@@ -41,3 +41,27 @@ func TestNoColumnThatMayHaveAnExcludedOnesValuesIsServed(t *testing.T) {
 		})
 	}
 }
+
+// The table has the same names in the same order afterwards, as it would after a restore.
+func TestAnExcludedColumnIsFollowedWhenTheNamesMoveOnByOne(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, "create table t (id int primary key, v text, hash text);"+
+		"insert into t values (1, 'a', 'secret')", []Table{{Name: "t", Exclude: []string{"hash"}}})
+	f.exec("alter table t drop v; alter table t rename hash to v; alter table t add hash text")
+	f.verify()
+	if served := columnsOf(f.schema.Table("t")); served != "id" {
+		t.Fatalf("%q are served", served)
+	}
+}
+
+func TestAnExcludedColumnIsFollowedWhileItsTableHasAnotherName(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, "create table t (id int primary key, v text, hash text);"+
+		"insert into t values (1, 'a', 'secret')"), []Table{{Name: "t", Exclude: []string{"hash"}}})
+	f.exec("alter table t rename to away", "alter table away rename hash to old_hash", "alter table away add hash text",
+		"alter table away rename to t")
+	f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+	if served := columnsOf(f.schema.Table("t")); served != "id v" {
+		t.Fatalf("%q are served", served)
+	}
+}

@@ -34,3 +34,22 @@ func TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity(t *testing.T) 
 		})
 	}
 }
+
+// Each change of an identity fires the event trigger again.
+func TestEachOfManyNewPartitionsIsGivenItsIdentityOnce(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, `create table t (id int not null unique) partition by range (id);
+		create table t1 partition of t for values from (0) to (9); create table t2 (like t) partition by hash (id)`), tables("t"))
+	const leaves = 8
+	for i := range leaves {
+		f.exec(fmt.Sprintf("create table t2_%d partition of t2 for values with (modulus %d, remainder %[1]d)", i, leaves))
+	}
+	f.exec(`create sequence alters;
+		create function count_alter() returns event_trigger language plpgsql as $$ begin perform nextval('public.alters'); end $$;
+		create event trigger counter on ddl_command_end when tag in ('ALTER TABLE') execute function count_alter()`,
+		"alter table t attach partition t2 default", "insert into t select generate_series(1, 40)", "update t set id = -id")
+	f.verify()
+	if alters := ask[int](f, "select last_value from alters"); alters != 1+leaves || f.schema.Number != 0 {
+		t.Fatalf("it took %d statements and %d schemas", alters, f.schema.Number)
+	}
+}

@@ -534,7 +534,7 @@ return case
   then jsonb_path_query_array(note, '$.shape.columns[*].name') - array(select c->>'name' from levada.withheld(note) c) end;
 
 -- The names that a table's excluded columns have, or may have, in its next shape. A column is followed by its number,
--- unless the table is another or has the same names in the same order: a restore can change the numbers.
+-- unless the table is another or may have been restored, which leaves its names in their order and can lower the numbers.
 drop function if exists levada.renamed;
 create function levada.renamed(note jsonb, shape jsonb, cleared jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -542,7 +542,8 @@ return case when not shape ? 'columns' then note->'renamed' else (
   select jsonb_agg(later->'name') from jsonb_path_query(shape, '$.columns[*]') later
   where not note->'wanted'->'exclude' ? (later->>'name') and (not cleared ? (later->>'name') or case
     when note->'shape'->'oid' = shape->'oid'
-      and jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
+      and (jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
+        or note->'shape'->'columns'->-1->'number' < shape->'columns'->-1->'number')
     then later->'number' in (select c->'number' from levada.withheld(note) c)
     else note->'renamed' ? (later->>'name') end)) end;
 
@@ -557,6 +558,7 @@ declare
   predicates jsonb;
   cleared jsonb;
   renamed jsonb;
+  known jsonb; -- the last shape that had columns, since the table may have had another name for a while
   late boolean;
 begin
   select levada.lock_vouched() into since from levada.epoch where not (footing->'triggered')::bool and not exact;
@@ -567,12 +569,13 @@ begin
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   if was->'wanted'->'exclude' = last->'wanted'->'exclude' then
-    cleared := levada.cleared(last, shape);
-    renamed := levada.renamed(last, shape, cleared);
+    known := coalesce(nullif(last->'shape', '{}'), last->'known');
+    cleared := levada.cleared(last || jsonb_build_object('shape', known), shape);
+    renamed := levada.renamed(last || jsonb_build_object('shape', known), shape, cleared);
   end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed,
+    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
@@ -614,6 +617,13 @@ begin
     union all select xmin from pg_enum) catalog(made));
 end $$;
 
+-- The processes that have such a lock as a migration of these relations, or of a type, takes.
+create or replace function levada.migrating(watched oid[]) returns setof int
+language sql set search_path = pg_catalog, pg_temp as $$
+  select pid from pg_locks where mode not in ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+    and (locktype = 'relation' and (relation = any (watched) or watched is null) or classid = 'pg_type'::regclass)
+$$;
+
 -- The transactions that may be migrations of these relations, and whose commits are in the WAL but wait for a standby.
 -- One that has changed no published row is not in the stream.
 create or replace function levada.committing(watched oid[]) returns oid[]
@@ -621,9 +631,22 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   return case when current_setting('synchronous_standby_names') <> '' then array(
     select backend_xid::text::oid from pg_stat_activity
-    where wait_event = 'SyncRep' and datname = current_database() and backend_xid is not null and pid in (
-      select pid from pg_locks where mode not in ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
-        and (locktype = 'relation' and (relation = any (watched) or watched is null) or classid = 'pg_type'::regclass))) end;
+    where wait_event = 'SyncRep' and datname = current_database() and backend_xid is not null
+      and pid in (select levada.migrating(watched))) end;
+end $$;
+
+-- We may not see what another role's migration waits for. While there is one, this transaction waits for the standbys
+-- at the strictest level, and Postgres releases every earlier commit first. It is no transaction of the stream's.
+create or replace function levada.outwait_hidden(watched oid[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if exists (
+    select from pg_stat_activity where backend_start is null and usesysid is not null and datname = current_database()
+      and backend_xid is not null and pid in (select levada.migrating(watched)))
+  then
+    perform set_config('synchronous_commit', 'remote_apply', true), pg_current_xact_id(),
+      pg_logical_emit_message(false, 'levada.barrier', '');
+  end if;
 end $$;
 
 -- Notes every migration that these transactions may have followed, and then lets commits up to a position be delivered.
@@ -688,6 +711,9 @@ create or replace function levada.footing() returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_build_object(
   'triggered', levada.triggered(),
+  'enabled', ( -- by which transactions, since a trigger can be turned off for a migration and on again
+    select jsonb_agg(xmin::text order by evtname) from pg_event_trigger
+    where evtname in ('levada_ddl', 'levada_start') and levada.triggered()),
   'publication', (
     select jsonb_build_array(p.oid, p.xmin::text, (
       select jsonb_agg(r.oid order by r.oid) from pg_publication_rel r

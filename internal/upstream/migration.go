@@ -31,6 +31,9 @@ func (s *state) take(name string, next note) {
 		e = &entry{}
 		s.Entries[name] = e
 	}
+	if was := e.Note.Shape; was.OID != 0 && was.OID != next.Shape.OID {
+		e.Left = was.leafOIDs()
+	}
 	e.Doubted = nil
 	s.migrate(e, next, sameRows(&e.Note, &next))
 	e.Outrun = false
@@ -61,21 +64,11 @@ func sameRows(was, next *note) bool {
 	sameKey := slices.EqualFunc(a.Key, b.Key, func(x, y string) bool { return a.named(x).Number == b.named(y).Number })
 	gone := func(l leafShape) bool {
 		now := b.leaf(l.OID)
-		return now == nil || now.Trace != l.Trace || now.Unwatched && now.File != l.File && !rewritten(a, b, now)
+		return now == nil || now.Trace != l.Trace || now.Unwatched && now.File != l.File
 	}
 	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
 	return a.OID == b.OID && a.Published == b.Published && sameKey &&
 		!slices.ContainsFunc(a.Leaves, gone) && !slices.ContainsFunc(b.Leaves, brought)
-}
-
-// rewritten reports whether a leaf's new file is explained by a column that has another type, or that was added with a
-// default which had to be computed for each row.
-func rewritten(was, now *tableShape, leaf *leafShape) bool {
-	return slices.ContainsFunc(now.Columns, func(c columnShape) bool {
-		old, had := was.numbered(c.Number)
-		cell := leaf.Cells[c.Name]
-		return had && old.OID != c.OID || !had && cell.Slot == "" && cell.Missing == ""
-	})
 }
 
 func (s *state) migrate(e *entry, next note, sameRows bool) {
@@ -83,7 +76,7 @@ func (s *state) migrate(e *entry, next note, sameRows bool) {
 	m := migration{state: s, e: e, was: &was, next: &next, sameRows: sameRows}
 	e.Note, e.StaleKeys = next, e.StaleKeys || m.reprintsKey()
 	if absence, absent := m.absence(); absent {
-		*e = entry{Note: next, Doubted: e.Doubted, StaleKeys: e.StaleKeys, Absence: absence}
+		*e = entry{Note: next, Doubted: e.Doubted, StaleKeys: e.StaleKeys, Left: e.Left, Absence: absence}
 		return
 	}
 	whole := next.read(e.Doubted).table

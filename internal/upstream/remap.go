@@ -72,14 +72,18 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 			return err
 		}
 		r.mapped, r.targets = d.state, nil
+		stray := !d.state.knows(oid) && !d.sure.knows(oid)
 		for _, t := range d.state.schema.Tables {
 			e := d.state.Entries[t.Name]
+			if e != nil && stray && r.mayBePartOf(&e.Note.Shape) { // a partition that no note has shown, and perhaps none will
+				d.drafted().doubt(t.Name, e.Note.Shape.Key)
+			}
 			if e == nil || e.Note.Shape.leaf(oid) == nil {
 				continue
 			}
 			places, misfits := r.places(t, &e.Note.Shape)
 			r.targets = append(r.targets, &target{table: t, places: places})
-			if misfits = append(misfits, d.displaced(t, oid, places)...); len(misfits) > 0 {
+			if misfits = append(misfits, d.displaced(t, oid, r, places)...); len(misfits) > 0 {
 				d.drafted().doubt(t.Name, misfits)
 			}
 			unknown := func(c streamColumn) bool { return e.Note.Shape.named(c.name).Number == 0 }
@@ -105,22 +109,40 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 	return places, misfits
 }
 
-// displaced returns the columns whose names the stream has in other places than a note does. Another column may then have
-// the name, by a rename that was undone before any look. While a late note is awaited, the note before it counts too.
-func (d *decoder) displaced(t *row.Table, oid uint32, places []int) (names []string) {
+// mayBePartOf goes by the key, since the stream does not name a partition's table, and its other columns may have changed.
+func (r *relation) mayBePartOf(shape *tableShape) bool {
+	lacks := func(name string) bool {
+		return !slices.ContainsFunc(r.columns, func(c streamColumn) bool { return c.name == name })
+	}
+	return shape.Kind == "p" && !slices.ContainsFunc(shape.Key, lacks)
+}
+
+// displaced returns the columns whose names the stream has in other places than the note does. Another column may then have
+// the name, by a rename that was undone before any look. While a late note is awaited, the note before it counts too. If a
+// column has moved between the two, either place may be another column's, unless the whole relation is as that note says.
+func (d *decoder) displaced(t *row.Table, oid uint32, r *relation, places []int) (names []string) {
+	now, before := d.state.streamed(t.Name, oid), d.sure.streamed(t.Name, oid)
+	named := func(c streamColumn, name string) bool { return c.name == name }
+	if slices.EqualFunc(r.columns, now, named) || slices.EqualFunc(r.columns, before, named) {
+		return nil
+	}
 	for i, c := range t.Columns {
-		agrees := func(s *state) bool {
-			if s == nil || s.Entries[t.Name] == nil {
-				return false
-			}
-			leaf := s.Entries[t.Name].Note.Shape.leaf(oid)
-			return leaf != nil && leaf.Cells[c.Name].Place == places[i]+1
-		}
-		if places[i] >= 0 && !agrees(d.state) && !agrees(d.sure) {
+		former := slices.Index(before, c.Name)
+		if place := places[i]; place >= 0 && (place != slices.Index(now, c.Name) || former >= 0 && place != former) {
 			names = append(names, c.Name)
 		}
 	}
 	return names
+}
+
+// streamed returns the columns that the stream should have for a table's leaf, in order. The state may be nil.
+func (s *state) streamed(name string, oid uint32) []string {
+	if s == nil || s.Entries[name] == nil || s.Entries[name].Note.Shape.leaf(oid) == nil {
+		return nil
+	}
+	cells := s.Entries[name].Note.Shape.leaf(oid).Cells
+	names := slices.SortedFunc(maps.Keys(cells), func(a, b string) int { return cells[a].Place - cells[b].Place })
+	return slices.DeleteFunc(names, func(name string) bool { return cells[name].Place == 0 })
 }
 
 // misfit gives up a column for a value that a migration explains, or that is too long. The caller must then begin again.

@@ -71,6 +71,8 @@ type entry struct {
 	// StaleKeys says that the next backfill to end may have left rows under keys that Postgres now prints otherwise. It
 	// has outlasted the writers of those, so another is made, which is right.
 	StaleKeys bool `json:",omitempty"`
+	// Left has the leaves of the table that it last ceased to stand for, which are in the stream until that is unpublished.
+	Left []uint32 `json:",omitempty"`
 
 	Slots  []uint32   // the ids that it has taken: the served table's, and the shadow table's
 	Served *row.Table // with those columns whose cells the nodes have; nil if they lack the rows
@@ -133,6 +135,13 @@ func (s *state) leaves(t *row.Table) []leafShape {
 		return e.Note.Shape.Leaves
 	}
 	return nil
+}
+
+// knows reports whether a relation is a leaf of a table that is wanted, or of one that was. The state may be nil.
+func (s *state) knows(oid uint32) bool {
+	return s != nil && slices.ContainsFunc(slices.Collect(maps.Values(s.Entries)), func(e *entry) bool {
+		return e.Note.Shape.leaf(oid) != nil || slices.Contains(e.Left, oid)
+	})
 }
 
 func (s *state) assemble() *row.Schema {

@@ -158,6 +158,7 @@ func (t *Tail) run() {
 	}
 	if !t.epoch.triggered {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, gathered: make(chan *segment, 1)}
+		t.poller.synchronous = func() bool { return t.guard.standbys.Load().Synchronous }
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })

@@ -321,3 +321,98 @@ func TestAMigrationThatCannotBeNotedCostsOnlyItsTable(t *testing.T) {
 	}
 	f.wantSameEpoch()
 }
+
+// The new column, which is not synced, would explain the partition's new file.
+func TestAnUnloggedLoadIsNoticedBesideARewrite(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, partitioned, partitionedColumns)
+	f.exec("alter table t1 set unlogged; insert into t values (99, 1); alter table t1 set logged; alter table t add n serial")
+	f.verify()
+}
+
+// The served table would lack the row until the new column had been backfilled, and the update would not find it.
+func TestAnUnloggedLoadHidesItsTableBesideANewColumn(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, partitioned, tables("t"))
+	f.exec("alter table t1 set unlogged; insert into t values (99, 1); alter table t1 set logged; alter table t add n serial;" +
+		"update t set v = 'loaded' where id = 99")
+	f.verify()
+}
+
+// Levada's role may not see what a superuser's session waits for.
+func TestNoCommitPassesAnotherRolesMigrationThatWaitsForAStandby(t *testing.T) {
+	t.Parallel()
+	f, release := commitUnseen(t, false, migratedTables, "insert into other values (1)")
+	admin, done := newFixture(t, strings.Replace(f.url, "app@", "postgres@", 1), nil), make(chan error, 1)
+	conn := pgtest.Connect(t, admin.url)
+	go func() {
+		_, err := conn.Exec(t.Context(), "set synchronous_commit = remote_apply; alter table m alter n type int using n + 1")
+		done <- err
+	}()
+	admin.awaitSQL("exists (select from pg_stat_activity where wait_event = 'SyncRep' and query like '%alter table m%')")
+	f.exec("update t set v = 'later'")
+	f.keepFollowing(func(tx row.Transaction) {
+		if len(tx.Ops) > 0 && f.schema.Number == 0 {
+			t.Errorf("version %d is after the migration's commit, and has the old values", tx.Version)
+		}
+	})
+	release()
+	f.must(<-done)
+	f.verify()
+}
+
+func TestATableIsHiddenWhileItHasAPartitionThatNoLookSaw(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, migrated, migratedTables)
+	f.tail.Close()
+	f.exec("create table t3 partition of t for values in (3)", "insert into t values (1, 3)")
+	during := f.heartbeat()
+	f.exec("drop table t3")
+	f.retail(TailOptions{})
+	for f.version < during {
+		_, err := f.step()
+		f.must(err)
+	}
+	if f.schema.Table("t") != nil || f.schema.Table("m") == nil {
+		t.Fatalf("the schema is %s", f.schema.Text())
+	}
+	f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+	f.verify()
+	f.wantSameEpoch()
+}
+
+// It stays published until a tailer takes it out.
+func TestATableThatIsNoLongerSyncedIsNotTakenForAPartition(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		f := followAs(t, pgtest.Database(t), triggered, partitioned+"; create table u (like t including all)", tables("t", "u"))
+		birth := f.schema.Table("t").Birth
+		f.tail.Close()
+		f.exec("insert into u values (1, 1)", "alter table u rename to old", "insert into old values (2, 1)",
+			"select levada.note()", "select levada.renote('u', '{}', false)", "insert into old values (3, 1)")
+		f.retail(TailOptions{})
+		f.verify()
+		if served := f.schema.Table("t"); served == nil || served.Birth != birth {
+			t.Fatal("the partitioned table was hidden")
+		}
+	}
+}
+
+func TestAnEventTriggerThatWasOffForAMomentEndsTheEpoch(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, partitioned), partitionedColumns)
+	f.exec(`alter event trigger levada_ddl disable;
+		alter table t1 set unlogged; insert into t values (99, 1); alter table t1 set logged;
+		alter event trigger levada_ddl enable always`)
+	f.wantNewEpoch(TailOptions{})
+}
+
+// Once the first column is dropped, the excluded one has the place that the second had.
+func TestAnExcludedColumnIsNotTakenForTheOneThatHadItsPlace(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false, "create table t (id int primary key, a text, v text, hash text);"+
+		"insert into t values (1, 'a', 'v', 'secret')", []Table{{Name: "t", Exclude: []string{"hash"}}})
+	const swap = "alter table t rename v to x; alter table t rename hash to v; alter table t rename x to hash;"
+	f.exec("alter table t drop a;" + swap + "update t set id = id;" + swap)
+	f.verify()
+}
