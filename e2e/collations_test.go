@@ -90,7 +90,12 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 		u.agree(u.open(`{"from": "band", `+text+`}`, nil), "SELECT "+sql)
 	}
 	for _, text := range []string{`"after": {"code": "B"}`, `"where": ["code", "<=", "B"]`,
-		`"where": {"or": [["n", "is not", 1], ["swedish", "<=", "B"]]}`} {
+		`"where": {"or": [["n", "is not", 1], ["swedish", "<=", "B"]]}`,
+		// These only look like the end of a page, since the key does not break the ties of that column.
+		`"where": {"or": [["n", "is not", null], ["code", "<=", "B"]]}`,
+		`"order": [["english", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
+		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], {"exists": {"from": "band", "where": ["code", "<=", "B"]}}]}`,
+	} {
 		u.refused(u.open(`{"from": "band", `+text+`}`, nil), protocol.BadQuery, "text_order")
 	}
 }

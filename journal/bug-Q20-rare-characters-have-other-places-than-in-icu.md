@@ -8,5 +8,16 @@
 
 **Cost.** 141 bytes of the client's bundle, gzipped. Stored indexes have the old order, so the copy and its checkpoints have a new format number, and each node copies once more.
 
-**What is open.** Rare letters and Chinese characters, symbols that stand for letters, and control characters, which ICU ignores. `TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.
-No one table can be right for all of them, since versions of ICU disagree, and the Chinese characters alone would outweigh the client. Refusing ICU's root order as well would refuse every sorted list on the best database that we can have.
+**A second attempt.** Ordinary names were wrong too. Of the names of countries and languages, 6 to 21% were misplaced in each of Assamese, Punjabi, Odia, Kannada, Malayalam, Sinhala, Lao, Burmese, Khmer and Dzongkha.
+The table now has those scripts, more Latin, Cyrillic and Arabic letters, and all Chinese characters from U+4E00 to U+9FFF. Control characters are ignored, and 𝐜 and 🅰 stand for their letters.
+Of those names, 4 of 447 are left in Malayalam and 3 of 371 in Dzongkha. `TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder` compares with Postgres, and passes with ICU 60 and 72. The bundle grew by 3 KB, and its limit with it.
+
+| option | outcome |
+|---|---|
+| Every character but the Chinese ones. | The table takes 12.9 KB gzipped in place of 4.4, and has 661 accents, where a key has one byte for them. |
+| Every character. | 57 KB, which is more than the rest of the client. It would still be wrong: among the common Chinese characters alone, ICU 72 has some 50 pairs of neighbours the other way round than ICU 78. |
+| Refuse ICU's root order as well. | Not built. It would refuse every sorted list on the best database that we can have. |
+| Refuse a list once its column holds such a character. | Not built. Any user could then stop everybody's list with one write, and the refusal would tell of hidden rows. |
+
+**What is open.** Rare Chinese characters and letters of little-used scripts go by their code points. Texts that differ only in control characters or in the form of a letter, such as `a` and `ᵃ`, can be the other way round.
+`TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.

@@ -71,7 +71,7 @@ type parser struct {
 	tests      int
 	aggregates bool
 	literals   operandReader
-	tied       *row.Table // set within a condition that holds only for rows of this table that tie on some column
+	ties       ties
 }
 
 // HasAggregate reports whether the query or any of its relations is an aggregate.
@@ -203,6 +203,8 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
 	all := &condTemplate{op: And}
+	defer func(outer ties) { p.ties = outer }(p.ties)
+	p.ties = ties{order: q.Order}
 	if fields["after"] != nil && fields["start"] != nil {
 		return nil, errors.New("give either after or start")
 	}

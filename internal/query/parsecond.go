@@ -18,7 +18,7 @@ type condTemplate struct {
 	list       bool // the one operand is a param or claim that holds a whole list
 	is         bool // an Equal or NotEqual for which NULL is a value like any other
 	nested     bool // it tests the inside of its column: its elements, or what path leads to
-	breaksTies bool // see parser.breaksTies
+	breaksTies bool // see ties
 	path       []string
 	order      []row.Sort
 	inclusive  bool
@@ -109,9 +109,9 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 		return nil, errors.New("and and or take a list")
 	}
 	c := &condTemplate{op: op}
-	if op == Or && !p.rule && isAmongTies(list) {
-		defer func(was *row.Table) { p.tied = was }(p.tied)
-		p.tied = t
+	if column := tiedOn(list); op == Or && !p.rule && column != "" {
+		defer func(outer ties) { p.ties = outer }(p.ties)
+		p.ties.on = column
 	}
 	for _, item := range list {
 		part, err := p.cond(item, t, negated, depth+1)
@@ -123,20 +123,28 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 	return c, nil
 }
 
-// isAmongTies reports whether the parts of an or are "column is not value" and one more, which then matters only for
-// the rows that tie on that column. That is how a client ends a page with a row: it goes on to test the key.
-func isAmongTies(parts []any) bool {
-	if len(parts) != 2 {
-		return false
-	}
-	first, _ := parts[0].([]any)
-	return len(first) == 3 && first[1] == "is not"
+// ties is what the parser knows of the rows for which a condition matters. A client ends a page with a row by saying, for
+// each column of the order in turn, "it is not this value, or" a bound on the next column.
+type ties struct {
+	order []row.Sort // of the query that the condition is in
+	on    string     // the rows tie on this column, if it is set
 }
 
-// breaksTies reports whether a test is that of a text key at the end of a page. As in a cursor, any order will do.
-func (p *parser) breaksTies(t *row.Table, test string, column any) bool {
+// tiedOn returns the column if the parts of an or are "column is not value" and one more.
+func tiedOn(parts []any) (column string) {
+	if len(parts) == 2 {
+		if first, _ := parts[0].([]any); len(first) == 3 && first[1] == "is not" {
+			column, _ = first[0].(string)
+		}
+	}
+	return column
+}
+
+// areBrokenBy reports whether a test is that of a text key at the end of a page. As in a cursor, any order will do.
+func (s ties) areBrokenBy(t *row.Table, test string, column any) bool {
 	name, _ := column.(string)
-	return p.tied == t && test == "<=" && slices.Contains(t.Key, t.Column(name)) && t.Type(t.Column(name)).Kind == row.Text
+	place := slices.IndexFunc(s.order, func(by row.Sort) bool { return by.Column == t.Column(name) })
+	return test == "<=" && place > 0 && s.order[place-1].Column == t.Column(s.on) && t.Type(t.Column(name)).Kind == row.Text
 }
 
 func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, error) {
@@ -155,7 +163,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
-	c.breaksTies = p.breaksTies(t, name, triple[0])
+	c.breaksTies = p.ties.areBrokenBy(t, name, triple[0])
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}

@@ -104,3 +104,20 @@ func TestEmojiAndCommonSymbolsHaveTheirPlacesInTheRootOrder(t *testing.T) {
 		t.Errorf("Postgres has these the other way round: %q", pairs)
 	}
 }
+
+func TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder(t *testing.T) {
+	texts := []string{"\x01y", "b\x1fz", "\u0085x", "\ufeffq", "c\x7fa", "cb", "🅰 x", "🄱 x", "𝐜old", "𝓩oe", "ເກມ", "ຂວດ", "ໄຟ"}
+	for _, span := range [][2]rune{
+		{'a', 'z'}, {0x0250, 0x02a2}, {0x1d00, 0x1d22}, {0x0460, 0x0481}, {0x048a, 0x052f}, {0x0679, 0x06bf},
+		{0x0985, 0x098c}, {0x09f0, 0x09f1}, {0x0a15, 0x0a28}, {0x0a72, 0x0a73}, {0x0b15, 0x0b28}, {0x0b5f, 0x0b61},
+		{0x0c95, 0x0ca8}, {0x0cb2, 0x0cb3}, {0x0cb5, 0x0cb9}, {0x0d15, 0x0d39}, {0x0d9a, 0x0db1}, {0x0f40, 0x0f42},
+		{0x1000, 0x1021}, {0x1780, 0x17a2},
+	} {
+		for c := span[0]; c <= span[1]; c++ {
+			texts = append(texts, string(c)+"m")
+		}
+	}
+	if pairs := outOfOrder(t, texts); pairs != nil {
+		t.Errorf("Postgres has these the other way round: %q", pairs)
+	}
+}

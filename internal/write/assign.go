@@ -11,11 +11,14 @@ func (b *opBuilder) assigned(column int) string {
 	var same string
 	switch t := b.table.Type(column); {
 	case t.Name == "bpchar" && t.Width == 0:
-		same = stored + `::text COLLATE "C" = ` + given + "::text"
+		same = "to_jsonb(" + stored + "::text) = to_jsonb(" + given + ")" // only the cast drops spaces
 	case t.Kind != row.Array:
 		return given
 	case t.Elem.Kind != row.JSON:
 		same = stored + "::text = array_dims(" + stored + ") || '=' || " + given + "::text" // as in [0:1]={1,2}
+		if t.Elem.Name == "bpchar" {
+			same += " OR to_jsonb(" + stored + "::text[]) = to_jsonb(" + given + ")"
+		}
 	default:
 		same = "to_jsonb(" + stored + ") = to_jsonb(" + given + ")"
 		if t.Elem.Name != "jsonb" { // jsonb refuses some of what json takes
@@ -24,4 +27,16 @@ func (b *opBuilder) assigned(column int) string {
 		}
 	}
 	return "CASE WHEN " + same + " THEN " + stored + " ELSE " + given + " END"
+}
+
+// writtenAs returns the type that a given value is parsed as. A bpchar without a length stores the trailing spaces that
+// its cells leave out.
+func writtenAs(t *row.Type) *row.Type {
+	text := &row.Type{Kind: row.Text, Name: "text"}
+	if t.Name == "bpchar" && t.Width == 0 {
+		return text
+	} else if t.Kind == row.Array && t.Elem.Name == "bpchar" && t.ElemWidth == 0 {
+		return &row.Type{Kind: row.Array, Name: t.Name, Elem: text}
+	}
+	return t
 }

@@ -43,10 +43,13 @@ type table struct {
 	spellings map[rune]string // of the characters that stand for others, unlike in Unicode's own mappings
 	ascii     []uint32        // the letters that ASCII has, ascending
 
-	// The elements of the character c, if it is below 0x10000, are elements[first[c]:first[c+1]].
-	first    [0x10001]uint32
+	// The elements of the character c, if it is below spelled, are elements[first[c]:first[c+1]].
+	first    [spelled + 1]uint32
 	elements []element
 }
+
+// spelled is the first character from which on each is simply a letter.
+const spelled = 0x1f200
 
 // pastAll is the letter of a byte that is not UTF-8. No text in Postgres has one.
 const pastAll = unicode.MaxRune + 2
@@ -74,7 +77,7 @@ var loaded = sync.OnceValue(func() *table {
 		}
 	}
 	slices.Sort(t.ascii)
-	for c := range rune(0x10000) {
+	for c := range rune(spelled) {
 		t.elements = t.spell(t.elements, c, false)
 		t.first[c+1] = uint32(len(t.elements))
 	}
@@ -100,7 +103,7 @@ func (t *table) letter(place uint32, upper bool) element {
 // isStable reports whether a character has the same case and decomposition in all recent versions of Unicode.
 func isStable(c rune) bool {
 	return c < 0x1c80 || 0x1c90 <= c && c < 0x2c00 || 0x3000 <= c && c < 0x32ff || 0xac00 <= c && c < 0xd7a4 ||
-		0xf900 <= c && c < 0xfff0
+		0xf900 <= c && c < 0xfff0 || 0x1d400 <= c && c < 0x1d800 || 0x1f110 <= c && c < 0x1f150
 }
 
 // spell appends the elements of a character.
@@ -129,9 +132,14 @@ func (t *table) spell(dst []element, c rune, upper bool) []element {
 	return append(dst, t.letter(t.place(c), upper))
 }
 
-// Thai writes some vowels before the consonant that they are spoken, and sorted, after.
-func isLeadingVowel(c rune) bool { return 0x0e40 <= c && c <= 0x0e44 }
-func isConsonant(c rune) bool    { return 0x0e01 <= c && c <= 0x0e2e }
+// Thai and Lao write some vowels before the consonant that they are spoken, and sorted, after.
+func isLeadingVowel(c rune) bool { return 0x0e40 <= c && c <= 0x0e44 || 0x0ec0 <= c && c <= 0x0ec4 }
+func isConsonant(c rune) bool    { return 0x0e01 <= c && c <= 0x0e2e || 0x0e81 <= c && c <= 0x0eae }
+
+// isPlain reports whether a text is ASCII without those control characters that are ignored. No two such texts tie.
+func isPlain(text []byte) bool {
+	return !slices.ContainsFunc(text, func(b byte) bool { return b > '~' || b < ' ' && (b < '\t' || b > '\r') })
+}
 
 func (t *table) of(c rune) []element { return t.elements[t.first[c]:t.first[c+1]] }
 
@@ -146,7 +154,7 @@ func (t *table) appendElements(dst []element, text []byte) []element {
 		switch {
 		case c == utf8.RuneError && size == 1:
 			dst = append(dst, t.letter(pastAll, false))
-		case c > 0xffff:
+		case c >= spelled:
 			dst = append(dst, t.letter(t.place(c), false))
 		default:
 			dst = append(dst, t.of(c)...)
@@ -182,10 +190,10 @@ func AppendKey(dst, text []byte) []byte {
 			dst = append(dst, plain)
 		}
 	}
-	if dst = trim(dst, start, plain); slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf }) {
+	if dst = trim(dst, start, plain); !isPlain(text) {
 		return append(append(dst, separator), text...)
 	}
-	// No two ASCII texts tie so far, and by its bytes each comes before any other text that it ties with.
+	// A plain text comes before any other that it ties with. So it does by its bytes, unless the other has a control.
 	return trim(dst, start, separator)
 }
 
@@ -193,12 +201,12 @@ func AppendKey(dst, text []byte) []byte {
 // small multiple of the text's length will do.
 func MaxKeyLen(text []byte) int {
 	const separators, forEachElement = 3, 6
-	if utf8.RuneCount(text) == len(text) && utf8.Valid(text) { // ASCII, which has letters and cases but no accents
+	if isPlain(text) { // which has letters and cases but no accents
 		return 2*len(text) + separators
 	}
 	t, elements := loaded(), 0
 	for _, c := range string(text) {
-		if elements++; c <= 0xffff {
+		if elements++; c < spelled {
 			elements += max(len(t.of(c))-1, 0)
 		}
 	}

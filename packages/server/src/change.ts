@@ -21,12 +21,20 @@ const ownRow = `CASE WHEN age(xmin) <= 0
 
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
-  if (type.name === "bpchar" && !type.width) return `${stored}::text COLLATE "C" = ${given}::text`;
+  if (type.name === "bpchar" && !type.width) return `to_jsonb(${stored}::text) = to_jsonb(${given})`;
   if (!type.elem) return undefined;
-  if (type.elem.kind !== "json") return `${stored}::text = array_dims(${stored}) || '=' || ${given}::text`;
+  const butForBounds = `${stored}::text = array_dims(${stored}) || '=' || ${given}::text`;
+  if (type.elem.name === "bpchar") return `${butForBounds} OR to_jsonb(${stored}::text[]) = to_jsonb(${given})`;
+  if (type.elem.kind !== "json") return butForBounds;
   const unfit = `concat(${stored}, ${given}) ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'`; // jsonb refuses some of what json takes
   const same = `to_jsonb(${stored}) = to_jsonb(${given})`;
   return type.elem.name === "jsonb" ? same : `CASE WHEN ${unfit} THEN false ELSE ${same} END`;
+}
+
+/** A `bpchar` without a length stores the trailing spaces that reads and tests leave out. `char(n)` pads anew. */
+function writtenAs(type: ColumnType): ColumnType {
+  if (type.elem) return { ...type, elem: writtenAs(type.elem) };
+  return type.name === "bpchar" && !type.width ? { ...type, name: "text" } : type;
 }
 
 export function change(schema: Schema, verb: Verb, table: string, row: object): Change {
@@ -42,7 +50,9 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   const columns = [...given.keys()];
   const others = columns.filter((column) => !key.includes(column));
   const json = others.filter((column) => target.type(column).kind === "json");
-  const texts = new Map(columns.map((c) => [c, toText(target.type(c), writtenLiteral(target.type(c), given.get(c)))]));
+  const texts = new Map(
+    columns.map((c) => [c, toText(writtenAs(target.type(c)), writtenLiteral(target.type(c), given.get(c)))]),
+  );
   const findable = key.every((column) => given.has(column) && !/json|array/.test(target.type(column).kind));
 
   let parameters = new Parameters();

@@ -128,7 +128,11 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const tests = [this.#condition(query.where ?? true, rows), this.#condition(this.#cursor(query, rows), rows, true)];
+    const order = totalOrder(query.order, rows.table.key).map(([column]) => column);
+    const tests = [
+      this.#condition(query.where ?? true, rows, false, order),
+      this.#condition(this.#cursor(query, rows), rows, true),
+    ];
     return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
   }
 
@@ -178,9 +182,10 @@ class Compiler {
     );
   }
 
-  #condition(condition: ConditionAst, rows: Source, ofCursor = false, tied = false): string {
+  /** `tied` is a column on which the rows tie that the condition matters for. The next in the `order` breaks those ties. */
+  #condition(condition: ConditionAst, rows: Source, ofCursor = false, order: string[] = [], tied?: unknown): string {
     const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
-      `(${parts.map((part) => this.#condition(part, rows, ofCursor, tied || isAmongTies(condition))).join(word) || ifNone})`;
+      `(${parts.map((part) => this.#condition(part, rows, ofCursor, order, tiedOn(condition) ?? tied)).join(word) || ifNone})`;
     if (typeof condition === "boolean") return String(condition);
     if ("and" in condition) return joined(condition.and, " AND ", "true");
     if ("or" in condition) return joined(condition.or, " OR ", "false");
@@ -194,7 +199,7 @@ class Compiler {
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
     const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
-    const breaksTies = ofCursor || (tied && test === "<=" && rows.table.key.includes(column));
+    const breaksTies = ofCursor || (test === "<=" && tied && order[order.indexOf(column) - 1] === tied);
     if (!breaksTies && /[<>]/.test(test) && column === subject) checkOrder(column, checked);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
     const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
@@ -312,10 +317,10 @@ class Compiler {
   }
 }
 
-/** Whether it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
-function isAmongTies(condition: ConditionAst): boolean {
-  if (typeof condition !== "object" || !("or" in condition)) return false;
-  return condition.or.length === 2 && Array.isArray(condition.or[0]) && condition.or[0][1] === "is not";
+/** The column, if it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
+function tiedOn(condition: ConditionAst): unknown {
+  const parts = typeof condition === "object" && "or" in condition ? condition.or : [];
+  return parts.length === 2 && Array.isArray(parts[0]) && parts[0][1] === "is not" ? parts[0][0] : undefined;
 }
 
 /** Throws unless the column has an order, and that order is Postgres's or the one that the configuration asks for. */

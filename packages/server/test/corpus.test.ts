@@ -157,6 +157,8 @@ test("an order of text that Levada cannot match is refused, but it may break tie
   expect(sql({ order: [["code", "asc"]] })).toThrow("text_order");
   expect(sql({ where: ["code", "<=", "B"] })).toThrow("text_order");
   expect(sql({ after: { code: "B" } })).toThrow("text_order");
+  const likeAPage = queries(schema).band.where((c) => c.or(c.test("n", "is not", 1), c.test("code", "<=", "B")));
+  expect(sql(likeAPage.ast)).toThrow("text_order");
   expect(sql({ aggregate: ["max", "code"] })).toThrow("text_order");
   expect(sql({ aggregate: ["count"], group: ["code"] })).not.toThrow();
   const byN = queries(schema).band.orderBy("n");

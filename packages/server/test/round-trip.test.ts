@@ -13,14 +13,15 @@ const numbers = `"id": 1234567890123456789, "rate": 0.12345678901234567891, "pri
 const sql = String.raw`
   CREATE DOMAIN notes AS jsonb;
   CREATE TABLE doc (id int PRIMARY KEY, title text NOT NULL DEFAULT 'old', meta jsonb, needed jsonb NOT NULL DEFAULT 'null',
-    raw json, ratio float8, ratios float8[], bounded int[], grid jsonb[], raws json[], padded bpchar, notes notes);
+    raw json, ratio float8, ratios float8[], bounded int[], grid jsonb[], raws json[], padded bpchar, notes notes,
+    paddings bpchar[]);
   INSERT INTO doc (id, meta, raw, notes) VALUES
     (1, '{${numbers}, "lines": [{"at": 1.50}, {"at": 2.50}]}', '{"b": -0, "2": 1E2, ${numbers}}', '[1.0]'),
     (2, 'null', ' null', 'null'),
     (3, NULL, NULL, NULL),
     (4, '12345678901234567890', '{"a":1,  "a":"\u0000\u00e9"}', '"x"'),
     (5, '{"$json": "1"}', '{"$number":"12345678901234567890"}', '{"__proto__": 1.0, "toJSON": 1}');
-  UPDATE doc SET ratio = '-0', ratios = '{-0,NaN}', bounded = '[0:1]={1,2}', padded = 'a  ',
+  UPDATE doc SET ratio = '-0', ratios = '{-0,NaN}', bounded = '[0:1]={1,2}', padded = 'a  ', paddings = '{"b "}',
     grid = '{{1.0,"null"},{NULL,12345678901234567890}}', raws = ARRAY['{"b": 1,  "1": 2}'::json, 'null'] WHERE id = 1;`;
 
 async function start() {
@@ -37,7 +38,7 @@ async function start() {
   const server = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
-  const all = "meta, needed, raw, ratio, ratios, bounded, grid, raws, format('%s|', padded), notes";
+  const all = "meta, needed, raw, ratio, ratios, bounded, grid, raws, format('%s|', padded), notes, paddings";
   const stored = (columns = all) => rig.saved(`SELECT ROW(${columns})::text FROM doc ORDER BY id`);
   return { ...world, client: world.connect({ mutators }), doc, stored, all };
 }
@@ -137,4 +138,14 @@ test("an operand that merely has a field called auth is not taken for a claim", 
     expect(await answerOrRefusal(client, query.local())).toEqual([]);
     expect(() => select(schema, query.ast, { sub: 1 })).toThrow("needs a string");
   }
+});
+
+test("a bpchar without a length is saved with the trailing spaces that it is given", async () => {
+  const { client, stored } = await start();
+  const row = (id: number) => ({ id, padded: "a ", paddings: ["b  "] });
+  await saved(client.update("doc", row(2)));
+  await saved(client.mutate.save({ verb: "update", row: row(1) }));
+  const [first, second] = await stored("concat(padded, paddings)");
+  expect(JSON.stringify(first)).toMatch(/a \{\W+b  \W+\}/);
+  expect(second).toEqual(first);
 });

@@ -23,10 +23,11 @@ function unpack(packed: string): string {
 
 const [runs, accents, spelled] = packedTable.map(unpack) as [string, string, string];
 const starts = Array.from(runs, (c) => c.codePointAt(0)!);
-const spellings = new Map(spelled.split("|").map((spelling) => [spelling[0], spelling.slice(1)]));
+const spellings = new Map(spelled.split("|").map(([c, ...parts]) => [c, parts.join("")]));
 
 /** The characters that have the same case and decomposition in all recent versions of Unicode. */
-const isStable = (c: string) => !/[\u1c80-\u1c8f\u2c00-\u2fff\u32ff-\uabff\ud7a4-\uf8ff\ufff0-\uffff]/.test(c);
+const isStable = (c: string) =>
+  /[\0-\u1c7f\u1c90-\u2bff\u3000-\u32fe\uac00-\ud7a3\uf900-\uffef\u{1d400}-\u{1d7ff}\u{1f110}-\u{1f14f}]/u.test(c);
 
 /** What a character adds to each level of a key. */
 type Weights = readonly [letters: string, accents: string, cases: string];
@@ -55,8 +56,8 @@ export function collationKey(text: Bytes): string {
   let key = keys.get(text);
   if (key !== undefined) return key;
   const levels: string[][] = [[], [], []];
-  // Thai writes some vowels before the consonant that they are sorted after.
-  for (const c of toText(text).replace(/([\u0e40-\u0e44])([\u0e01-\u0e2e])/g, "$2$1")) {
+  // Thai and Lao write some vowels before the consonant that they are sorted after.
+  for (const c of toText(text).replace(/([\u0e40-\u0e44\u0ec0-\u0ec4])([\u0e01-\u0e2e\u0e81-\u0eae])/g, "$2$1")) {
     if (!weights.has(c)) weights.set(c, spell(c, false));
     for (const element of weights.get(c)!) element.forEach((weight, level) => levels[level]!.push(weight));
   }
@@ -64,6 +65,7 @@ export function collationKey(text: Bytes): string {
     keys.clear();
     cached = 0;
   }
-  keys.set(text, (key = [...levels.map((level) => level.join("")), text].join("\0")));
+  const tie = /[^\t-\r -~]/.test(text) ? text : ""; // plain ASCII comes before any other text that it ties with
+  keys.set(text, (key = [...levels.map((level) => level.join("")), tie].join("\0")));
   return key;
 }
