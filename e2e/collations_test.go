@@ -170,3 +170,21 @@ func TestAnIlikeOfAnotherCollationDoesNotLiftARule(t *testing.T) {
 	u.agree(u.complete(`{"from": "word", "where": ["icu", "ilike", "école"], "related": {"twins": {"from": "twin", "on": {"bytes": "icu"}}}}`, nil),
 		`SELECT icu, array(SELECT twin FROM twin WHERE bytes = icu AND bytes ILIKE 'école') AS twins FROM word ORDER BY icu`)
 }
+
+// initdb makes such a database under the locale C, unless it is given an encoding.
+func TestAPatternCountsBytesInADatabaseWithoutAnEncoding(t *testing.T) {
+	t.Parallel()
+	w := startInDatabase(t, openTables(`CREATE TABLE word (id serial PRIMARY KEY, plain text, padded char(6), doc jsonb);
+		INSERT INTO word (plain, padded, doc) SELECT w, w, jsonb_build_object('a', w)
+		FROM unnest(ARRAY['cafe', 'café', 'CAFÉ', 'Café', 'cafés']) w`, "word"),
+		"", "LOCALE_PROVIDER libc LOCALE 'C' ENCODING 'SQL_ASCII'", true)
+	u := w.connect(1, client.Options{})
+	for subject, sql := range map[string]string{`"plain"`: "plain", `"padded"`: "padded", `["doc", "a"]`: "doc ->> 'a'"} {
+		for _, test := range []string{"like", "ilike"} {
+			for _, pattern := range []string{"caf_", "caf__", "café%", "café ", "______"} {
+				u.agree(u.open(fmt.Sprintf(`{"from": "word", "where": [%s, %q, %q], "select": ["id"]}`, subject, test, pattern), nil),
+					fmt.Sprintf("SELECT id FROM word WHERE %s %s '%s' ORDER BY id", sql, test, pattern))
+			}
+		}
+	}
+}

@@ -11,3 +11,5 @@ A join no longer carries an `ilike` over to a column that lowercases otherwise. 
 **Tests.** `TestIlikeGoesByTheColumnsCollation`, `TestEveryCollationOfPostgresIsMatchedOrRefused`, and `like.txt` in the corpus. The oracle's three types of text now have one mapping each, and its SQL is a plain `ILIKE`.
 
 **Cost.** Under `C` and ICU, a node scans each text once more, to see whether the simple mapping will do, and copies the texts for which it will not. We did not measure that.
+
+**Siblings.** [Q40](bug-Q40-patterns-in-a-database-without-an-encoding.md) is fixed, and [Q41](bug-Q41-ilike-and-versions-of-unicode.md) is open.

@@ -135,7 +135,7 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 			return false
 		}
 	}
-	if op.ignoresCase() {
+	if op >= Like && op <= NotILike {
 		t = &row.Type{Kind: row.Text, Lower: lower}
 	}
 	return test.testCell(t, cell, nil, steps)

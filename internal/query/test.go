@@ -109,11 +109,29 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
 	}
 	steps.Left -= t.Width / 8
+	if t.Lower == row.FoldBytes {
+		cell, value = bytewise(cell, steps), bytewise(value, steps)
+	}
 	text, pattern, fold := t.ForLike(cell), t.Fold.Apply(value), false
 	if c.Op.ignoresCase() && t.Fold == "" {
 		text, pattern, fold = lowered(t.IgnoringCase(), text, pattern, steps)
 	}
 	return like(text, pattern, fold, steps) == (c.Op == Like || c.Op == ILike)
+}
+
+// bytewise makes each byte of a text one character. Those beyond ASCII become private ones, which have no case.
+func bytewise(text row.Cell, steps *Steps) row.Cell {
+	const privateUse = 0xe000
+	steps.Left -= len(text)
+	spread := make(row.Cell, 0, len(text))
+	for _, b := range text {
+		if b < utf8.RuneSelf {
+			spread = append(spread, b)
+		} else {
+			spread = utf8.AppendRune(spread, privateUse+rune(b))
+		}
+	}
+	return spread
 }
 
 // lowered prepares the two sides of an ilike. The function like can apply Unicode's simple mapping as it goes, so they

@@ -22,6 +22,7 @@ const (
 	FoldASCII  Fold = "ascii"  // only A to Z: the locale C
 	FoldSimple Fold = "simple" // Unicode's mapping of single characters: the C library's UTF-8 locales
 	FoldFull   Fold = "full"   // Unicode's full mapping, with a dot kept on İ and a final sigma: ICU
+	FoldBytes  Fold = "bytes"  // only A to Z, and to a pattern each byte is a character: SQL_ASCII; only for Type.Lower
 	FoldOther  Fold = "other"  // a way that Levada does not have, such as Turkish; only for Type.Lower
 )
 

@@ -61,7 +61,9 @@ func (l locale) lower() row.Fold {
 		return row.FoldOther
 	case l.Provider == providerICU, l.Provider == providerBuiltin && l.Letters == "PG_UNICODE_FAST":
 		return row.FoldFull
-	case l.Letters == "C" || l.Letters == "POSIX" || l.Encoding == "SQL_ASCII":
+	case l.Encoding == "SQL_ASCII":
+		return row.FoldBytes
+	case l.Letters == "C" || l.Letters == "POSIX":
 		return row.FoldASCII
 	}
 	return ""

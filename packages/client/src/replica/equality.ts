@@ -8,7 +8,7 @@ export function lowerCase(way: string | undefined, text: string): string {
     const [plain, kept] = way.split(" ");
     return text.replace(new RegExp(`[^${kept}]+`, "gu"), (part) => lowerCase(plain, part));
   }
-  if (way === "ascii") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
+  if (way === "ascii" || way === "bytes") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
   return way ? (way === "simple" ? text.replaceAll("İ", "i").replaceAll("Σ", "σ") : text).toLowerCase() : text;
 }
 

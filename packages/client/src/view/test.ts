@@ -49,9 +49,10 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
     case "like":
     case "ilike": {
       const way = type.fold ?? (test === "ilike" ? (type.lower ?? "simple") : undefined);
-      const matches = like(lowerCase(way, toText(value as string)));
+      const read = (bytes: string) => lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
+      const matches = like(read(value as string));
       return (cell) => {
-        const text = lowerCase(way, toText(cell as string));
+        const text = read(cell as string);
         return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
       };
     }
