@@ -69,15 +69,40 @@ func (h *attackerSocket) write(id uint64, ops []string) error {
 	return h.conn.Write(h.ctx, websocket.MessageText, []byte(text))
 }
 
-// timeSave returns how long a write took to be saved, or about the limit if it was not saved by then.
-func (u *user) timeSave(limit time.Duration, ops ...client.Op) time.Duration {
-	ctx, cancel := context.WithTimeout(u.world.Context(), limit)
-	defer cancel()
+// timeOnIdleMachine returns about how long it would take until done is closed, on a machine with nothing else to do.
+// Its clock runs only while this goroutine has a core, and while Postgres and the nodes answer, so other load
+// does not make it long.
+func (w *world) timeOnIdleMachine(done <-chan struct{}) (took time.Duration) {
+	const longestStep, probeEvery = time.Millisecond, 50 * time.Millisecond
 	began := time.Now()
-	if err := u.write(ops...).Wait(ctx); err != nil && ctx.Err() == nil {
-		u.world.Fatalf("an honest write failed: %v", err)
+	for time.Since(began) < patience {
+		for last, until := time.Now(), took+probeEvery; took < until; {
+			select {
+			case <-done:
+				return took
+			default:
+			}
+			now := time.Now()
+			took, last = took+min(now.Sub(last), longestStep), now
+		}
+		w.value("SELECT 1")
+		w.stat("connections")
 	}
-	return time.Since(began).Round(time.Millisecond)
+	w.Fatalf("gave up waiting after %v", patience)
+	return took
+}
+
+// saveOnIdleMachine saves a write, and returns how long that took by timeOnIdleMachine.
+func (u *user) saveOnIdleMachine(ops ...client.Op) time.Duration {
+	write, ctx, done := u.write(ops...), u.world.ctx(), make(chan struct{})
+	var err error
+	go func() {
+		defer close(done)
+		err = write.Wait(ctx)
+	}()
+	took := u.world.timeOnIdleMachine(done)
+	u.world.must(err)
+	return took.Round(time.Millisecond)
 }
 
 // nodeStatusMiB returns a figure of the node's /proc/PID/status, such as RssAnon.

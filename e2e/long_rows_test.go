@@ -14,7 +14,7 @@ import (
 // One user stores 15 entries of 1 MB, and then changes their stars, in writes of 700 bytes.
 func TestSmallUpdatesOfLongRowsWaitForTheirUsersQuota(t *testing.T) {
 	t.Parallel()
-	const rows, sockets = 15, 8
+	const rows, sockets, attack = 15, 8, 30 * time.Second
 	w := start(t, privateEntries, devcluster.Options{})
 	honest := w.connect(1, client.Options{})
 	honest.complete(ownEntries, nil)
@@ -46,12 +46,17 @@ func TestSmallUpdatesOfLongRowsWaitForTheirUsersQuota(t *testing.T) {
 			h.conn.CloseNow()
 		}()
 	}
-	w.until("the attacker's writes have to wait", func() bool { return w.stat("writes_paced") > 0 })
-	for n := range 10 {
-		honest.save(star(2 + n))
+	honestWrites := 2
+	for end := time.Now().Add(attack); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		honestWrites++
+		if took := honest.saveOnIdleMachine(star(honestWrites)); took > 3*time.Second {
+			t.Fatalf("one user's small writes kept another user's commit from its client for %v", took)
+		}
 	}
+	w.until("the attacker's writes have to wait", func() bool { return w.stat("writes_paced") > 0 })
+	honest.untilVisible()
 	// Its quota is 64 MiB and then 1 MiB a second, and the writes that were running when that was spent come on top.
-	saved, _ := strconv.Atoi(w.value("SELECT sum(last) - $1 FROM levada.ledger", rows+12))
+	saved, _ := strconv.Atoi(w.value("SELECT sum(last) - $1 FROM levada.ledger", rows+honestWrites))
 	if most := (64+int(time.Since(began).Seconds()))/(rows-1) + sockets + 1; saved > most {
 		t.Errorf("one user made every node copy its long rows %d times, where its quota allows %d", saved, most)
 	}

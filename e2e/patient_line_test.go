@@ -30,9 +30,7 @@ func TestDeadlockingWritesHoldUpNoOtherUser(t *testing.T) {
 		for id := 1; len(ids) < 60; id += 4 {
 			ids = append(ids, id)
 		}
-		began := time.Now()
-		w.must(honest.write(touch(ids...)...).Wait(w.ctx()))
-		return time.Since(began)
+		return honest.saveOnIdleMachine(touch(ids...)...)
 	}
 	bulk()
 	alone := bulk()

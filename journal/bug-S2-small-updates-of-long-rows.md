@@ -6,7 +6,7 @@
 
 **Fix.** The rows that a write leaves behind count against a quota of its user, of 64 MiB and then 1 MiB a second (`runPaced` in internal/write). This was done before the test was adopted.
 
-**Test.** `TestSmallUpdatesOfLongRowsWaitForTheirUsersQuota` makes the attack on a real node, and counts the writes that get through. The first form of the test timed the other user instead.
-It failed at b9051ec, and now gives at most 0.2 s.
+**Test.** `TestSmallUpdatesOfLongRowsWaitForTheirUsersQuota` makes the attack on a real node for 30 s, counts the writes that get through, and allows each write of the other user 3 s by a clock of its own.
+It failed at b9051ec. That clock (`timeOnIdleMachine`) runs only while the test has a core and the servers answer, so a loaded machine cannot fail it. Without the quota it shows 11 s.
 
 **Cost.** A user who keeps changing long rows waits. What a mutator writes is not counted, as docs/security.md says.

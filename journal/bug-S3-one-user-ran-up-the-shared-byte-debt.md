@@ -9,6 +9,6 @@ This was done before the test was adopted.
 
 The rate of writes had the same flaw: one write of many operations put it seconds in debt, which every other busy writer waited out. A user now borrows 300 ms of a pool at a time (`TestALongWriteDelaysOtherWritersOnlyBriefly`).
 
-**Test.** `TestOneUsersByteDebtIsItsOwn`, which failed at b9051ec, and `TestAUserWhoHangsUpLeavesNoDebtInThePool`.
+**Test.** `TestOneUsersByteDebtIsItsOwn`, which failed at b9051ec, and `TestAUserWhoHangsUpLeavesNoDebtInThePool`. The first allows the honest writes 5 s by `timeOnIdleMachine`, which does not count time that other load takes.
 
 **Cost.** None that was measured.

@@ -6,6 +6,6 @@
 
 **Fix.** Every attempt first takes one of its user's turns, for Postgres and for the mutator backend alike (`places` in internal/write). This was done before the test was adopted.
 
-**Test.** `TestDeadlockingWritesHoldUpNoOtherUser` fails only if the quickest of three such writes takes over 3 s. It failed at b9051ec.
+**Test.** `TestDeadlockingWritesHoldUpNoOtherUser` fails only if the quickest of three such writes takes over 3 s by `timeOnIdleMachine`, which does not count time that other load takes. It failed at b9051ec.
 
 **Cost.** One user's long writes run fewer at a time.
