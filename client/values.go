@@ -14,8 +14,9 @@ import (
 
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
 // bytea, a time.Duration is a time of day, and floats may be NaN or infinite. Give a date as "2026-01-31".
-// A json.RawMessage is written to a JSON column exactly as it is, so its null is JSON's. SQL's NULL is nil.
-// But a row of several values that are all json.RawMessage is taken for literals, as Row.MarshalJSON gives them.
+// A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
+// Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
+// as it is, and is otherwise SQL's NULL.
 type Values map[string]any
 
 func (v Values) literals() (replica.Values, error) {
@@ -30,17 +31,18 @@ func (v Values) literals() (replica.Values, error) {
 	return literals, nil
 }
 
-// written is literals for the columns of a write.
-func (v Values) written() (replica.Values, error) {
-	exact, allRaw := make(Values, len(v)), len(v) > 1
+// JSONNull returns a JSON null that is written as such, also where the column had SQL's NULL. Row.Get gives the same.
+func JSONNull() json.RawMessage { return replica.JSONNull() }
+
+// written is literals for the columns of a write. It reports whether one is a null that could be JSON's or SQL's.
+func (v Values) written() (literals replica.Values, unsure bool, err error) {
+	exact := make(Values, len(v))
 	for name, value := range v {
-		_, raw := value.(json.RawMessage)
-		exact[name], allRaw = spelled(value), allRaw && raw
+		raw, _ := value.(json.RawMessage)
+		exact[name], unsure = spelled(value), unsure || string(raw) == "null" && !replica.IsJSONNull(raw)
 	}
-	if allRaw { // even its key, so each null may be an SQL NULL that the row was read with
-		return v.literals()
-	}
-	return exact.literals()
+	literals, err = exact.literals()
+	return literals, unsure, err
 }
 
 // spelled puts JSON in the form {"$json": TEXT} where it would otherwise be stored as something else.
@@ -51,7 +53,7 @@ func spelled(value any) any {
 	}
 	text := exactText(value)
 	raw, _ := value.(json.RawMessage)
-	if _, lookalike := row.SpelledJSON(sent); lookalike || string(raw) == "null" || !bytes.Equal(text, sent) {
+	if _, lookalike := row.SpelledJSON(sent); lookalike || replica.IsJSONNull(raw) || !bytes.Equal(text, sent) {
 		return map[string]string{"$json": string(text)}
 	}
 	return json.RawMessage(sent)

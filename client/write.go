@@ -72,7 +72,7 @@ func RawOp(op protocol.Op) Op { return Op{op: op} }
 
 func newOp(op protocol.Op, row Values) Op {
 	var err error
-	op.Row, err = row.written()
+	op.Row, op.Keep, err = row.written()
 	return Op{op, err}
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"maps"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -12,10 +13,11 @@ import (
 var oddValues = app{
 	ddl: `
 CREATE TABLE doc (id int PRIMARY KEY, n int, meta jsonb, needed jsonb NOT NULL DEFAULT 'null', raw json, ratio float8,
-  bounded int[], grid jsonb[], raws json[], padded bpchar);
+  bounded int[], grid jsonb[], raws json[], padded bpchar, pads bpchar[]);
 INSERT INTO doc (id, meta, raw) VALUES (1, '{"id": 1234567890123456789, "price": 19.90}', '{"b": "<",  "a": 1E2}'),
   (2, 'null', ' null'), (3, NULL, NULL), (4, '{"$json": "1"}', '{"$json":"1"}');
 UPDATE doc SET ratio = '-0', bounded = '[0:1]={1,2}', grid = '{{1.0,"null"},{NULL,2}}', padded = 'a  ',
+  pads = '{"a  ",b}',
   raws = ARRAY['{"b": "\u0000"}'::json] WHERE id = 1;`,
 	config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": true, "write": true}}}`,
 }
@@ -43,13 +45,65 @@ func TestARowThatIsSavedBackKeepsEveryValue(t *testing.T) {
 		t.Errorf("the rows were\n%s\nand are\n%s", before, after)
 	}
 
-	null := json.RawMessage("null")
+	for _, row := range result.Rows[1:] { // a copy keeps both kinds of null
+		u.save(client.Insert("doc", client.Values{"id": 10 + row.Get("id").(int64), "meta": row.Get("meta")}))
+	}
+	if n := w.value("SELECT count(*) FROM doc a JOIN doc b ON b.id = a.id + 10 AND a.meta IS NOT DISTINCT FROM b.meta"); n != "3" {
+		t.Errorf("of 3 copies, %s are as their rows", n)
+	}
+
+	null := client.JSONNull()
 	u.save(client.Update("doc", client.Values{"id": 2, "meta": nil, "raw": json.RawMessage(nil)}),
 		client.Update("doc", client.Values{"id": 3, "n": null, "meta": null, "bounded": json.RawMessage("[1, 2]"),
 			"raw": []any{json.RawMessage(`{"a": 1}`), null}}))
 	got := w.value("(SELECT string_agg(format('%s|%s|%s|%s', n, meta, bounded, raw), ' ' ORDER BY id) FROM doc WHERE id IN (2, 3))")
 	if want := `||| |null|{1,2}|[{"a": 1},null]`; got != want {
 		t.Errorf("Postgres has %s, want %s", got, want)
+	}
+}
+
+// An app unmarshals a row's JSON, and changes one value. Such a null may be JSON's or SQL's.
+func TestARowThatHasBeenThroughJSONKeepsEveryValue(t *testing.T) {
+	t.Parallel()
+	w := start(t, oddValues, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	const stored = "(SELECT string_agg(doc::text, ' ' ORDER BY id) FROM doc)"
+	before := w.value(stored)
+	rows := u.complete(`{"from": "doc"}`, nil).Result().Rows
+	for _, changed := range []client.Values{{}, {"n": nil}} {
+		for _, row := range rows {
+			var fields map[string]json.RawMessage
+			text, _ := row.MarshalJSON()
+			w.must(json.Unmarshal(text, &fields))
+			values := client.Values{}
+			for column, field := range fields {
+				values[column] = field
+			}
+			maps.Copy(values, changed)
+			u.save(client.Update("doc", values))
+		}
+		if after := w.value(stored); after != before {
+			t.Fatalf("with %v, the rows were\n%s\nand are\n%s", changed, before, after)
+		}
+	}
+}
+
+func TestColumnsThatMayNotChangeCanBeGivenAsTheyWereRead(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{ddl: oddValues.ddl, config: `{"tables": {"doc": {}},
+"rules": {"doc": {"read": true, "write": true, "insert": false, "update": {"columns": ["n"]}}}}`}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, row := range u.complete(`{"from": "doc"}`, nil).Result().Rows {
+		values := client.Values{}
+		for _, column := range row.Columns() {
+			values[column] = row.Get(column)
+		}
+		values["n"] = 1
+		u.save(client.Update("doc", values))
+	}
+	u.save(client.Update("doc", client.Values{"id": 2, "n": 2, "meta": json.RawMessage("null")}))
+	for column, value := range map[string]any{"meta": json.RawMessage("null"), "bounded": []any{1, 3}, "grid": nil, "raw": 1} {
+		u.refuse(protocol.Forbidden, column, client.Update("doc", client.Values{"id": 1, "n": 3, column: value}))
 	}
 }
 

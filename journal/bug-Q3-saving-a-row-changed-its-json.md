@@ -18,7 +18,17 @@ A `json` column lost its order and white space, an array its bounds, a `jsonb[]`
 
 **What failed.** Leaving unchanged columns out of an update would make a write depend on what the device happened to hold: setting a value back to the one shown would not undo another user's change.
 Taking `null` for JSON's in a `NOT NULL` column changed SQL's NULLs when the app's schema did not say that the column may have them.
-Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a row that had been through `Row.MarshalJSON`, so a row of nothing but such literals keeps its old meaning.
+Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a row that had been through `Row.MarshalJSON`. Exempting rows of nothing but such values was not enough, since one changed value ended the exemption.
 
-**What is left.** A device that no longer knows the row, or inserts a copy of it, writes SQL's NULL for a JSON `null`, and may write `19.90` as `19.9`. A float's `-0` is `0` in a mutator's arguments.
-No digit is lost in any of these.
+**What a second look found.** Each of these has a test in `round-trip.test.ts` or `e2e/round_trip_test.go` that failed before.
+
+- A device that did not know the row, as after server rendering, still wrote SQL's NULL over a JSON `null`, and `19.9` over `19.90`. Its operation now says `keep`, and the node leaves a stored value that reads the same.
+- In Go, a row that had been through `Row.MarshalJSON` lost its JSON `null`s, or with one changed value its SQL NULLs. Such a `null` now says `keep`. The one that `Row.Get` or `JSONNull` gives is known to be JSON's.
+- A row could not be saved back if a column that the user may not change had bounds, a JSON `null`, or `json` that `jsonb` refuses. The check now looks at what an update would store.
+- A stored object `{"$number": "DIGITS"}` became a number when it was copied, and a long number that moved to its place became an object. Such a field is now read with a further `$`.
+- A user who stored deeply nested `json` made every later write to that column throw.
+- An array of `bpchar` lost its trailing spaces.
+
+These add 0.1 KB to the bundle. Reading JSON that is full of numbers such as `1.0` takes about 0.5 s for each MB, where `JSON.parse` takes 0.02 s.
+
+**What is left.** [Copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md) and [arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md). A mutator's arguments are JSON, so they have no `-0`, `NaN` or infinity. No digit is lost in any of these.

@@ -8,7 +8,7 @@
 The Go client does not reuse such an answer, since the node can settle it without sending a row.
 
 **Tests.** `packages/client/test/shown-aggregates.test.ts` has the case, and a random test that compares what two clients show with Postgres: one that holds every row, while its writes are pending and after, and one that holds only what its queries bring.
-It covers every aggregate, groups, limits, nested and many-to-many parents, and joins of up to three columns in every order. It fails without this fix, and without that of [Q2](bug-Q2-aggregate-over-a-composite-key.md).
+It covers every aggregate, groups, limits, capped counts, `exists`, column families, nested and many-to-many parents, and joins of up to three columns in every order. It fails without this fix, and without that of [Q2](bug-Q2-aggregate-over-a-composite-key.md).
 For Go there is `TestAParentThatAPendingWriteBringsInIsCountedFromTheHeldRows`.
 
 **Cost.** While such a parent is shown, each patch makes the client run the levels above the aggregate once more.

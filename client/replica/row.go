@@ -97,6 +97,18 @@ func (r Row) Get(column string) any {
 // unix2000 is where Postgres starts counting time.
 const unix2000 = 946_684_800
 
+// markedNull is a JSON null, and a mark that lies beyond the end of its slice. So it reads as any other null, but can be
+// told from one that json.Unmarshal has made, which may stand for SQL's NULL.
+const markedNull = "null\xffjson"
+
+// JSONNull returns a null that is known to be JSON's.
+func JSONNull() json.RawMessage { return json.RawMessage(markedNull)[:len("null")] }
+
+// IsJSONNull reports whether JSONNull has made a value.
+func IsJSONNull(raw json.RawMessage) bool {
+	return string(raw) == "null" && bytes.HasPrefix(raw[:cap(raw)], []byte(markedNull))
+}
+
 func value(t *row.Type, c row.Cell) any {
 	if c == nil {
 		return nil
@@ -115,6 +127,9 @@ func value(t *row.Type, c row.Cell) any {
 	case row.Time:
 		return time.Duration(c.Int()) * time.Microsecond
 	case row.JSON:
+		if string(c) == "null" {
+			return JSONNull()
+		}
 		return json.RawMessage(bytes.Clone(c))
 	case row.Bytes:
 		return bytes.Clone([]byte(c))

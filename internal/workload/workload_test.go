@@ -135,7 +135,7 @@ func TestClientWrites(t *testing.T) {
 	params := Values{"shop": []byte(`"a"`), "order": []byte("1.5")}
 	first, second := w.ClientWrites[0].Make(random, now, params, nil), w.ClientWrites[0].Make(random, now, params, nil)
 	if id := string(first[0].Row["id"]); id != string(first[1].Row["id"]) || id == string(second[0].Row["id"]) {
-		t.Errorf("a new id is drawn once for each write, but got %s and %s", first, second)
+		t.Errorf("a new id is drawn once for each write, but got %v and %v", first, second)
 	}
 	row := w.ClientWrites[1].Make(random, now, params, nil)[0].Row
 	for column, want := range map[string]string{

@@ -5,6 +5,7 @@ import "github.com/levada-sync/levada/internal/row"
 // assigned is what an update stores in a given column. A stored value can have more to it than clients read or can
 // write: an array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without
 // a length. Such a value stays if it reads as the given one, so that saving a row back does not change it.
+// If the operation says "keep", so does a JSON null, and a jsonb that is only spelled differently.
 // packages/server/src/change.ts has the same for mutators.
 func (b *opBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
@@ -12,6 +13,11 @@ func (b *opBuilder) assigned(column int) string {
 	switch t := b.table.Type(column); {
 	case t.Name == "bpchar" && t.Width == 0:
 		same = "to_jsonb(" + stored + "::text) = to_jsonb(" + given + ")" // only the cast drops spaces
+	case t.Kind == row.JSON && b.keep:
+		same = given + " IS NULL AND " + stored + "::text ~ '^[[:space:]]*null'"
+		if t.Name == "jsonb" {
+			same += " OR " + stored + " = " + given
+		}
 	case t.Kind != row.Array:
 		return given
 	case t.Elem.Kind != row.JSON:

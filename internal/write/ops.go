@@ -47,6 +47,7 @@ type operation struct {
 	table   *row.Table
 	columns []int    // those given, ascending
 	values  [][]byte // for each of columns
+	keep    bool     // as in protocol.Op
 
 	generated  *generatedID // of an insert; its column is not among those given
 	references []int        // the given columns whose values are temporary ids of earlier operations
@@ -99,7 +100,7 @@ func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 	bad := func(format string, args ...any) (*operation, *protocol.Error) {
 		return nil, rejectOp(number, protocol.BadWrite, format, args...)
 	}
-	o, name, verbs := &operation{number: number}, "", 0
+	o, name, verbs := &operation{number: number, keep: op.Keep}, "", 0
 	for v, table := range [...]string{insert: op.Insert, update: op.Update, upsert: op.Upsert, remove: op.Delete} {
 		if table != "" {
 			o.verb, name, verbs = verb(v), table, verbs+1
@@ -391,13 +392,15 @@ func (b *opBuilder) refuseFixed() {
 
 // differs returns the test of whether the row r has another value in a column than the given one.
 func (b *opBuilder) differs(column int) string {
-	b.value(column)
-	was, now := b.row.exact(column), subject{table: b.table, values: b.given}.exact(column)
+	assigned := make([]string, len(b.given))
+	assigned[column] = b.assigned(column)
+	was, now := b.row.exact(column), subject{table: b.table, values: assigned}.exact(column)
 	switch t := b.table.Type(column); {
 	case t.Kind == row.Other: // it may have no equality, or one that is not in the search path
 		was, now = was+"::text", now+"::text"
-	case !t.Ordered(): // json has no equality, in an array or alone
-		was, now = "to_jsonb("+was+")", "to_jsonb("+now+")"
+	case !t.Ordered(): // json has no equality, in an array or alone, and jsonb refuses some of what it takes
+		return "CASE WHEN " + was + "::text = " + now + "::text THEN false" +
+			" ELSE to_jsonb(" + was + ") IS DISTINCT FROM to_jsonb(" + now + ") END"
 	}
 	return was + " IS DISTINCT FROM " + now
 }

@@ -19,6 +19,8 @@ type Verb = keyof RowWriter<Schema>;
 export type Op = { readonly [verb in Verb]?: string } & {
   readonly row: Record<string, Json>;
   readonly serial?: string;
+  /** It replaces JSON whose text the device does not know. If that reads the same, the node is to leave it. */
+  readonly keep?: boolean;
 };
 
 export interface WriteBody {
@@ -38,7 +40,7 @@ export interface WriteBody {
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
   mutator
     ? { mutator, args: decodeArgs(args) }
-    : { ops: ops?.map((op) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
+    : { ops: ops?.map(({ keep: _keep, ...op }) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
 
 /** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
 export function nameOf({ ops = [], mutator }: WriteContents): string {
@@ -102,15 +104,18 @@ export function rowWriter<Returns>(
           (name !== "delete" || key?.includes(column))
         );
       });
+      let keep: object | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
           const type = own(columns, column);
-          const before = type?.kind === "json" ? textBefore(replica, table, row, column) : undefined;
+          if (type?.kind !== "json") return [column, writtenLiteral(type, value)];
+          const before = textBefore(replica, table, row, column);
+          if (!before && name !== "insert") keep = { keep: true };
           return [column, writtenLiteral(type, value, before)];
         }),
       );
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
-      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals };
+      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, ...keep };
       return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
     });
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };

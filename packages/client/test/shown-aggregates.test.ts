@@ -1,7 +1,7 @@
 /** What an app is shown of aggregates, judged by Postgres. LEVADA_SEEDS makes the random run longer. */
 import { expect, test } from "vitest";
 import { avg, count } from "../src/aggregates.ts";
-import type { QueryAst } from "../src/ast.ts";
+import type { ConditionAst, QueryAst } from "../src/ast.ts";
 import { average } from "../src/view/aggregate.ts";
 import { seeded } from "./engine.ts";
 import { tokenFor } from "./rig.ts";
@@ -18,6 +18,16 @@ const sql = `
   ${orders.map((name) => `CREATE TABLE ${name} (id int PRIMARY KEY, ${[...name].map((c) => `${c} int`)}, kind int, n int, price numeric(6, 2), big int8);`).join("")}
   INSERT INTO board VALUES (0), (1);`;
 
+/** Half of the child tables have columns in families of their own. */
+const families = [{ columns: ["price", "kind"] }, { columns: ["n"] }];
+const rules = Object.fromEntries(
+  ["board", "pin", "card", ...orders].map((name) => [
+    name,
+    { read: true, write: true, ...(orders.indexOf(name) >= 3 && { families }) },
+  ]),
+);
+const CAP = 2;
+
 type Draw = (n: number) => number;
 const pick = <T>(draw: Draw, list: readonly T[]) => list[draw(list.length)]!;
 
@@ -31,12 +41,14 @@ function randomRow(draw: Draw, table: string): Record<string, unknown> {
 
 function randomAggregate(draw: Draw): QueryAst {
   const name = pick(draw, ["count", "count", "sum", "avg", "min", "max"] as const);
+  const exists = { from: "pin", on: { card: "n" } };
+  const grouped = draw(4) === 0;
   return {
     from: pick(draw, orders),
     on: Object.fromEntries([...pick(draw, orders).slice(0, pick(draw, [1, 2, 3, 3]))].map((c) => [c, c])),
     aggregate: name === "count" ? [name] : [name, pick(draw, ["n", "price", "big"])],
-    ...(draw(3) ? {} : { where: ["n", ">", 3] }),
-    ...(draw(4) ? {} : { group: ["kind"] }),
+    ...(draw(2) ? {} : { where: pick<ConditionAst>(draw, [["n", ">", 3], { exists }, { not: { exists } }]) }),
+    ...(grouped ? { group: ["kind"] } : name === "count" && draw(2) ? { limit: CAP } : {}),
   };
 }
 
@@ -62,14 +74,17 @@ function inSQL({ from, on = {}, via, where, aggregate, group, order, limit, rela
   const tests = via
     ? [`card.id IN (SELECT pin.card FROM pin WHERE pin.board = board.id)`]
     : Object.entries(on).map(([own, other]) => `${from}.${own} = ${parent}.${other}`);
-  const rows = `FROM ${from} WHERE ${[...tests, (where as string[] | undefined)?.join(" ") ?? "true"].join(" AND ")}`;
+  if (Array.isArray(where)) tests.push(where.join(" "));
+  else if (where)
+    tests.push(`${"not" in Object(where) ? "NOT " : ""}EXISTS (SELECT FROM pin p WHERE p.card = ${from}.n)`);
+  const rows = `FROM ${from} WHERE ${[...tests, "true"].join(" AND ")}`;
   const list = (select: string) => `'[' || array_to_string(ARRAY(SELECT ${select}), ' ') || ']'`;
   if (!aggregate)
     return list(
       `id || ':' || ${inSQL(related!.x!, from)} ${rows} ORDER BY ${order ? "rank, " : ""}id LIMIT ${limit ?? "ALL"}`,
     );
   const [name, column = "*"] = aggregate;
-  const exact = `${name}(${column})`;
+  const exact = limit ? `least(count(*), ${limit})` : `${name}(${column})`;
   const value =
     name === "avg" && column === "n"
       ? "sum(n)::float8 / count(n)"
@@ -83,6 +98,8 @@ function inSQL({ from, on = {}, via, where, aggregate, group, order, limit, rela
   return list(`coalesce(kind::text, 'null') || ':' || ${text} ${rows} GROUP BY kind ORDER BY kind`);
 }
 
+const isCapped = ({ related, limit }: QueryAst): boolean => (related ? isCapped(related.x!) : limit !== undefined);
+
 function spell({ aggregate, group, related }: QueryAst, answer: any): string {
   if (aggregate && !group) return String(answer);
   const one = (row: any) => (aggregate ? `${row.kind}:${row[aggregate[0]]}` : `${row.id}:${spell(related!.x!, row.x)}`);
@@ -94,7 +111,7 @@ test(
   { timeout: 120_000 + seeds * 5000 },
   async () => {
     const tables = ["pin", "card", ...orders];
-    const { rig, q, connect } = await startWorld(sql, ["board", ...tables]);
+    const { rig, q, connect } = await startWorld(sql, ["board", ...tables], { rules });
     for (let seed = 1; seed <= seeds; seed++) {
       const draw = seeded(seed);
       // The writer holds every row, so its guesses must be exact. The reader has only what its queries bring.
@@ -109,6 +126,9 @@ test(
       const shown = (client: any) => queries.map((ast) => spell(ast, client.watch({ ast }).current.data));
 
       for (let round = 0; round < 10; round++) {
+        const atCap = shown(writer).map(
+          (text, i) => isCapped(queries[i]!) && new RegExp(`(^|:)${CAP}(?![:\\d])`).test(text),
+        );
         const writes = Array.from({ length: round === 0 && seed === 1 ? 200 : 1 + draw(4) }, () => {
           const table = pick(draw, draw(2) ? tables : ["card", "pin"]);
           const id = draw(table === "card" ? 8 : 16);
@@ -122,7 +142,10 @@ test(
         await reader.catchUp();
         const answers = await rig.saved(`SET jit = off; SELECT unnest(ARRAY[${queries.map((ast) => inSQL(ast))}])`);
         for (const [when, all] of Object.entries({ reader: shown(reader), saved: shown(writer), pending })) {
-          queries.forEach((ast, i) => expect(all[i], `${when}, seed ${seed}: ${JSON.stringify(ast)}`).toBe(answers[i]));
+          queries.forEach((ast, i) => {
+            if (all === pending && atCap[i]) return; // nobody knows how far beyond its cap a count is
+            expect(all[i], `${when}, seed ${seed}: ${JSON.stringify(ast)}`).toBe(answers[i]);
+          });
         }
       }
       await Promise.all([writer.close(), reader.close()]);

@@ -121,6 +121,48 @@ test("a row that has left the device is still saved back as it was", async () =>
   expect(await stored()).toEqual(before);
 });
 
+test("a device that has never held a row keeps its nulls and its jsonb, as when the server has rendered it", async () => {
+  const { q, client, connect, stored } = await start();
+  const columns = "meta, needed, notes, raw IS NULL";
+  const before = await stored(columns);
+  const rows = JSON.parse(JSON.stringify(await client.fetch(q.doc.select("meta", "needed", "notes", "raw"))));
+  const other = connect();
+  for (const verb of ["update", "upsert"]) {
+    for (const row of rows) await saved(other[verb]("doc", row.id === 1 ? { ...row, raw: undefined } : row));
+    expect(await stored(columns), verb).toEqual(before);
+  }
+  await saved(other.update("doc", { id: 1, meta: null, needed: 1, notes: [2] }));
+  expect((await stored(columns))[0]).toBe("(,1,[2],f)");
+});
+
+test("an object that only looks like a long number stays an object, wherever it is copied", async () => {
+  const { rig, client, doc } = await start();
+  const long = "12345678901234567890";
+  const text = `[${long}, {"$number": "${long}"}, {"$$number": "${long}"}, {"a": 1, "$number": "${long}"}, {"$number": "1"}]`;
+  await rig.sql(`UPDATE doc SET meta = '${text}' WHERE id = 3`);
+  await rig.caughtUp();
+  const meta = structuredClone((await client.fetch(doc(3))).meta);
+  await saved(client.insert("doc", { id: 6, meta }));
+  await saved(client.mutate.save({ verb: "insert", row: { id: 7, meta } }));
+  await saved(client.update("doc", { id: 3, meta: [0, ...meta] }));
+  expect(await rig.saved("SELECT meta::text FROM doc WHERE id IN (3, 6, 7) ORDER BY id")).toEqual([
+    `[0, ${text.slice(1)}`,
+    text,
+    text,
+  ]);
+});
+
+test("whatever JSON another user has stored can be replaced", async () => {
+  const { rig, q, client } = await start();
+  await rig.sql(String.raw`UPDATE doc SET raw = (repeat('[', 9000) || repeat(']', 9000))::json WHERE id IN (1, 2);
+    UPDATE doc SET raw = '{"\u0024number": "1e99999"}' WHERE id IN (3, 4)`);
+  await rig.caughtUp();
+  await client.fetch(q.doc);
+  for (const id of [1, 3]) await saved(client.update("doc", { id, raw: 1 }));
+  for (const id of [2, 4]) await saved(client.mutate.save({ verb: "update", row: { id, raw: 1 } }));
+  expect(await rig.saved("SELECT DISTINCT raw::text FROM doc WHERE id < 5")).toEqual(["1"]);
+});
+
 test("a failed write shows its JSON as the app may write it again", async () => {
   const { rig, client, doc } = await start();
   const failed = new Promise<any>((resolve) => client.onFailedWrite(resolve));

@@ -39,12 +39,22 @@ export function longNumber(value: object): string | undefined {
   return shaped && !fitsDouble(digits) ? digits : undefined;
 }
 
+/**
+ * Passes through `rename` the name of each field that could be taken for a long number. Stored JSON may really have such
+ * a field. The app reads that with a further `$`, as in `$$number`, and writing takes it off again.
+ */
+const renameLookalikes = (text: string, rename: (name: string) => string) =>
+  text.replace(/([{,]\s*")(\$+number)(?="\s*:\s*"([^"]*)")/g, (all, start, name, $number) =>
+    longNumber({ $number }) ? start + rename(name) : all,
+  );
+
 /** How the text had each list and object of a value in which JavaScript would spell some number differently. */
 const spellings = new WeakMap<object, Json>();
 
 /** A number that a double would round becomes `{ $number: DIGITS }`, which is JSON itself and so survives any copying. */
 export function parseJson(text: string): Json {
   let respelled = false;
+  text = renameLookalikes(text, (name) => `$${name}`);
   const exact = replaceNumbers(text, (number) => {
     if (String(Number(number)) === number) return number;
     respelled = true;
@@ -78,7 +88,7 @@ function spell(given: unknown, tagged: Json | undefined): string | undefined {
   if (Array.isArray(value))
     return `[${Array.from(value, (part, i) => spell(part, inside(was, String(i))) ?? "null").join()}]`;
   const digits = longNumber(value);
-  if (digits && inside(was, "$number") === undefined) {
+  if (digits) {
     // Postgres writes an exponent out, so a few bytes of a mutator's arguments could otherwise become gigabytes.
     if (was === `n${digits}` || Math.abs(Number(numeral.exec(digits)![3] ?? 0)) <= digits.length) return digits;
     throw new TypeError(`write ${digits} without an exponent`);
@@ -103,8 +113,13 @@ export function jsonText(type: ColumnType, value: unknown, before?: string): str
   if (value === null && tagged !== null) return null;
   const text = spell(value, tagged);
   if (text === undefined) throw new TypeError(`a ${typeof value} is not a valid ${type.name}`);
-  // Only `json` keeps white space, escapes and repeated names.
-  return type.name === "json" && before && text === spell(parseJson(before), tagged) ? before : text;
+  try {
+    // Only `json` keeps white space, escapes and repeated names.
+    if (type.name === "json" && before && text === spell(parseJson(before), tagged)) return before;
+  } catch {
+    // What cannot be spelled, as when it is nested too deeply, is not the value. It must still be possible to replace it.
+  }
+  return renameLookalikes(text, (name) => name.replace("$$", "$"));
 }
 
 function spelledText(literal: Json): string | undefined {
