@@ -9,3 +9,7 @@
 **Tests.** `TestAnIdleDeviceIsNotChargedForRowsThatLeft`.
 
 **Cost.** See E4.
+
+**What that broke.** Since every patch is now counted, a commit that moved many rows from one tab's query to another's had the second refused for good if its patch came first, although the user was within the budget at every version.
+A group that would take its user over the limit now waits, for up to 2 s, while another of that user's groups has news that it has not been sent (`TestRowsThatMoveBetweenAUsersClientsCountOnce`).
+A device that is further behind than that still holds its rows, and they count.

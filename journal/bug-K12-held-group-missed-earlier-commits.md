@@ -11,3 +11,4 @@
 **Cost.** One more pass over the groups at each migration.
 
 **What remains.** A commit for which the group's views have not yet been repaired when the migration comes still waits for the move. So does the news of a group that is near a budget, or whose access has just changed.
+So the bug is still among the known issues, and `TestAHeldGroupGetsACommitThatItsViewsHadYetToTakeIn` is expected to fail. A fix must keep the old views until they have reached the migration.

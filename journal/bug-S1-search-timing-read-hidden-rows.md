@@ -17,4 +17,8 @@ Indexes of trigrams and words still find the candidates. An index search reads a
 **Cost.** Under a rule with a subquery, a search without an index looks the rule up for each row, and is repaired for more changes. Fewer users share its common view, since hidden rows now mention their users whether or not they match.
 A relation with a costly test may become a personal part.
 
+**Two tests that the first fix missed.** A pattern for a string inside a `jsonb` column was not marked, so the same attack worked through `[["meta", "body"], "ilike", …]`. And a comparison with one text of 8 KiB
+took up to 0.3 ms under a collation, so a list of the guess and 15 such texts gave a signal of milliseconds. Both are marked now: any test whose values have over 256 bytes together is costly. A scan still seeks to a cursor that is that long.
+The test has both, and runs each rule also as the rule of a column family. The simulation has no long values, so it was run once with that bound at 3 bytes.
+
 **What remains.** Comparisons and indexes still touch hidden rows, at a microsecond or two each, as docs/security.md says.

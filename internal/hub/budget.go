@@ -19,6 +19,8 @@ type usage struct {
 	counted int // the sum of its subscriptions' bytes, which an audit makes its bytes if the user has room
 	// redone is the work that its last audit spent on rows that had changed since the one before, if that audit was spent.
 	redone time.Duration
+	// overSince is when an audit first found that its rows would take the user over the limit, or 0 if the last one did not.
+	overSince time.Duration
 	// countsUnanswered says that some of the counted bytes may be those of queries that have not been answered.
 	countsUnanswered bool
 	waived           bool // its bytes and weight stay 0
@@ -44,6 +46,7 @@ const rowOverhead = 64
 type audit struct {
 	group        *Group
 	cost, redone time.Duration
+	postponed    bool // another of the user's groups may be about to make room
 }
 
 func (a *audit) spend(checks int) {
@@ -121,13 +124,16 @@ func (u *user) addWeight(g *Group, more int) {
 }
 
 // overLimit counts the rows that a patch at a tick would leave the client with. If its user would then hold too much,
-// overLimit ends one query and reports true. It also does when the audit is spent.
+// overLimit ends one query and reports true. It also does when the audit is spent or postponed.
 func (a *audit) overLimit(at registry.Stamp) bool {
 	g := a.group
 	if !a.count(at.Tick) {
 		return true
 	}
 	if more := g.usage.counted - g.usage.bytes; more > 0 && g.user.bytes+more > g.hub.config.Limits.UserBytes && !g.usage.waived {
+		if a.postponed = g.awaitsRoom(more); a.postponed {
+			return true
+		}
 		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
 		isNew := func(s *subscription) int64 { return bit(s.bytes > 0 && !s.complete) }
 		culprit := slices.MaxFunc(g.queries.all, func(a, b *subscription) int {
@@ -142,7 +148,22 @@ func (a *audit) overLimit(at registry.Stamp) bool {
 		}
 	}
 	g.user.setBytes(g, g.usage.counted)
+	g.usage.overSince = 0
 	return false
+}
+
+// awaitsRoom reports whether a group that needs more bytes than its user has left is to wait for the patches of the user's other
+// groups. The same commit may take rows from those, and a refusal is final. No grace period is kept by waiting.
+func (g *Group) awaitsRoom(more int) bool {
+	const longestWait = 2 * time.Second
+	u, h := g.user, g.hub
+	if u.dropClosedOfOthers(g, more); u.bytes+more <= h.config.Limits.UserBytes || len(g.queries.closed) > 0 {
+		return false
+	}
+	g.usage.overSince = cmp.Or(g.usage.overSince, h.now(), 1)
+	return h.now()-g.usage.overSince < longestWait && slices.ContainsFunc(u.groups, func(other *Group) bool {
+		return other.usage.overSince == 0 && len(other.patcher.slots.stale(h.views, nil)) > 0
+	})
 }
 
 // count brings the bytes of each subscription to a tick. It reports false if the audit is spent before that.
@@ -175,11 +196,7 @@ func (a *audit) count(tick int64) bool {
 // has another query in its grace period, that is dropped first. So are those of the user's other groups.
 func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
 	limit := g.hub.config.Limits.UserBytes
-	for i := 0; u.bytes+more > limit && g.state != rehearsing && i < len(u.groups); i++ {
-		for other := u.groups[i]; other != g && len(other.queries.closed) > 0 && u.bytes+more > limit; {
-			u.dropOldest(other)
-		}
-	}
+	u.dropClosedOfOthers(g, more)
 	for u.bytes+more > limit && u.takeFromLargest(g, held, more, userHoldsTooMuch(limit)) {
 	}
 	if u.bytes+more <= limit {
@@ -190,6 +207,16 @@ func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
 		return nil
 	}
 	return userHoldsTooMuch(limit)
+}
+
+// dropClosedOfOthers cuts short the grace periods of the user's other groups, until it may hold so many more bytes.
+func (u *user) dropClosedOfOthers(g *Group, more int) {
+	limit := g.hub.config.Limits.UserBytes
+	for i := 0; u.bytes+more > limit && g.state != rehearsing && i < len(u.groups); i++ {
+		for other := u.groups[i]; other != g && len(other.queries.closed) > 0 && u.bytes+more > limit; {
+			u.dropOldest(other)
+		}
+	}
 }
 
 // held returns the group's part of what counts against Limits.UserBytes.

@@ -201,3 +201,37 @@ func TestAGroupThatTakesOverFromAStandInPaysOnce(t *testing.T) {
 	standIn.group.Leave()
 	n.expect("its rows, and the user's bytes", []int{d.rows(), standIn.report().Bytes}, []int{900, alone})
 }
+
+// A user's budget has room for one project and a half. A commit moves all the tasks from one tab's project to the other's, so the
+// user is within that budget at every version. The tab that gains the rows has its turn first.
+func TestRowsThatMoveBetweenAUsersClientsCountOnce(t *testing.T) {
+	for name, hold := range map[string]func(*node, *device){
+		"the other tab's view is late":   func(n *node, d *device) { n.starve(d.group.queries.all[0].parts[0].View) },
+		"the other tab's socket is busy": func(_ *node, d *device) { d.busy = true },
+	} {
+		for _, catchesUp := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", and catches up: ", catchesUp), func(t *testing.T) {
+				n := newNodeOf(t, openRules, trackerTables())
+				n.insert("task", 900, func(i int) []int { return []int{i, 0, i} })
+				loser, gainer := n.connect(1), n.connect(1)
+				loser.open(tasksOfAProject, 0)
+				gainer.open(tasksOfAProject, 1)
+				n.wait(time.Second)
+				n.config.Limits.UserBytes = loser.report().Bytes * 3 / 2
+				hold(n, loser)
+				n.commit(n.ops(row.Update, "task", 900, func(i int) []int { return []int{i, 1, i} })...)
+				n.wait(500 * time.Millisecond)
+				n.expect("rows that were sent before there was room", gainer.rows(), 0)
+				if !catchesUp {
+					n.wait(5 * time.Second)
+					n.expect("the refusal", gainer.states[0].Code, protocol.OverBudget)
+					return
+				}
+				loser.busy = false
+				n.unstick()
+				n.wait(time.Second)
+				n.expect("refusals, and the rows of each", []any{n.Stats.Refusals, loser.rows(), gainer.rows()}, []int{0, 0, 900})
+			})
+		}
+	}
+}

@@ -156,6 +156,11 @@ func (p *patcher) startPatch() sched.Step {
 	g.charge(sched.Upkeep, time.Duration(len(p.slots.ids))*sched.CheckPrice)
 	at, ok := p.cut()
 	for a := (audit{group: g}); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = p.cut() {
+		if a.postponed {
+			g.arrival.endLoading() // or it would keep other users' clients from their turn
+			p.awaitSocket()
+			return nil
+		}
 		if a.spend(len(g.queries.all) + len(p.slots.ids)); a.isSpent() {
 			g.usage.redone = a.redone
 			g.enqueue(p.sendClass())

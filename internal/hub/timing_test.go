@@ -38,6 +38,13 @@ func TestACostlyTestNeverRunsOnAHiddenRow(t *testing.T) {
 		}
 		return values
 	}
+	longValues := func(guess string) any {
+		values := []string{"code " + guess}
+		for i := range 15 {
+			values = append(values, fmt.Sprint("z", i, strings.Repeat("é", 4000)))
+		}
+		return values
+	}
 	tests := []struct {
 		name, where string
 		param       func(guess string) any
@@ -47,6 +54,8 @@ func TestACostlyTestNeverRunsOnAHiddenRow(t *testing.T) {
 		{"in an or", `{"or": [["body", "ilike", {"param": "p"}], ["project", "=", 77]]}`, pattern},
 		{"search", `["body", "search", {"param": "p"}]`, words},
 		{"a long list", `{"not": ["title", "in", {"param": "p"}]}`, list},
+		{"a pattern for a JSON string", `[["meta", "body"], "ilike", {"param": "p"}]`, pattern},
+		{"a short list of long values", `{"not": ["name", "in", {"param": "p"}]}`, longValues},
 	}
 	places := map[string]string{
 		"root":     `{"from": "doc", "where": %s, "limit": 5}`,
@@ -55,37 +64,45 @@ func TestACostlyTestNeverRunsOnAHiddenRow(t *testing.T) {
 		"relation": `{"from": "task", "related": {"docs": {"from": "doc", "on": {"project": "id"}, "where": %s}}}`,
 	}
 	for ruleName, rule := range docRules {
-		t.Run(ruleName, func(t *testing.T) {
-			rules := `{"task": {"read": ` + sharedWith + `}, "doc": {"read": ` + rule + `}}`
-			project := 12 // which is also a task that the user may read
-			if rule == ofSeenTask {
-				project = 2
-			}
-			for _, test := range tests {
-				for place, text := range places {
-					work := func(guess string) int64 {
-						return workBesideAHiddenDoc(t, rules, fmt.Sprintf(text, test.where), project, test.param(guess))
-					}
-					if right, wrong := work("4711"), work("4712"); right != wrong {
-						t.Errorf("%s, in a %s: a right guess takes %d, and a wrong one %d", test.name, place, right, wrong)
+		for hidden, docRule := range map[string]string{
+			"row":    `{"read": ` + rule + `}`,
+			"family": `{"read": true, "families": [{"columns": ["body", "title", "name", "meta"], "read": ` + rule + `}]}`,
+		} {
+			t.Run(ruleName+" hides the "+hidden, func(t *testing.T) {
+				rules := `{"task": {"read": ` + sharedWith + `}, "doc": ` + docRule + `}`
+				project := 12 // which is also a task that the user may read
+				if rule == ofSeenTask {
+					project = 2
+				}
+				for _, test := range tests {
+					for place, text := range places {
+						work := func(guess string) int64 {
+							return workBesideAHiddenDoc(t, rules, docRule, fmt.Sprintf(text, test.where), project, test.param(guess))
+						}
+						if right, wrong := work("4711"), work("4712"); right != wrong {
+							t.Errorf("%s, in a %s: a right guess takes %d, and a wrong one %d", test.name, place, right, wrong)
+						}
 					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
 // workBesideAHiddenDoc returns the work of opening a query and following two changes of a doc that every rule above hides.
-func workBesideAHiddenDoc(t *testing.T, rules, text string, project int, param any) (work int64) {
-	doc := storetest.IntTable("doc", 1, []string{"id", "project", "deleted", "body", "title"}, []row.Sort{{Column: 1}})
+func workBesideAHiddenDoc(t *testing.T, rules, docRule, text string, project int, param any) (work int64) {
+	doc := storetest.IntTable("doc", 1, []string{"id", "project", "deleted", "body", "title", "name", "meta"}, []row.Sort{{Column: 1}})
 	doc.Columns[2].Nullable = true
 	doc.Columns[3].Type, doc.Columns[4].Type = row.Type{Kind: row.Text, Name: "text"}, row.Type{Kind: row.Text, Name: "text"}
+	doc.Columns[5].Type = row.Type{Kind: row.Text, Name: "citext", Fold: row.FoldSimple}
+	doc.Columns[6].Type = row.Type{Kind: row.JSON, Name: "jsonb"}
+	doc.Divide([]byte(docRule))
 	t.Run("", func(t *testing.T) {
 		n := newNodeOf(t, rules, append(trackerTables(), doc))
 		put := func(kind row.OpKind, end string) {
 			op := n.op(kind, "doc", 1, project, 1)
 			body := "the code is 4711. " + strings.Repeat("The rest of the handbook. ", 160) + "w1 w2 w3 w4 w5 w6 w7 w8 w9 " + end
-			op.Row = op.Row.Append(row.Cell(body)).Append(row.Cell("code 4711"))
+			op.Row = op.Row.Append(row.Cell(body)).Append(row.Cell("code 4711")).Append(row.Cell("code 4711")).Append(row.Cell(`{"body": "` + body + `"}`))
 			n.commit(op)
 		}
 		n.insert("task", 50, func(i int) []int { return []int{i, 1, i} })

@@ -6,20 +6,22 @@ import "slices"
 // milliseconds on one that has it. If such a test ran on a hidden row, the time of an empty answer would spell that row out.
 // So a costly test runs on a row only after the whole read rule has passed it.
 
-// mostCheapValues is the length up to which a list costs about as much as reading a row does.
-const mostCheapValues = 16
+// Up to these sizes, a test's values cost about as much as reading a row does. Comparing a row with one long text can take a
+// hundred times that, under a collation or as citext.
+const mostCheapValues, mostCheapBytes = 16, 256
 
 // isCostlyTest reports whether a condition is one test, whose cost grows with the values that it was given.
 func (c *Cond) isCostlyTest() bool {
-	switch c.Op {
-	case Like, NotLike, ILike, NotILike, Search, NotSearch:
-		return true
-	case In, NotIn:
-		return len(c.Values) > mostCheapValues
-	case Nested: // each value is looked for in all of an array
-		return len(c.Values) > 1
+	op, mostValues := c.Op, mostCheapValues
+	if op == Nested {
+		op, mostValues = c.Nested.Op, 1 // each value is looked for in all of an array
 	}
-	return false
+	bytes := 0
+	for _, v := range c.Values {
+		bytes += len(v)
+	}
+	isPattern := op >= Like && op <= NotILike
+	return isPattern || op.IsSearch() || len(c.Values) > mostValues && op != After || bytes > mostCheapBytes
 }
 
 func (c *Cond) anywhere(is func(*Cond) bool) bool {

@@ -97,7 +97,7 @@ func (s *Source) checks(c *query.Cond) bool { return c.Local() && !(s.guarded &&
 
 // cursor returns the After test that a scan in the source's order can seek to, or nil.
 func (s *Source) cursor() *query.Cond {
-	for _, c := range s.Tests {
+	for _, c := range s.Covers[0].Tests {
 		if c.Op == query.After && slices.Equal(c.Order, s.Order[:min(len(c.Order), len(s.Order))]) {
 			return c
 		}
