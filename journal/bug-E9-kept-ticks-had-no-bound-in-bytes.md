@@ -8,7 +8,7 @@
 
 The same writes now grow that node by 230 to 300 MiB.
 
-**Test.** The case "bytes" of `TestASharedPartThatLosesItsTicksStillFeedsItsPersonalParts`.
+**Tests.** The case "bytes" of `TestASharedPartThatLosesItsTicksStillFeedsItsPersonalParts`, and `TestTheTicksKeptForASlowViewTakeAQuarterOfTheNodesBudget`.
 
 **Cost.** A view whose hydration takes longer than that many bytes of changes take to arrive cannot finish meanwhile, and its query is refused as `overloaded` after `wait_s`.
 
