@@ -53,7 +53,7 @@ class Script {
   table = "";
   params: Record<string, Json> = {};
   claims = { sub: 0 };
-  /** Only `ilike` goes by a column's own collation. A file without it has ICU's everywhere, which must not matter. */
+  /** Only `ilike` goes by a column's own collation. All other queries also run with ICU's everywhere, which must not matter. */
   ignoresCase = false;
 
   collation(type: ColumnSchema): string {
@@ -132,11 +132,16 @@ function labels(schema: Script["schema"], query: QueryAst, rows: unknown): strin
 }
 
 test.each(readdirSync(folder).filter((name) => name.endsWith(".txt")))("%s", async (file) => {
+  const text = readFileSync(folder + file, "utf8");
+  await follow(text, false);
+  if (text.includes('"ilike"')) await follow(text, true);
+});
+
+async function follow(text: string, ignoresCase: boolean) {
   const script = new Script();
   let query = "";
   await db.query("ROLLBACK; BEGIN");
-  const text = readFileSync(folder + file, "utf8");
-  script.ignoresCase = text.includes('"ilike"');
+  script.ignoresCase = ignoresCase;
   for (const line of text.split("\n")) {
     const [word, ...words] = line.split(" ");
     const rest = words.join(" ");
@@ -145,10 +150,11 @@ test.each(readdirSync(folder).filter((name) => name.endsWith(".txt")))("%s", asy
     if (word === "row") await script.addRow(words);
     if (word === "params" || word === "claims") script[word] = JSON.parse(rest);
     if (word === "query") query = rest;
-    if (word === "=>") expect.soft(await script.answer(query), query).toBe(rest);
+    if (word === "=>" && (ignoresCase || !query.includes('"ilike"')))
+      expect.soft(await script.answer(query), query).toBe(rest);
   }
   expect(query).not.toBe("");
-});
+}
 
 test("an order of text that Levada cannot match is refused, but it may break ties", () => {
   const text = { kind: "text", name: "text", collated: true, unmatched: "sv-SE" } as const;
