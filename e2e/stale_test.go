@@ -149,3 +149,31 @@ func TestANodeWhoseFolderIsEmptiedExits(t *testing.T) {
 	}
 	w.restart(node)
 }
+
+// levada apply needs no restart, so running processes still have the rules with which they were started.
+func TestARestoreWithoutTheSchemaLevadaKeepsTheRulesInForce(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]devcluster.Options{"alone": {}, "in a cluster": {LogServers: 1, Nodes: 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, options)
+			u := w.connect(1, client.Options{})
+			notes := u.complete(teamNotes, u.team())
+			w.apply(bank.but(`"note": {"read": {"or": [["team", "in", {"auth": "guest"}], `, `"note": {"read": {"and": [["id", "<", 10], `))
+			const readable = "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id"
+			u.agree(notes, readable)
+			w.until("the restore is through", func() bool { // it may deadlock with the tailer
+				_, err := w.db.Exec(w.ctx(), "DROP SCHEMA levada CASCADE; DROP PUBLICATION levada; DELETE FROM note WHERE id = 1")
+				return err == nil
+			})
+			u.await("it has followed the restore", func(s *client.Snapshot) bool {
+				rows := s.Results[notes.ID()].Rows
+				return len(rows) > 0 && rows[0].Get("id") != int64(1)
+			})
+			if rows := u.Snapshot().Results[notes.ID()].Rows; len(rows) != 2 {
+				t.Fatalf("it has %d notes, and may read 2", len(rows))
+			}
+			u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
+		})
+	}
+}

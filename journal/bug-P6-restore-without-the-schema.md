@@ -9,3 +9,5 @@
 **Test.** `TestARestoreWithoutTheSchemaLevadaIsFollowed`.
 
 **Cost.** A folder no longer guards against a new, empty database at the very same address; its copy is replaced. After a full stop, a tailer or a new node that starts first still makes a new identity, and the others then refuse to start, with the remedy.
+
+Whose rules it installs was mended in [P30](bug-P30-restore-brought-back-old-rules.md).

@@ -139,12 +139,18 @@ func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.Tail
 
 // reinstall follows a restore of a backup that lacks the schema levada.
 func (s Shared) reinstall(ctx context.Context, db *upstream.DB) error {
-	if awaits, err := db.AwaitsInstall(ctx); !awaits {
+	if done, err := db.Reinstall(ctx); !done {
 		return err
 	}
-	s.Logger.Warn("the schema levada is gone, as after a restore; installing it again, with this process's tables and rules")
-	_, err := s.install(ctx, db, nil)
-	return err
+	s.Logger.Warn("the schema levada was gone, as after a restore; installed it again, with the tables and rules last in force")
+	for write.Install(ctx, s.Upstream) != nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(installRetry):
+		}
+	}
+	return nil
 }
 
 // LogConfig says how to reach the log.

@@ -46,7 +46,7 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err := db.checkServer(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := db.install(ctx, conn); err != nil {
+	if err := db.install(ctx, conn, nil); err != nil {
 		return Identity{}, err
 	}
 	identity, err := readIdentity(ctx, conn)
@@ -84,7 +84,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	if err := db.install(ctx, conn); err != nil {
+	if err := db.install(ctx, conn, nil); err != nil {
 		return nil, err
 	}
 	described, err := db.describe(ctx, conn)
@@ -117,7 +117,8 @@ func explainConnect(err error) error {
 	return err
 }
 
-func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
+// install also stores these tables and rules, if there are any, before any other process can store its own.
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, tables []wantedTable) error {
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}
@@ -143,6 +144,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
+		if err == nil && tables != nil {
+			_, err = tx.Exec(ctx, "select levada.want($1)", tables)
+		}
 		return err
 	})
 }
@@ -183,7 +187,8 @@ func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) 
 
 func explainMissing(err error) error {
 	if sqlState(err) == undefinedTable {
-		return setupError("the schema levada is missing: a tailer installs it once every synced table is there")
+		return setupError("the schema levada is missing: the tailer that last had the slot installs it once every synced " +
+			"table is there, and so does a node that starts")
 	}
 	return err
 }

@@ -39,6 +39,9 @@ create table if not exists levada.standby (
   primary key (name, slot, timeline)
 );
 
+-- The physical slots that a tailer has seen, whether or not they are standbys'.
+create table if not exists levada.physical_slot (name text primary key);
+
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
 drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note;

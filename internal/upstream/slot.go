@@ -109,13 +109,14 @@ type slotClaim struct {
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
-	if err == nil {
+	// Just after a promotion, idle slots are those that a cluster manager has made for servers that have yet to come.
+	if errors.Is(err, ErrNoEpoch) || err == nil && e.timeline == e.nowTimeline {
+		err = presumeStandbys(ctx, c.conn)
+	}
+	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
 			return e, nil
 		}
-	}
-	if errors.Is(err, ErrNoEpoch) {
-		err = presumeStandbys(ctx, c.conn)
 	}
 	if err != nil {
 		return nil, err

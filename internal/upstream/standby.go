@@ -24,7 +24,7 @@ const (
 	with sender as (
 		select case when not temporary then slot_name::text else r.application_name end as name,
 			coalesce(not temporary, false) as slot, coalesce(flush_lsn, restart_lsn) as flushed, r.state,
-			r.application_name ~* 'backup|receive_?(wal|xlog)' and replay_lsn is null
+			r.application_name ~* '(base|pro|streaming_)backup|receive_?(wal|xlog)' and replay_lsn is null
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
 			replay_lsn is not null or r.state is null as may_replay
 		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
@@ -78,20 +78,24 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 		coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).Scan(&s.Synchronous, &s.List)
 }
 
-// recordStandbys makes levada.standby say who the standbys are now. It writes nothing if that has not changed.
+// recordStandbys makes levada.standby say who the standbys are now, and levada.physical_slot which slots there are. It
+// writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline from (`+standbysSQL+`) s),
-		gone as (delete from levada.standby where (name, slot, timeline) not in (select * from now))
+		gone as (delete from levada.standby where (name, slot, timeline) not in (select * from now)),
+		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical'),
+		dropped as (delete from levada.physical_slot where name not in (table slots)),
+		made as (insert into levada.physical_slot table slots except table levada.physical_slot on conflict do nothing)
 		insert into levada.standby select * from now except select * from levada.standby on conflict do nothing`)
 	return err
 }
 
 const idleSlotsSQL = `from pg_replication_slots where slot_type = 'physical' and not active and restart_lsn is not null`
 
-// presumeStandbys is for Levada's first start. It has not seen who used the slots, so it takes each for a standby's.
+// presumeStandbys is for the slots that were made while no tailer ran. Nobody has seen who used them, so each counts.
 func presumeStandbys(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx,
-		`insert into levada.standby select slot_name, true, `+thisTimelineSQL+` `+idleSlotsSQL+` on conflict do nothing`)
+	_, err := conn.Exec(ctx, `insert into levada.standby select slot_name, true, `+thisTimelineSQL+` `+idleSlotsSQL+`
+		and slot_name::text not in (table levada.physical_slot) on conflict do nothing`)
 	return err
 }
 

@@ -131,7 +131,7 @@ func TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot(t *testing.T) {
 	pgtest.Exec(t, url, "create table t (id int primary key)", "insert into t values (1)")
 	f := follow(t, url, tables("t"))
 
-	slotted := pgtest.Standby(t, primary, "slotted", localpg.Options{})
+	slotted := pgtest.Standby(t, primary, "backup", localpg.Options{}) // which is a likely name for a standby too
 	f.awaitSQL("count(*) = 1 from levada.standby")
 	f.exec("insert into t values (2)")
 	f.verify()
@@ -139,8 +139,20 @@ func TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot(t *testing.T) {
 	pgtest.Standby(t, primary, "bare", localpg.Options{Settings: map[string]string{"primary_slot_name": ""}})
 	f.awaitSQL("count(*) = 2 from levada.standby")
 	slotted.Kill()
-	f.awaitSQL("not active from pg_replication_slots where slot_name = 'slotted'")
+	f.awaitSQL("not active from pg_replication_slots where slot_name = 'backup'")
 	f.wantHeldBack("GRANT pg_read_all_stats")
 	pgtest.Exec(t, primary.URL("postgres"), "grant pg_read_all_stats to app")
 	f.verify()
+}
+
+func TestAStandbyThatCameAndWentWhileNoTailerRanIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	f.exec("select pg_create_physical_replication_slot('seeding', true)")
+	f.must(recordStandbys(f.ctx, pgtest.Connect(t, f.url)))
+	f.tail.Close()
+	pgtest.Standby(t, primary, "spare", localpg.Options{}).Kill()
+	f.awaitSQL(noPhysicalSender)
+	f.retail(TailOptions{})
+	f.wantHeldBack("run SELECT pg_drop_replication_slot('spare'), or")
 }

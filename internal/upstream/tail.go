@@ -364,4 +364,7 @@ var errClosed = errors.New("the tail is closed")
 func (t *Tail) Close() {
 	t.fail(errClosed)
 	<-t.done
+	if !t.second {
+		t.db.lastState.Store(t.state.Load())
+	}
 }

@@ -118,6 +118,7 @@ type DB struct {
 	silences   atomic.Uint32
 	furthest   atomic.Uint64
 	remembered atomic.Pointer[string] // see Remember
+	lastState  atomic.Pointer[state]  // of the last Tail that held the slot, when it was closed
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }
