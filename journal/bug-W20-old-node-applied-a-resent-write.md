@@ -6,6 +6,6 @@
 
 **Fix.** The same.
 
-**Test.** `TestAWriteCannotBeAppliedUnderAnIDThatItsClientHasLeft`.
+**Test.** `TestANodeThatWasCutOffAcrossARestoreAppliesNoWriteAgain` is the case itself. See also `TestAWriteCannotBeAppliedUnderAnIDThatItsClientHasLeft`.
 
 **Cost.** None beyond that.
