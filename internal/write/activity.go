@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -127,6 +128,22 @@ func (d *watchdog) lookAtRequests(ctx context.Context) {
 			r.claimed = true
 		}
 	}
+}
+
+// lockedTableSQL finds a lock that keeps writers out of a whole table, as a migration's does.
+const lockedTableSQL = `SELECT format('process %s has locked the table %s', pid, relname)
+FROM pg_locks JOIN pg_class ON pg_class.oid = relation AND relkind IN ('r', 'p') AND relpersistence <> 't'
+WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+	AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock') LIMIT 1`
+
+// lockedTable returns nil if no table is locked now. A backend with a short lock_timeout, or NOWAIT, fails for such a lock
+// before any look has seen it wait. Any goroutine may call it.
+func (d *watchdog) lockedTable(ctx context.Context) error {
+	r := d.pool.run(ctx, attempt{patient: true, statements: []statement{{sql: lockedTableSQL}}})
+	if r.verdict != "" {
+		return errors.New(r.verdict)
+	}
+	return r.err
 }
 
 // seeClaim notes who has the claim. If another had it before, the time so far went to an earlier attempt, or to one that

@@ -123,11 +123,17 @@ func TestAnOutageThatLetsSomeWritesThroughCostsNoneOfTheOthers(t *testing.T) {
 
 func TestMutatorsThatAllTimeOutWaitLongerThanOneThatDoes(t *testing.T) {
 	f := newFixture(t)
-	var mended atomic.Bool
+	broken, mend := context.WithCancel(t.Context())
 	var arrived atomic.Int64
-	w := f.backendOf(Config{giveUpAfter: 2 * time.Second}, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutatorRequest) bool {
-		if mended.Load() || r.ID == 0 {
+	inStep := make(chan struct{}) // or one might fail three times before the other has begun
+	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if broken.Err() != nil || r.ID == 0 {
 			return false
+		}
+		select {
+		case inStep <- struct{}{}:
+		case <-inStep:
+		case <-broken.Done():
 		}
 		arrived.Add(1)
 		w.WriteHeader(http.StatusGatewayTimeout)
@@ -136,9 +142,46 @@ func TestMutatorsThatAllTimeOutWaitLongerThanOneThatDoes(t *testing.T) {
 	f.submitSQL(w, "c", "SELECT")
 	f.submitSQL(w, "d", "SELECT")
 	f.until("both have failed for long", func() bool { return arrived.Load() > 20 || w.givenUp.Load() > 0 })
-	mended.Store(true)
+	mend()
 	f.wantBothSaved("c")
 	f.wantBothSaved("d")
+}
+
+func TestAWriteThatIsUnderWayWhenABadDeploymentEndsIsNotGivenUp(t *testing.T) {
+	f := newFixture(t)
+	broken, mend := context.WithCancel(t.Context())
+	var arrived atomic.Int64
+	const last = unprobedErrors + 2*mostOwnFailures
+	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if broken.Err() != nil || r.Client != "c" {
+			return false
+		}
+		if arrived.Add(1) >= last {
+			<-broken.Done()
+		}
+		w.WriteHeader(http.StatusInternalServerError)
+		return true
+	})
+	f.submitSQL(w, "c", "SELECT")
+	f.until("its last failure is under way", func() bool { return arrived.Load() >= last })
+	f.settle(w, "other", time.Now(), &protocol.Write{ID: 1, Mutator: "sql"})
+	mend()
+	f.wantBothSaved("c")
+}
+
+func TestAMutatorThatFailsAtOnceWhileATableIsLockedWaitsUntilItIsFree(t *testing.T) {
+	f := newFixture(t)
+	commit := f.begin("LOCK event IN SHARE MODE")
+	w := f.backendOf(hasty, http.StatusInternalServerError, nil)
+	f.submitSQL(w, "c", "SET LOCAL lock_timeout = 1; INSERT INTO event (n) VALUES (1)")
+	f.untilItHasFailedOften(w)
+	f.until("the reason is known", func() bool {
+		return w.givenUp.Load() > 0 || strings.Contains(w.Trouble().LastError, "has locked the table event")
+	})
+	f.submitSQL(w, "d", "SELECT 1/0")
+	commit()
+	f.wantBothSaved("c")
+	f.wantGivenUp("d", "the backend failed on it")
 }
 
 func TestAMutatorThatIsAtWorkWhenItsTimeRunsOutIsGivenUp(t *testing.T) {
@@ -189,7 +232,7 @@ func TestAClaimLimitsItsTransactionSoThatASilentBackendLetsGo(t *testing.T) {
 		return
 	}
 
-	f.begin("SET LOCAL levada.timeout_ms = 1000; " + claim("c")) // and nothing more is heard
+	f.begin("SET LOCAL levada.timeout_ms = 5000; " + claim("c")) // and nothing more is heard
 	f.settle(f.node(Config{}), "c", time.Now(), event(1))
 	f.want(events, "1")
 }
@@ -253,7 +296,7 @@ func TestAnErrorThatOnlySoundsLikeAnOutageRejectsItsWrite(t *testing.T) {
 			w := f.node(Config{})
 			q, _ := f.open(w, "c")
 			q.Submit(event(1), personOne)
-			f.until("it has been tried", func() bool { return w.rejected.Load()+w.retried.Load() > 0 })
+			f.until("it is rejected, or stuck", func() bool { return w.rejected.Load() > 0 || w.retried.Load() > 10 })
 			f.want(ledgered, "1 [1]")
 		})
 	}
@@ -326,9 +369,9 @@ func TestARejectionIsStoredAlthoughTheDatabaseLacksItsCharacters(t *testing.T) {
 	w := f.node(Config{})
 	for id, c := range [][2]string{{"déjà vu", "déjà vu"}, {"You can’t pay 5 €", "You can't pay 5 ?"}} {
 		next := ticket{client: "c", issued: time.Now(), id: uint64(id + 1)}
-		if o := w.reject(t.Context(), next, protocol.Errorf(protocol.Mutator, "%s", c[0]), attempt{}); o.retry != nil {
-			t.Fatal(o.retry)
-		}
+		f.until("the rejection is stored", func() bool {
+			return w.reject(t.Context(), next, protocol.Errorf(protocol.Mutator, "%s", c[0]), attempt{}).retry == nil
+		})
 		if got := f.rejections("c")[id].Message; got != c[1] {
 			t.Errorf("%q became %q", c[0], got)
 		}

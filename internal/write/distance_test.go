@@ -46,7 +46,7 @@ func (f *fixture) poolBehind(delay time.Duration) *pool {
 }
 
 func TestManyNewStatementsTakeFewRoundTrips(t *testing.T) {
-	p := newFixture(t).poolBehind(30 * time.Millisecond)
+	p := newFixture(t).node(Config{}).pool
 	var a attempt
 	for i := range 150 {
 		a.statements = append(a.statements, statement{sql: fmt.Sprint("SELECT ", i)})

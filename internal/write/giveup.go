@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,8 @@ type failures struct {
 	ownTime time.Duration // that those took, from the end of the first; other failures in between add nothing
 	verdict *protocol.Error
 
+	amongOthers bool // other writes are known to go through, and own has counted only from then
+
 	claims         claims // as the latest request to the backend left them
 	ranLong        bool   // one of its own failures needed no probe
 	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
@@ -104,8 +107,8 @@ func (s *interruptedWrites) take(t ticket) failures {
 	return kept.failures
 }
 
-// countFailure takes the error of an attempt, and reports whether the write is now given up.
-func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pending, err error) bool {
+// countFailure takes the error of an attempt, and returns what follows: a retry with the reason, or the write's rejection.
+func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pending, err error) outcome {
 	if f.all == 0 {
 		*f = w.interrupted.take(t)
 	}
@@ -119,22 +122,26 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 	}
 	own, ok := errors.AsType[ownFailure](err)
 	if !ok {
-		return false
+		return outcome{retry: err}
+	}
+	if own.anybodys && !f.amongOthers && others.after(f.first) {
+		// A bad deployment may just have been rolled back, so the write must fail anew, while the others do not.
+		f.amongOthers, f.own, f.ownTime = true, 0, 0
 	}
 	if f.own++; f.own > 1 {
 		f.ownTime += f.latest.Sub(previous)
 	}
 	patience := cmp.Or(w.config.giveUpAfter, defaultGiveUpAfter)
-	if own.anybodys && !others.after(f.first) {
+	if own.anybodys && !f.amongOthers {
 		patience, own.told = cmp.Or(w.config.giveUpAloneAfter, defaultGiveUpAloneAfter), cmp.Or(own.toldAlone, own.told)
 	}
 	if f.own < mostOwnFailures || f.ownTime < patience {
-		return false
+		return outcome{retry: err}
 	}
 	f.verdict = protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.all, own.told)
 	w.givenUp.Add(1)
 	w.log.Warn("gave up a write that kept failing", "write", describe(t, p), "error", err)
-	return true
+	return outcome{rejection: f.verdict}
 }
 
 // statusError is an answer of the backend's with a status other than 200.
@@ -192,6 +199,9 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 			f.own, f.ownTime = 0, 0
 		}
 		return err
+	}
+	if doubt := b.watchdog.lockedTable(ctx); doubt != nil {
+		return fmt.Errorf("%w, while %v", err, doubt)
 	}
 	switch {
 	case timedOut:

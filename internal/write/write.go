@@ -126,8 +126,8 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		} else if errors.Is(o.retry, errSilent) {
 			p.silences++
 		}
-		if o.retry != nil && ctx.Err() == nil && w.countFailure(ctx, &failed, t, p, o.retry) {
-			o = outcome{rejection: failed.verdict}
+		if o.retry != nil && ctx.Err() == nil {
+			o = w.countFailure(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.claims
 		if o.rejection != nil {
