@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -167,6 +169,35 @@ func TestAWriteThatIsUnderWayWhenABadDeploymentEndsIsNotGivenUp(t *testing.T) {
 	f.settle(w, "other", time.Now(), &protocol.Write{ID: 1, Mutator: "sql"})
 	mend()
 	f.wantBothSaved("c")
+}
+
+// The one write that is saved might be the last of the old deployment's.
+func TestOneWriteThatGoesThroughDoesNotMakeABadDeploymentTheFaultOfAllOthers(t *testing.T) {
+	synctest.Test(t, failAroundOneSuccess)
+}
+
+func failAroundOneSuccess(t *testing.T) {
+	w := &Writer{log: slog.New(slog.DiscardHandler)}
+	var failed [2]failures
+	failInTurns := func(meanwhile func()) (givenUp bool) {
+		for i := range 2 * defaultGiveUpAfter / time.Second {
+			time.Sleep(time.Second)
+			meanwhile()
+			err := ownFailure{error: context.Canceled, anybodys: true}
+			o := w.countFailure(t.Context(), &failed[i%2], ticket{id: 1}, pending{write: event(1)}, err)
+			givenUp = givenUp || o.rejection != nil
+		}
+		return givenUp
+	}
+	succeed := func() { w.succeeded.note(time.Now()) }
+	failInTurns(func() {})
+	time.Sleep(time.Second)
+	if succeed(); failInTurns(func() {}) {
+		t.Error("a write was given up, although no other has gone through since the one")
+	}
+	if !failInTurns(succeed) {
+		t.Error("no write was given up, although others keep going through")
+	}
 }
 
 func TestAMutatorThatFailsAtOnceWhileATableIsLockedWaitsUntilItIsFree(t *testing.T) {

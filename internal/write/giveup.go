@@ -51,20 +51,51 @@ func (l *latestStart) note(began time.Time) {
 
 func (l *latestStart) after(t time.Time) bool { return l.Load() > t.UnixNano() }
 
+// tally is a run of a write's own failures.
+type tally struct {
+	count int
+	took  time.Duration // from the end of the first; other failures in between add nothing
+}
+
+func (t *tally) add(took time.Duration) {
+	if t.count++; t.count > 1 {
+		t.took += took
+	}
+}
+
+func (t tally) lasts(patience time.Duration) bool {
+	return t.count >= mostOwnFailures && t.took >= patience
+}
+
 // failures is the record of one write's failed attempts.
 type failures struct {
-	all           int
-	first, latest time.Time
-
-	own     int           // since the backend was last found unwell
-	ownTime time.Duration // that those took, from the end of the first; other failures in between add nothing
+	all     int
+	latest  time.Time
 	verdict *protocol.Error
 
-	amongOthers bool // other writes are known to go through, and own has counted only from then
+	own tally // since the backend was last found unwell
+	// amongOthers is the latest of those, while other writes were going through. The earlier ones may be the fault of a
+	// deployment that has just been rolled back.
+	amongOthers tally
+	aloneSince  time.Time // a write that began after this and went through starts amongOthers
+	nodesCount  int64     // of all writes' own failures, at this write's latest
 
 	claims         claims // as the latest request to the backend left them
 	ranLong        bool   // one of its own failures needed no probe
 	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
+}
+
+// count adds a failure of the write's own. If other writes fail too, and none has gone through during this attempt or for
+// the time of a lull, then those that did may have been the last before a bad deployment.
+func (f *failures) count(took time.Duration, others *latestStart, nodesCount int64, lull time.Duration) {
+	othersFailToo := nodesCount > f.nodesCount+1
+	f.nodesCount = nodesCount
+	f.own.add(took)
+	if f.amongOthers.count > 0 && othersFailToo && !others.after(f.latest.Add(-max(took, lull))) {
+		f.amongOthers, f.aloneSince = tally{}, f.latest
+	} else if others.after(f.aloneSince) {
+		f.amongOthers.add(took)
+	}
 }
 
 // mostInterrupted bounds the records that are kept. Losing one only makes its write's count start again.
@@ -83,7 +114,7 @@ type interruptedWrite struct {
 }
 
 func (s *interruptedWrites) keep(t ticket, f failures) {
-	if f.own == 0 {
+	if f.own.count == 0 {
 		return
 	}
 	s.mu.Lock()
@@ -114,7 +145,7 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 	}
 	previous := f.latest
 	if f.all, f.latest = f.all+1, time.Now(); f.all == 1 {
-		f.first = f.latest
+		f.aloneSince = f.latest
 	}
 	others := &w.succeeded
 	if failed, ok := errors.AsType[failedRequest](err); ok {
@@ -124,18 +155,15 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 	if !ok {
 		return outcome{retry: err}
 	}
-	if own.anybodys && !f.amongOthers && others.after(f.first) {
-		// A bad deployment may just have been rolled back, so the write must fail anew, while the others do not.
-		f.amongOthers, f.own, f.ownTime = true, 0, 0
-	}
-	if f.own++; f.own > 1 {
-		f.ownTime += f.latest.Sub(previous)
-	}
 	patience := cmp.Or(w.config.giveUpAfter, defaultGiveUpAfter)
-	if own.anybodys && !f.amongOthers {
-		patience, own.told = cmp.Or(w.config.giveUpAloneAfter, defaultGiveUpAloneAfter), cmp.Or(own.toldAlone, own.told)
-	}
-	if f.own < mostOwnFailures || f.ownTime < patience {
+	f.count(f.latest.Sub(previous), others, w.ownFailures.Add(1), patience/2)
+	switch {
+	case f.amongOthers.lasts(patience), !own.anybodys && f.own.lasts(patience):
+	case f.own.lasts(cmp.Or(w.config.giveUpAloneAfter, defaultGiveUpAloneAfter)):
+		if own.anybodys && f.amongOthers.count == 0 {
+			own.told = cmp.Or(own.toldAlone, own.told)
+		}
+	default:
 		return outcome{retry: err}
 	}
 	f.verdict = protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.all, own.told)
@@ -196,7 +224,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 		}
 	default:
 		if !f.ranLong && ctx.Err() == nil {
-			f.own, f.ownTime = 0, 0
+			f.own, f.amongOthers = tally{}, tally{}
 		}
 		return err
 	}

@@ -62,6 +62,7 @@ type Writer struct {
 	succeeded   latestStart // of the writes that were saved
 	finished    finishedWrites
 	interrupted interruptedWrites
+	ownFailures atomic.Int64 // of all writes
 
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
