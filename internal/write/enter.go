@@ -9,7 +9,7 @@ import (
 
 // passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
 var passingVerdicts = map[string]error{
-	verdictRaced: errors.New("another commit deleted its row meanwhile, and may have inserted it again"),
+	verdictRaced: errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
 	"retyped":    errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
 	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
 		"give Levada's role BYPASSRLS, and let the rules hide them"),

@@ -17,7 +17,7 @@ const (
 	verdictOK     = "ok"
 	verdictRepeat = "repeat"
 	verdictStale  = "stale"
-	// The row that the statement's snapshot shows was gone once its lock was free.
+	// The row that the statement's snapshot shows, or one that granted the write, was gone once its lock was free.
 	verdictRaced = "raced"
 	// A BEFORE trigger returned NULL, and left the row without the change.
 	verdictSkipped = "skipped"
@@ -200,6 +200,7 @@ type opBuilder struct {
 	row      subject
 	given    []string // by column, the expression for its value, once it has been used
 	refusals []*protocol.Error
+	checking bool // the statement is the operation's first check
 }
 
 func (o *operation) newBuilder() *opBuilder {
@@ -262,9 +263,9 @@ func (b *opBuilder) whereKey() {
 
 // verdict adds an expression that is the SQL then if the rule holds for the row, and otherwise 'forbidden'.
 func (b *opBuilder) verdict(rule *query.Cond, s subject, then string) {
-	b.add("CASE WHEN ")
-	b.cond(rule, s)
-	b.add(" THEN ", then, " ELSE 'forbidden' END")
+	b.add("CASE")
+	b.whenGranted(rule, s, func() { b.add(then) })
+	b.add(" ELSE 'forbidden' END")
 }
 
 const sqlOK = "'" + verdictOK + "'"
@@ -277,6 +278,7 @@ func (b *opBuilder) refusal(why *protocol.Error) string {
 
 // check gives a row that the user can neither write nor read the verdict of a missing row. It locks a row that exists.
 func (b *opBuilder) check() {
+	b.checking = true
 	b.add("SELECT levada.expect(CASE WHEN ")
 	b.noteStart()
 	b.add(" THEN ")
@@ -284,10 +286,10 @@ func (b *opBuilder) check() {
 	case b.verb == insert:
 		b.checkFresh(b.unwanted)
 	case b.verb == remove && !needs(b.stored.Before, b.lacks): // the key decides, and a missing row is no error
-		b.add("CASE WHEN ")
-		b.cond(b.stored.Before, b.proposed(b.stored.Before, b.columns))
-		b.add(" THEN ")
-		b.lockOr(func() { b.add(sqlOK) }, func() { b.add(sqlOK) })
+		b.add("CASE")
+		b.whenGranted(b.stored.Before, b.proposed(b.stored.Before, b.columns), func() {
+			b.lockOr(func() { b.add(sqlOK) }, func() { b.add(sqlOK) })
+		})
 		b.add(" ELSE 'forbidden' END")
 	case b.verb == upsert:
 		b.lockOr(b.checkStored, b.checkUpsertedFresh)
@@ -351,9 +353,19 @@ func (b *opBuilder) checkUpsertedFresh() {
 
 // checkStored adds the verdict on changing the row r.
 func (b *opBuilder) checkStored() {
-	b.add("CASE WHEN ")
-	b.cond(b.stored.Before, b.row)
-	b.add(" THEN ")
+	b.add("CASE")
+	b.whenGranted(b.stored.Before, b.row, b.checkChange)
+	if b.verb == upsert {
+		b.add(" ELSE 'forbidden' END")
+	} else {
+		b.add(" WHEN ")
+		b.cond(b.read, b.row)
+		b.add(" THEN 'forbidden' ELSE 'not_found' END")
+	}
+}
+
+// checkChange adds the verdict on the new values, for a row that the user may change.
+func (b *opBuilder) checkChange() {
 	if len(b.fixed) > 0 {
 		b.add("CASE")
 		b.refuseFixed()
@@ -369,13 +381,6 @@ func (b *opBuilder) checkStored() {
 	}
 	if len(b.fixed) > 0 {
 		b.add(" END")
-	}
-	if b.verb == upsert {
-		b.add(" ELSE 'forbidden' END")
-	} else {
-		b.add(" WHEN ")
-		b.cond(b.read, b.row)
-		b.add(" THEN 'forbidden' ELSE 'not_found' END")
 	}
 }
 

@@ -15,6 +15,7 @@ type sqlBuilder struct {
 	text    []byte
 	args    [][]byte
 	aliases int
+	locking bool // the subqueries lock the rows that they find; see granted.go
 }
 
 // subject is the row that a condition tests: a stored row, new values, or the one overlaid with the other.
@@ -143,8 +144,11 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 			b.cond(part, s)
 		}
 	case query.Exists, query.NotExists:
+		locking := b.locking
+		b.locking = locking && c.Op == query.Exists
 		b.add(operators[c.Op])
 		b.subquery(c.Query, s)
+		b.locking = locking
 	case query.After:
 		b.cond(after(c.Order, c.Values, c.Inclusive), s)
 	case query.Nested:
@@ -196,6 +200,9 @@ func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
 		b.add(" AND ")
 	}
 	b.cond(q.Where, child)
+	if b.locking {
+		b.add(grantLock(q.Where))
+	}
 	b.add(")")
 }
 

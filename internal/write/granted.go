@@ -1,0 +1,39 @@
+package write
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+)
+
+// whenGranted adds the arm of a CASE for a rule that holds. In an operation's check it also locks the rows that the
+// rule's subqueries have found, so that whoever takes them away waits for the write. If one was taken away meanwhile,
+// the write runs again, since another may have come in its place.
+//
+// No later statement locks, because Postgres passes over a row that the same statement has changed.
+func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
+	locks := b.checking && len(appendTablesRead(nil, rule)) > 0
+	b.add(" WHEN ")
+	b.locking = locks
+	b.cond(rule, s)
+	b.locking = false
+	b.add(" THEN ")
+	then()
+	if locks {
+		b.add(" WHEN ")
+		b.cond(rule, s)
+		b.add(" THEN '", verdictRaced, "'")
+	}
+}
+
+// grantLock returns the lock for a row that meets a subquery's condition. A row that names the user, as a membership
+// does, is kept from any change. Many users may rely on any other, which is only kept from being deleted.
+//
+// FOR SHARE would do for neither. Writes whose triggers count in that row would deadlock, and a user's overlapping
+// writes could keep a revocation waiting for ever.
+func grantLock(where *query.Cond) string {
+	if where.NamesUser() || where.Op == query.And && slices.ContainsFunc(where.Parts, (*query.Cond).NamesUser) {
+		return " FOR NO KEY UPDATE"
+	}
+	return " FOR KEY SHARE"
+}
