@@ -214,10 +214,11 @@ func TestDefaultsAndArraysAreReadAsTheAppMeansThem(t *testing.T) {
 func TestAWriteWaitsForItsNodeToHearOfAnotherType(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
-		`CREATE DOMAIN share AS real;
-		CREATE TABLE file (id int PRIMARY KEY, size int4, ratio share, at timestamp); INSERT INTO file VALUES (1, 0, 0)`,
+		`CREATE DOMAIN share AS real; CREATE DOMAIN exact AS float8;
+		CREATE TABLE file (id int PRIMARY KEY, size int4, ratio share, at timestamp, parts share[], more real[]);
+		INSERT INTO file VALUES (1, 0, 0)`,
 		`{"tables": {"file": {}}, "rules": {"file": {"read": true, "write": true, "insert": false,
-			"update": {"columns": ["size", "ratio", "at"]}}}}`,
+			"update": {"columns": ["size", "ratio", "at", "parts", "more"]}}}}`,
 	}, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 1})
 	u := w.connect(1, client.Options{})
 	for _, c := range []struct {
@@ -226,6 +227,8 @@ func TestAWriteWaitsForItsNodeToHearOfAnotherType(t *testing.T) {
 	}{
 		{"size", "int8", "5000000000", 1, 5_000_000_000},
 		{"ratio", "float8", "0.123456789012", 1, 0.123456789012},
+		{"parts", "exact[]", "{0.123456789012}", []any{1}, []any{0.123456789012}},
+		{"more", "exact[]", "{0.123456789012}", []any{1}, []any{0.123456789012}},
 		{"at", "timestamptz", "2020-01-01 00:00:00Z", "2019-01-01T00:00:00Z", "2020-01-01T02:00:00+02:00"},
 	} {
 		u.save(client.Update("file", client.Values{"id": 1, c.column: c.before}))

@@ -36,12 +36,16 @@ func TestEveryKindOfColumnGoesThroughEveryRowOperation(t *testing.T) {
 		{"timestamptz[]", `{2020-01-02Z}`, "{infinity}"}, {"json[]", `{1}`, "{2}"}, {"jsonb[]", `{1}`, "{2}"},
 		{"point[]", `{"(1,2)"}`, "{}"}, {"xml[]", "{<a/>}", "{}"}, {"mood[]", "{good}", "{bad}"}, {"temper[]", "{good}", "{bad}"},
 		{"positive[]", "{1}", "{2}"}, {"pair[]", `{"(1,)"}`, "{}"}, {"citext[]", "{a}", "{A}"}, {"hstore[]", "{a=>1}", "{}"},
+		{"list[]", `{"{1}"}`, "{}"}, {"spot[]", `{"(1,2)"}`, "{}"}, {"code[]", "{a}", "{b}"}, {"codes", "{a}", "{b}"},
+		{"oid[]", "{1}", "{2}"}, {`"char"[]`, "{a}", "{b}"}, {"name[]", "{a}", "{b}"}, {"char(2)[]", "{a}", "{b}"},
+		{"int2vector[]", `{"1 2"}`, "{}"}, {"information_schema.sql_identifier[]", "{a}", "{b}"}, {"money[]", "{1}", "{2}"},
 		{"box[]", "{(1,1),(0,0);(2,2),(0,0)}", "{}"}, {"interval[]", `{"-1 day +2 hours"}`, "{}"},
 	}
 	ddl := `CREATE SCHEMA ext; SET search_path = public, ext;
 		CREATE EXTENSION citext SCHEMA ext; CREATE EXTENSION hstore SCHEMA ext; CREATE EXTENSION ltree SCHEMA ext;
 		CREATE TYPE mood AS ENUM ('good', 'bad'); CREATE DOMAIN temper AS mood NOT NULL; CREATE DOMAIN list AS int[];
 		CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0); CREATE TYPE pair AS (a int, b date);
+		CREATE DOMAIN spot AS point; CREATE DOMAIN code AS varchar(2); CREATE DOMAIN codes AS code[];
 		DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = ''Asia/Kathmandu'';
 			ALTER DATABASE %1$I SET datestyle = ''SQL, DMY''; ALTER DATABASE %1$I SET intervalstyle = sql_standard',
 			current_database()); END $$;`

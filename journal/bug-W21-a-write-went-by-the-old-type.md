@@ -9,3 +9,5 @@
 **Test.** `TestAWriteWaitsForItsNodeToHearOfAnotherType`.
 
 **Cost.** One more statement, with a few lookups in the catalog, for each run of operations on a table. It needs no further round trip. After a change of type, all writes to that table wait until their node has heard of it.
+
+**A hole in that fix.** A column that became an array of a domain was not compared at all, so `real[]` made into an array of a domain over `float8` still rounded a write. Arrays are now compared by their elements' types, and the test has two such cases.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
@@ -20,7 +21,9 @@ var passingVerdicts = map[string]error{
 func (o *operation) enter() statement {
 	types := map[string]string{}
 	for _, c := range o.table.Columns {
-		types[c.Name] = c.Type.Name
+		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
+			types[c.Name] = "_" + c.Type.Elem.Name
+		}
 	}
 	tables := []string{tableName(o.table)}
 	for _, rule := range []*query.Cond{o.stored.Before, o.stored.After, o.fresh, o.read, o.readFixed} {

@@ -169,12 +169,15 @@ BEGIN
   END IF;
   -- A value that was meant for one built-in type can pass for another, and be rounded. Any other mismatch is an error.
   -- Built-in types have ids below 10000. The listed changes keep the meaning of every value.
+  -- A domain goes by the name of its base type, and an array by "_" and the name of its element.
   IF EXISTS (
-    WITH RECURSIVE typed (known, type) AS (
-      SELECT types->>attname, atttypid FROM pg_attribute WHERE attrelid = written AND attnum > 0 AND types ? attname
+    WITH RECURSIVE typed (known, type, prefix) AS (
+      SELECT types->>attname, atttypid, '' FROM pg_attribute WHERE attrelid = written AND attnum > 0 AND types ? attname
       UNION ALL
-      SELECT known, (SELECT typbasetype FROM pg_type WHERE oid = type) FROM typed WHERE type >= 10000)
-    SELECT FROM typed, LATERAL (SELECT (SELECT typname::text FROM pg_type WHERE oid = type)) AS now (name)
+      SELECT known, CASE typbasetype WHEN 0 THEN typelem ELSE typbasetype END, prefix || CASE typbasetype WHEN 0 THEN '_' ELSE '' END
+      FROM typed, LATERAL (SELECT typname, typbasetype, typelem FROM pg_type WHERE oid = type LIMIT 1) AS t
+      WHERE type >= 10000 AND prefix || typname <> known)
+    SELECT FROM typed, LATERAL (SELECT (SELECT prefix || typname FROM pg_type WHERE oid = type)) AS now (name)
     WHERE type < 10000 AND name <> known AND (known, name) NOT IN (
       ('text', 'varchar'), ('varchar', 'text'), ('int8', 'int4'), ('int8', 'int2')))
   THEN

@@ -403,6 +403,8 @@ func (b *opBuilder) differs(column int) string {
 	switch t := b.table.Type(column); {
 	case t.Kind == row.Other: // it may have no equality, or one that is not in the search path
 		was, now = was+"::text", now+"::text"
+	case t.Kind == row.Array && t.Elem.Name == "bpchar": // without the padding, which clients never see
+		was, now = was+"::text[]", now+"::text[]"
 	case !t.Ordered(): // json has no equality, in an array or alone, and jsonb refuses some of what it takes
 		return "CASE WHEN " + was + "::text = " + now + "::text THEN false" +
 			" ELSE to_jsonb(" + was + ") IS DISTINCT FROM to_jsonb(" + now + ") END"
