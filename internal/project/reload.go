@@ -87,11 +87,14 @@ func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
 		return errors.Join(migrated, generated, declared)
 	}
 	// A migration changes the types, and may make rules fit that did not.
-	applied := r.applied.redo([]string{ConfigFile, p.Types}, func(func(string)) error { return r.apply(ctx) })
+	ran := false
+	applied := r.applied.redo([]string{ConfigFile, p.Types}, func(func(string)) error { ran = true; return r.apply(ctx) })
 	if applied != nil {
 		r.applied = watched{} // Postgres may only have been away
+	} else if ran { // the rules may fit by a migration that came after the types were written
+		generated = r.generate(ctx, p)
 	}
-	return errors.Join(migrated, declared, applied)
+	return errors.Join(migrated, generated, declared, applied)
 }
 
 func (r *Reloader) migrate(ctx context.Context, p config.Project) error {
