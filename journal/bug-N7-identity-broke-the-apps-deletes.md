@@ -4,7 +4,8 @@
 
 **Cause.** That index was the replica identity, and Postgres does not go back to the primary key when it is dropped.
 
-**Fix.** That of [U11](bug-U11-table-with-a-unique-key-stayed-hidden.md). Each identity that Levada sets is listed in `levada.identified`, and `levada uninstall` puts those back.
+**Fix.** That of [U11](bug-U11-table-with-a-unique-key-stayed-hidden.md). Each identity that Levada sets is listed in `levada.identified`, and `levada uninstall` puts those back,
+unless the app has chosen another since (`TestUninstallingLeavesAnIdentityThatTheAppChoseLater`).
 
 **Test.** `TestAJunctionThatGainsAKeyStillTakesDeletes`, `TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity`.
 

@@ -13,4 +13,6 @@ Each level now sets one (`TestEachOfManyNewPartitionsIsGivenItsIdentityOnce`).
 
 **Cost.** Updates and deletes of such a table log the whole old row. A table that spends five seconds between two primary keys, and has another unique index, is left with `FULL`.
 
-**What is left.** On Postgres 18 a table with a generated column cannot have `FULL`, so it still gets the index. If it then gets a primary key on other columns, it is hidden until the statement in the log is run.
+**On Postgres 18** a table with a generated column cannot have `FULL`, so it gets the index. At first, a table that got such a column after Levada had given it `FULL` was hidden until an operator changed that, and so was one
+that had the index and got a primary key on other columns. Levada now remembers which identity it set, and replaces its own when a migration outdoes it (`TestAnIdentityOfLevadasGivesWayToAMigrationOnPostgres18`).
+`TestATableWhoseUpdatesPostgresWouldRefuseIsHiddenUntilItIsMended` now has the app set `FULL` itself.

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
@@ -51,5 +52,38 @@ func TestEachOfManyNewPartitionsIsGivenItsIdentityOnce(t *testing.T) {
 	f.verify()
 	if alters := ask[int](f, "select last_value from alters"); alters != 1+leaves || f.schema.Number != 0 {
 		t.Fatalf("it took %d statements and %d schemas", alters, f.schema.Number)
+	}
+}
+
+func TestAnIdentityOfLevadasGivesWayToAMigrationOnPostgres18(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
+			t.Parallel()
+			url := strings.Replace(onPostgres(t, "18", "create database app"), "/postgres?", "/app?", 1)
+			f := followAs(t, url, triggered, "create table t (id int not null unique, n int); insert into t values (1, 1)", tables("t"))
+			for _, migration := range []string{
+				"alter table t add g int generated always as (2 * n) stored", "alter table t add primary key (n)",
+			} {
+				f.exec(migration)
+				if triggered && !ask[bool](f, "select count(*) = 1 from pg_publication_rel where prrelid = 't'::regclass") {
+					t.Fatalf("%q unpublished the table", migration)
+				}
+				f.await("it is served", func() bool { f.catchUp(); return columnsOf(f.schema.Table("t")) == "id n g" })
+				f.exec("update t set n = n + 1")
+				f.verify()
+			}
+		})
+	}
+}
+
+func TestUninstallingLeavesAnIdentityThatTheAppChoseLater(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, "create table t (id int not null unique)"), tables("t"))
+	f.exec("alter table t replica identity using index t_id_key")
+	f.tail.Close()
+	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+	if !ask[bool](f, "select relreplident = 'i' from pg_class where oid = 't'::regclass") {
+		t.Fatal("the app's replica identity is gone")
 	}
 }

@@ -243,6 +243,16 @@ end $$;
 
 -- The relations whose replica identity Levada has set, so that uninstalling can put it back.
 create table if not exists levada.identified (relation regclass primary key);
+-- What it set, as levada.identity_of has it. Any other identity is the app's choice.
+alter table levada.identified add if not exists identity text not null default 'f';
+
+-- The letter of a relation's replica identity, and the numbers of its index's columns if it has one.
+create or replace function levada.identity_of(leaf oid) returns text
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (select concat(relreplident, (select indkey from pg_index where indrelid = leaf and indisreplident))
+          from pg_class where oid = leaf);
+end $$;
 
 -- Whether Postgres refuses updates of a published relation if its replica identity has one of these columns, as from
 -- version 18 it does for a generated one. Null stands for all its columns.
@@ -254,13 +264,23 @@ begin
       and (numbers is null or attnum = any (numbers)));
 end $$;
 
+-- Whether a migration has made the identity that Levada set useless: a generated column bars the whole row, or a primary
+-- key has taken the place of the index. The relation then counts as having none, and is given another.
+create or replace function levada.outdone(leaf oid) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (
+    select from levada.identified where relation = leaf and identity = levada.identity_of(leaf) and case left(identity, 1)
+      when 'f' then levada.bars_identity(leaf, null)
+      when 'i' then exists (select from levada.keys(leaf) where indisprimary and identity <> concat('i', indkey)) end);
+end $$;
+
 -- Gives a replica identity to a relation that has none, but has a key on these columns. Without one, Postgres would
 -- refuse the app's updates once the relation is published. The whole row is better than the key's index, which a
 -- migration can drop, or outdo with a primary key.
 create or replace function levada.set_identity(leaf oid, key text[]) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '1500ms' as $$
 begin
-  insert into levada.identified values (leaf) on conflict do nothing;
   execute format('alter table %s replica identity %s', leaf::regclass, case
     when exists (select from levada.keys(leaf) where indisprimary) then 'default'
     when not levada.bars_identity(leaf, null) then 'full'
@@ -269,14 +289,17 @@ begin
       where key = array(select attname::text from generate_series(0, indnkeyatts - 1) i
                         join pg_attribute on attrelid = leaf and attnum = indkey[i] order by i)
       order by relname limit 1)) end);
+  insert into levada.identified values (leaf, levada.identity_of(leaf))
+  on conflict (relation) do update set identity = excluded.identity;
 end $$;
 
+-- Puts back those that are still Levada's, or whose index has been dropped.
 create or replace function levada.reset_identities() returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   leaf regclass;
 begin
-  for leaf in select relation from levada.identified join pg_class on oid = relation and relreplident in ('f', 'i') loop
+  for leaf in select relation from levada.identified where levada.identity_of(relation) in (identity, 'i') loop
     execute format('alter table %s replica identity default', leaf);
   end loop;
 end $$;
@@ -388,7 +411,8 @@ begin
         join pg_attribute on attrelid = indrelid and attnum = any (indkey[0:indnkeyatts - 1])
         where indrelid = c.oid and indimmediate
           and case c.relreplident when 'd' then indisprimary when 'i' then indisreplident end)
-    ) order by c.oid), '[]')
+    ) || case when c.relreplident <> 'd' and levada.outdone(c.oid)
+      then '{"full": false, "default": true, "barred": false, "identity": null}'::jsonb else '{}' end order by c.oid), '[]')
     from tree join pg_class c using (oid) join pg_namespace n on n.oid = c.relnamespace
     where c.relkind <> 'p');
 end $$;

@@ -22,14 +22,15 @@ exception when insufficient_privilege then
 end $$;
 
 -- A partition does not inherit a replica identity. A new one gets its own at once if Levada has had to give one to the
--- others, so that the table is neither unpublished nor hidden. That fires the event trigger again, which sees to the next.
+-- others, so that the table is neither unpublished nor hidden. So does a relation whose identity has been outdone.
+-- That fires the event trigger again, which sees to the next.
 create or replace function levada.identify_partitions(of_name text) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   perform levada.set_identity((leaf->>'oid')::oid, array(select jsonb_array_elements_text(note->'shape'->'key')))
   from levada.synced, jsonb_array_elements(levada.leaves((note->'shape'->>'oid')::oid)) leaf
   where name = of_name and leaf @> '{"default": true, "identity": null, "logged": true}'
-    and (leaf->>'oid')::oid <> all (levada.depended_on(note->'shape'))
+    and ((leaf->>'oid')::oid <> all (levada.depended_on(note->'shape')) or levada.outdone((leaf->>'oid')::oid))
     and exists (select from levada.identified where relation = any (levada.depended_on(note->'shape')))
   limit 1;
 exception when others then

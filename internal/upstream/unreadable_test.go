@@ -51,6 +51,8 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 	f := followOwnServer(t, true, simpleTable, tables("t"))
 	f.catchUp()
 	f.tail.Close()
+	f.awaitSQL("not exists (select from pg_stat_activity where application_name like 'levada-%')")
+	last := f.heartbeat()
 	f.db.silence = time.Second
 	for silences := range 6 {
 		tail := &Tail{db: f.db, running: f.ctx}
@@ -59,13 +61,13 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 			tail.stream, err = f.db.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), false, false)
 			return err == nil
 		})
-		patience := tail.stream.silence
-		if want := time.Second << silences; patience != want {
-			t.Fatalf("after %d silences the patience is %v; want %v", silences, patience, want)
+		if want := time.Second << silences; tail.stream.silence != want {
+			t.Fatalf("after %d silences the patience is %v; want %v", silences, tail.stream.silence, want)
 		}
 		// No tailer commits anything, so after the first stream there is nothing new.
 		var err error
-		for message := []byte{0}; err == nil && message[0] != 'C'; {
+		tail.stream.silence = patience
+		for message := []byte{0}; err == nil && (message[0] != 'C' || f.db.furthest.Load() < last); {
 			message, err = tail.receive(false)
 		}
 		for tail.stream.silence = -time.Second; err == nil; {

@@ -42,7 +42,8 @@ func TestAColumnIsNullableUntilItsConstraintIsValidated(t *testing.T) {
 
 func TestATableWhoseUpdatesPostgresWouldRefuseIsHiddenUntilItIsMended(t *testing.T) {
 	t.Parallel()
-	f := follow(t, onPostgres(t, "18", "create table t (id int not null unique, v text); insert into t values (1, 'a')"), tables("t"))
+	f := follow(t, onPostgres(t, "18", "create table t (id int not null unique, v text); insert into t values (1, 'a')",
+		"alter table t replica identity full"), tables("t"))
 	f.exec("alter table t add g int generated always as (2 * id) stored", "update t set v = 'b'")
 	f.catchUp()
 	if f.schema.Table("t") != nil {
