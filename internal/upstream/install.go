@@ -22,7 +22,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 20
+const installVersion = 21
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {

@@ -28,7 +28,7 @@ const (
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
 			replay_lsn is not null or r.state is null as may_replay
 		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
-		where a.datid is null),
+		where a.datid is null and a.usesysid is not null), -- Postgres 18 lists a session before it has either
 	known as (
 		select name, slot from levada.standby where timeline = ` + thisTimelineSQL + `
 			and (not slot or name in (select slot_name from pg_replication_slots))

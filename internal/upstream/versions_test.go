@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -70,5 +71,35 @@ func TestNoSessionHasTheDatabasesTransactionTimeout(t *testing.T) {
 		if timeout := string(results[0].Rows[0][0]); timeout != "0" {
 			t.Errorf("the timeout is %s", timeout)
 		}
+	}
+}
+
+// Postgres 18 lists a session before it has a database. That list is read a moment before the list of senders, and here
+// a transaction draws the moment out.
+func TestALogicalStreamThatIsStartingIsNoStandby(t *testing.T) {
+	t.Parallel()
+	admin := newFixture(t, onPostgres(t, "18", "create database app", "create database other"), nil)
+	at := func(name string) string { return strings.Replace(admin.url, "/postgres?", "/"+name+"?", 1) }
+	f := followAs(t, at("app"), false, simpleTable, tables("t"))
+	f.tail.Close()
+	holder, watcher, connected := pgtest.Connect(t, admin.url), pgtest.Connect(t, f.url), make(chan error, 1)
+	_, err := holder.Exec(f.ctx, "begin; alter database other rename to locked")
+	f.must(err)
+	var stream *pgconn.PgConn
+	go func() {
+		var err error
+		stream, err = pgconn.Connect(f.ctx, at("other")+"&replication=database")
+		connected <- err
+	}()
+	admin.awaitSQL("exists (select from pg_locks where classid = 'pg_database'::regclass and not granted)")
+	_, err = watcher.Exec(f.ctx, "begin; select from pg_stat_activity")
+	f.must(err)
+	_, err = holder.Exec(f.ctx, "rollback")
+	f.must(errors.Join(err, <-connected))
+	defer hangUp(stream)
+	standbys, err := f.db.readStandbys(f.ctx, watcher, standbysSQL)
+	f.must(err)
+	if standbys.awaited() {
+		t.Fatal(standbys)
 	}
 }
