@@ -21,7 +21,7 @@ afterAll(() => rig.stop());
 const todos: Query<readonly { title: string }[]> = { ast: { from: "todo", order: [["title", "asc"]] } };
 const titles = (client: Client) => Array.from(client.watch(todos).current.data, ({ title }) => title);
 
-/** Syncs, writes offline, and then starts again. The user's first todo must have this title. */
+/** Syncs, writes offline, and then starts again. The user's one todo must have this title, which sorts after É. */
 async function expectDataToLast(open: () => Client, user: number, title: string) {
   const first = open();
   await first.fetch(todos);
@@ -34,11 +34,11 @@ async function expectDataToLast(open: () => Client, user: number, title: string)
   onTestFinished(() => second.close());
   await second.loaded;
   expect(second.status.current).toMatchObject({ storage: "device", pendingWrites: 1 });
-  expect(titles(second)).toEqual([title, row.title]);
+  expect(titles(second)).toEqual([row.title, title]);
   second.setOffline(false);
   await expect.poll(() => second.status.current.pendingWrites).toBe(0);
   await second.fetch(todos);
-  expect(titles(second)).toEqual([title, row.title]);
+  expect(titles(second)).toEqual([row.title, title]);
 }
 
 test("the client needs no global that React Native 0.74 lacks", async () => {
