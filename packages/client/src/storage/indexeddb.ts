@@ -36,7 +36,9 @@ export const indexedDBStorage: StorageDriver = {
   },
 
   async wipe(name) {
-    if (globalThis.indexedDB) await result(indexedDB.deleteDatabase(name));
+    const remove = () => result(indexedDB.deleteDatabase(name));
+    // A browser aborts the requests that it has while it clears the site's data.
+    if (globalThis.indexedDB) await remove().catch(remove);
   },
 };
 
