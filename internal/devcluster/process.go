@@ -147,8 +147,18 @@ func (p *Process) PID() int {
 // Exited returns a channel that is closed when the latest run has ended.
 func (p *Process) Exited() <-chan struct{} { return p.latest().exited }
 
-// Pause freezes the process, with its sockets open.
-func (p *Process) Pause() { p.latest().signal(syscall.SIGSTOP) }
+// Pause freezes the process, with its sockets open. The signal takes effect only once the thread that got it has had a
+// turn, and on a busy machine the others go on meanwhile. So it waits for that, where /proc shows it.
+func (p *Process) Pause() {
+	p.latest().signal(syscall.SIGSTOP)
+	const patience = 5 * time.Second // another goroutine may resume it first
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID()))
+		if err != nil || strings.Contains(string(stat), ") T ") {
+			return
+		}
+	}
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.latest().signal(syscall.SIGCONT) }
