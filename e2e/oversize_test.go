@@ -152,3 +152,14 @@ func TestALongValueInAnUnsyncedColumnChangesNothing(t *testing.T) {
 		t.Errorf("the table was filled again:\n%s", w.Nodes[0].Output())
 	}
 }
+
+// The update is a few bytes for each row, but the rows take several ticks.
+func TestASmallUpdateOfManyLargeRowsArrivesWhole(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables(`CREATE TABLE t (id int PRIMARY KEY, n int, body text);
+		INSERT INTO t SELECT i, 0, repeat('x', 1 << 20) FROM generate_series(1, 80) i`, "t"), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	changed := u.complete(`{"from": "t", "where": ["n", "in", [1, 33, 34, 35, 80]]}`, nil)
+	w.exec("UPDATE t SET n = id")
+	u.agree(changed, "SELECT * FROM t WHERE n IN (1, 33, 34, 35, 80) ORDER BY id")
+}

@@ -6,6 +6,6 @@
 
 **Fix.** A tick ends once it has read 32 MiB of old rows, also inside a transaction, and hands the rest back to the follower.
 
-**Test.** `TestATickEndsOnceItHasChangedManyBytesOfRows`.
+**Test.** `TestATickEndsOnceItHasChangedManyBytesOfRows`. `TestASmallUpdateOfManyLargeRowsArrivesWhole` has a whole node apply the rest.
 
 **Cost.** None.
