@@ -9,3 +9,6 @@
 **Test.** `TestARoundedTimeIsNoDoubledWrite`.
 
 **Cost.** None.
+
+**Checked independently.** A table keeps its index across migrations, and the checker already names rows by it, so the excuse is now the same with a migration as without. `TestAWriteThatIsDoubledAcrossAMigrationIsFound` plants a write
+that is applied again after a migration, in the commit of a write to another row. It is found.

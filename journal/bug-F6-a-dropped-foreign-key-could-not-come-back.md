@@ -9,3 +9,5 @@
 **Test.** `TestADroppedForeignKeyComesBackAfterADelete`.
 
 **Cost.** None. A unique constraint cannot be added in that way, so two equal values that are inserted in those seconds would still fail the step.
+
+**Checked independently,** by reading. The fault is no checker, and draws the same columns and runs the same steps. Levada reads `convalidated` only for `NOT NULL`, which comes back as before, so a node sees the same migration. The test now also fails if the column is no longer drawn.

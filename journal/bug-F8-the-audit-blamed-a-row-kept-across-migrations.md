@@ -11,3 +11,6 @@
 **What failed.** Making the same exception for a row that a commit has touched hid a real fault in `TestARowThatIsKeptByContentMayRegainAColumn`, so that branch is as it was.
 
 **Cost.** None.
+
+**Checked independently,** by reading and by running the audit's tests. The search for a migration passes only over those under which the row lacks one of the client's columns, where the sum could never have matched. It stops at any other change.
+The planted case `missed` is found.

@@ -9,3 +9,6 @@
 **Test.** `TestALaggingClientsClosedQueryIsRemembered`, which also has a query that is never dropped.
 
 **Cost.** None.
+
+**Checked independently, and made stricter.** The query was judged only at the end of the run, so a node that kept it was never blamed if the socket ended first. Before the fix, a later patch that named it would have been. Such a drop is now timed
+by the node's own clock, as a throttled client's is. `TestANodeThatKeepsALaggingClientsClosedQueryIsBlamed` plants a late drop, and failed before that change.

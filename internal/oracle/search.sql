@@ -1,8 +1,8 @@
 CREATE FUNCTION search_words(t text) RETURNS text[] IMMUTABLE STRICT LANGUAGE plpgsql AS $$
 DECLARE
   separators text := '[\u0001-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4'
-    '\u0964\u0965\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f'
-    '\ufe00-\ufe6f\U00010000-\U0001ffff\U0002f800-\U0002ffff]+';
+    '\u0964\u0965\u1361-\u1368\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff'
+    '\ufe00-\ufe6f\U00010000-\U0001d3ff\U0001d800-\U0001e8ff\U0001e95e-\U0001ffff\U0002f800-\U0002ffff]+';
 BEGIN
   t := regexp_replace(t COLLATE "C", separators, ' ', 'g');
   -- Decompose each character by itself, and lowercase it.

@@ -150,6 +150,7 @@ type tableReader struct {
 	shape      tableShape
 	predicates map[string]string // by hash
 	renamed    []string          // as in note
+	strayed    []strayed         // as in note
 	without    []int             // the numbers of columns to pass over
 
 	table    *row.Table
@@ -161,7 +162,9 @@ type tableReader struct {
 }
 
 func (n *note) read(without []int) *tableReader {
-	r := &tableReader{wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, renamed: n.Renamed, without: without}
+	r := &tableReader{
+		wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, renamed: n.Renamed, strayed: n.Strayed, without: without,
+	}
 	r.read()
 	return r
 }
@@ -195,6 +198,9 @@ func (r *tableReader) readColumns() {
 		case slices.Contains(r.renamed, c.Name):
 			r.leftOut.add("column %q of %q is left out, since it may be an excluded one under another name: "+
 				`correct the table's "exclude" in the configuration, and run levada apply`, c.Name, r.wanted.Name)
+		case slices.ContainsFunc(r.strayed, func(s strayed) bool { return s.exposes(c, &r.shape) }):
+			r.leftOut.add("column %q of %q is left out, since it may have the values of a column that a rule hides: "+
+				`list it in that column's family or under "exclude", and run levada apply`, c.Name, r.wanted.Name)
 		case c.Virtual:
 			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.wanted.Name)
 		case c.Type.printsNames():

@@ -574,6 +574,23 @@ return case when not shape ? 'columns' then note->'renamed' else (
     then later->'number' in (select c->'number' from levada.withheld(note) c)
     else note->'renamed' ? (later->>'name') end)) end;
 
+-- For each column family with a read rule that is still wanted as it was, the other names that its values have in the
+-- table's next shape. Its columns are followed as excluded ones are. So is a column that was computed from them, and no longer is.
+create or replace function levada.strayed(note jsonb, wanted jsonb, shape jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp as $$
+  select jsonb_agg(jsonb_build_object('family', family, 'names', names))
+  from jsonb_path_query(note, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
+    levada.renamed(note || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
+      coalesce((select s->'names' from jsonb_path_query(note, '$.strayed[*]') s
+        where s->'family' = family), '[]') || (
+        select coalesce(jsonb_agg(c->'name'), '[]') from jsonb_path_query(note, '$.shape.columns[*]') c
+        where c->'sources' ?| array(select jsonb_array_elements_text(family))
+          and not jsonb_path_query_array(note, '$.wanted.rules.families[*].columns[*]') ? (c->>'name')
+          and shape->'columns' @> jsonb_build_array(jsonb_build_object('number', c->'number', 'generated', false)))),
+      shape, null) names
+  where names <> 'null' and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
+$$;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -595,14 +612,15 @@ begin
   into shape, late;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
+  known := coalesce(nullif(last->'shape', '{}'), last->'known');
   if was->'wanted'->'exclude' = last->'wanted'->'exclude' then
-    known := coalesce(nullif(last->'shape', '{}'), last->'known');
     cleared := levada.cleared(last || jsonb_build_object('shape', known), shape);
     renamed := levada.renamed(last || jsonb_build_object('shape', known), shape, cleared);
   end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
+    'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf

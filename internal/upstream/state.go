@@ -33,6 +33,21 @@ type note struct {
 	// Renamed has the present names of the columns that were, or may have been, excluded under others. They stay
 	// unsynced until another list of exclusions is applied, so that renaming "password_hash" does not publish it.
 	Renamed []string `json:",omitempty"`
+	// Strayed has the same for the column families that have a read rule.
+	Strayed []strayed `json:",omitempty"`
+}
+
+// strayed names the columns that have a family's hidden values, although the family does not list them.
+type strayed struct {
+	Family, Names []string
+}
+
+// exposes reports whether a column has such values, or is computed from them. That does not matter while the table lacks
+// one of the family's columns, since it is closed then.
+func (s strayed) exposes(c columnShape, t *tableShape) bool {
+	hasValues := func(name string) bool { return slices.Contains(s.Names, name) }
+	isGone := func(name string) bool { return t.named(name).Number == 0 }
+	return (hasValues(c.Name) || slices.ContainsFunc(c.Sources, hasValues)) && !slices.ContainsFunc(s.Family, isGone)
 }
 
 // readNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.

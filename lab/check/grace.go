@@ -28,7 +28,7 @@ type closing struct {
 	queued  bool      // it has not left the client yet
 	opens   int       // how many queries the socket had opened by then
 	overdue time.Time // when the node made its first frame after the grace period
-	untimed bool      // the client lagged so that the drop cannot be timed; it must still have come by the end
+	untimed bool      // the client lagged, so only the node's clock can time the drop
 }
 
 // nodeClock is a time that the node had certainly reached when it made the latest frame. It stands in for the time of
@@ -110,14 +110,14 @@ func (c *client) checkGrace(atEnd bool) {
 	if !c.socket.patched { // nothing is synced yet
 		return
 	}
-	now := c.now
-	if _, met := c.hindered(now.Add(-linkBlur), now); (met || c.throttled) && !atEnd {
-		now = slices.MinFunc([]time.Time{now, c.socket.clock.reached}, time.Time.Compare)
-	}
+	_, met := c.hindered(c.now.Add(-linkBlur), c.now)
 	for id, q := range c.socket.queries {
+		now := c.now
+		if (met || c.throttled || q.closed.untimed) && !atEnd {
+			now = slices.MinFunc([]time.Time{now, c.socket.clock.reached}, time.Time.Compare)
+		}
 		due := q.closed.heard.Add(c.socket.grace)
-		if q.closed.sent.IsZero() || (q.closed.untimed || q.closed.queued) && !atEnd || now.Before(due) ||
-			c.current.complete[id] == nil {
+		if q.closed.sent.IsZero() || q.closed.queued && !atEnd || now.Before(due) || c.current.complete[id] == nil {
 			continue
 		}
 		if atEnd {
@@ -130,7 +130,7 @@ func (c *client) checkGrace(atEnd bool) {
 		}
 		if c.lagged.After(due) && c.socket.clock.reached.Sub(due) <= graceLate && !atEnd {
 			c.findings.count(func(r *Result) { r.UntimedDrops++ })
-			q.closed.untimed = true
+			q.closed.untimed, q.closed.overdue = true, time.Time{}
 		} else {
 			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
 			delete(c.socket.queries, id)

@@ -31,3 +31,22 @@ func TestALaggingClientsClosedQueryIsRemembered(t *testing.T) {
 		}
 	}
 }
+
+// The socket may end before the run does, so a query that a node keeps must be blamed as soon as the node's clock shows it.
+func TestANodeThatKeepsALaggingClientsClosedQueryIsBlamed(t *testing.T) {
+	closed := time.Unix(1000, 0)
+	for kept, want := range map[time.Duration]int{34 * time.Second: 0, 40 * time.Second: 1} {
+		q := &opening{asked: &asked{query: new(query)}, closed: closing{sent: closed, heard: closed}}
+		c := &client{checker: &checker{eras: []*era{{}}, findings: findings{result: Result{ByPromise: map[Promise]int{}}}},
+			current: &state{complete: map[uint32]*asked{1: q.asked}},
+			socket:  &socket{grace: 30 * time.Second, patched: true, queries: map[uint32]*opening{1: q}}}
+		for c.now = closed; c.now.Before(closed.Add(time.Minute + kept)); c.now = c.now.Add(time.Second) {
+			c.lagged = c.now
+			c.socket.clock.patch(c.now.Add(-time.Minute))
+			c.checkGrace(false)
+		}
+		if r := c.findings.result; r.ByPromise[GraceEnds] != want {
+			t.Errorf("a query that is kept for %v gives %v", kept, r.Violations)
+		}
+	}
+}

@@ -35,3 +35,27 @@ func TestARoundedTimeIsNoDoubledWrite(t *testing.T) {
 		})
 	}
 }
+
+// The excuse for a rounded time holds only in the commit of another write to the same row.
+func TestAWriteThatIsDoubledAcrossAMigrationIsFound(t *testing.T) {
+	s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, triggerSQL, notesSQL), notesRules), ""}
+	s.config.Replay = pgtest.Database(t, notesSQL)
+	s.connect(`{"sub": "ann"}`, topNotes)
+	s.patch(states(protocol.Complete, 1), s.notes("1, 2", nil))
+	save := func(id int, also string) (sql string) {
+		at := s.now.Add(time.Duration(id) * time.Microsecond).UTC().Format(time.RFC3339Nano)
+		sql = fmt.Sprintf(`UPDATE "Note" SET title = 'new', edited = '%s' WHERE id = %d;`, at, id)
+		s.write(false, fmt.Sprintf(`[{"update": "Note", "row": {"id": %d, "title": "new", "edited": %q}}]`, id, at))
+		s.commit(s.claim(false) + sql + also)
+		s.settle(false, s.notes("1, 2", nil))
+		return sql
+	}
+	first := save(1, "")
+	s.commit(`UPDATE "Note" SET edited = now() - interval '1 day' WHERE id = 1`)
+	s.migrate(`ALTER TABLE "Note" ADD n int DEFAULT 7`, "-")
+	s.patch(protocol.Patch{}, s.notes("1, 2", nil))
+	save(2, first)
+	if r := s.finish(); r.ByPromise[AtMostOnce] != 1 {
+		t.Fatalf("a doubled write gives %v", r.Violations)
+	}
+}

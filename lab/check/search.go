@@ -22,8 +22,8 @@ func (x *translation) search(c *condition, s source) string {
 // wordsOf gives the words of a text, with one space between them.
 func wordsOf(text string) string {
 	const separators = `[\u0001-/:-@[-\u0060{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965` +
-		`\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f` +
-		`\U00010000-\U0001ffff\U0002f800-\U0002ffff]+`
+		`\u1361-\u1368\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f` +
+		`\U00010000-\U0001d3ff\U0001d800-\U0001e8ff\U0001e95e-\U0001ffff\U0002f800-\U0002ffff]+`
 	for _, step := range []string{
 		`regexp_replace(% COLLATE "C", '` + separators + `', ' ', 'g')`,
 		`normalize(regexp_replace(%, '[^ -~]', '\&' || chr(847), 'g'), NFKD)`,

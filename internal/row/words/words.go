@@ -3,7 +3,7 @@
 //
 // The classes of characters are fixed ranges and not Unicode's categories, because those differ between the versions of
 // Unicode that Go, each browser and Postgres have. For the same reason, the few blocks that still gain cases and
-// decompositions count as separators.
+// decompositions count as separators, and a search for their letters is refused.
 //
 // Any goroutine may use the package.
 package words
@@ -26,8 +26,10 @@ import (
 const (
 	// separators are spaces, punctuation, symbols and emoji.
 	separators = "[\x00-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368" +
-		"\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f" +
-		"\U00010000-\U0001ffff\U0002f800-\U0002ffff]+"
+		"\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f" +
+		"\U00010000-\U0001d3ff\U0001d800-\U0001e8ff\U0001e95e-\U0001ffff\U0002f800-\U0002ffff]+"
+	// unsearchable are the letters among the separators.
+	unsearchable = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0002f800-\U0002ffff]"
 	// accents are ignored. They include the vowel points of Hebrew and Arabic, and the soft hyphen.
 	accents = "[\u00ad\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f\u0670\ufeff]"
 	// ideographs are each a word, since Chinese and Japanese have no spaces.
@@ -41,8 +43,8 @@ var respelled = []string{
 
 // folder has what each character stands for in a word. A space stands for the end of a word.
 type folder struct {
-	separators, accents, ideographs *regexp.Regexp
-	respell                         *strings.Replacer
+	separators, unsearchable, accents, ideographs *regexp.Regexp
+	respell                                       *strings.Replacer
 
 	// pages has the characters in blocks of 256. Most nodes never meet most blocks, so each is made when it is first needed.
 	pages [(unicode.MaxRune + 1) >> 8]struct {
@@ -54,8 +56,8 @@ type folder struct {
 var loaded = sync.OnceValue(func() *folder {
 	compile := regexp.MustCompile
 	return &folder{
-		separators: compile(separators), accents: compile(accents), ideographs: compile(ideographs),
-		respell: strings.NewReplacer(respelled...),
+		separators: compile(separators), unsearchable: compile(unsearchable), accents: compile(accents),
+		ideographs: compile(ideographs), respell: strings.NewReplacer(respelled...),
 	}
 })
 
@@ -140,6 +142,9 @@ func (l List) Starts(yield func([]byte) bool) {
 		rest = rest[bytes.IndexByte(rest, ' ')+1:]
 	}
 }
+
+// Unsearchable returns a letter of a search that its Needles would lack, or nil.
+func Unsearchable(search []byte) []byte { return loaded().unsearchable.Find(search) }
 
 // Needles returns what a List must contain, byte for byte, to match a search. For "Quick bro" they are " quick " and
 // " bro". The longest, which is likeliest to be rare, comes first. Searches that mean the same have the same needles.

@@ -75,7 +75,7 @@ function textBefore(replica: Replica, name: string, row: object, column: string)
     const key = table.layout.key.map((at) =>
       cell(parseLiteral(table.types[at]!, toLiteral(own(row as Op["row"], table.layout.columns[at]!.name)))),
     );
-    const bytes = splitCells(table.lastKnown(table.idOfKey(key.join(""))) ?? "")[table.column(column)];
+    const bytes = table.lastKnown(table.idOfKey(key.join("")), table.column(column));
     return bytes ? toText(bytes) : undefined;
   } catch {
     return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong

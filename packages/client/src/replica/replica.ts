@@ -69,7 +69,7 @@ export class Replica {
 
   #confirm(table: Table, id: Sortable, row: Row | undefined): void {
     const old = this.#edit(table, id, row);
-    if (old && !row) table.depart(id, old);
+    if (old) table.depart(id, old, row);
     for (const bytes of table.pieces(old)) this.digest = (this.digest - hash(table.layout.id, bytes)) | 0;
     for (const bytes of table.pieces(row)) this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
   }

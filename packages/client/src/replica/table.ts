@@ -67,8 +67,9 @@ export class Table {
   /** By column. Any may be dropped at any time, and is built again when it is wanted. */
   readonly indexes = new Map<number, Index>();
 
-  /** Rows with JSON that have left, oldest first. The app may still have one, as in a form, and save it back. */
-  readonly #departed = new Map<Sortable, Bytes>();
+  /** Rows or pieces with JSON that have left, oldest first. The app may still have one, as in a form, and save it back. */
+  readonly #departed = new Map<string, Bytes>();
+  readonly #jsonFamilies: ReadonlySet<number>;
   #departedBytes = 0;
 
   /** The set of all its column families, which is empty unless it is divided. */
@@ -78,6 +79,7 @@ export class Table {
     this.families = layout.columns.reduce((all, { family }) => (family ? all | (1 << family) | 1 : all), 0);
     this.layout = this.families ? { ...layout, key: layout.key.slice(0, -1) } : layout;
     this.types = layout.columns.map((column) => column.type);
+    this.#jsonFamilies = new Set(this.types.flatMap(({ kind }, i) => (kind === "json" ? this.familyOf(i) : [])));
   }
 
   /** The set that has only a column's family, or none if the table is not divided. */
@@ -135,7 +137,7 @@ export class Table {
     return Object.fromEntries(
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
-        const shown = name && (columns?.includes(i) ?? true) && !(this.familyOf(i) & ~this.held(row));
+        const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
         return shown ? [[name, appValue(this.types[i]!, bytes)]] : [];
       }),
     );
@@ -153,21 +155,32 @@ export class Table {
     return old;
   }
 
-  /** Notes a confirmed row that is no longer held. */
-  depart(id: Sortable, { bytes, read }: Row): void {
-    if (!read || !this.types.some(({ kind }) => kind === "json")) return;
-    const forget = (key: Sortable) => {
+  #has(row: Row | undefined, family: number): boolean {
+    return Boolean(row) && !(family & ~this.held(row));
+  }
+
+  /** Notes the JSON that is no longer held, when a confirmed row makes way for another, or for none. */
+  depart(id: Sortable, old: Row, next: Row | undefined): void {
+    if (!old.read) return;
+    if (next) next.read = true; // the pieces of a row come and go one by one
+    const forget = (key: string) => {
       this.#departedBytes -= this.#departed.get(key)?.length ?? 0;
       this.#departed.delete(key);
     };
-    forget(id);
-    while (this.#departedBytes > DEPARTED_BYTES) forget(this.#departed.keys().next().value!);
-    this.#departed.set(typeof id === "string" ? detach(id) : id, detach(bytes));
-    this.#departedBytes += bytes.length;
+    for (const family of this.#jsonFamilies) {
+      if (!this.#has(old, family) || this.#has(next, family)) continue;
+      const [key, bytes] = [detach(`${family} ${id}`), family ? this.join(old.bytes, family) : old.bytes];
+      forget(key);
+      while (this.#departedBytes > DEPARTED_BYTES) forget(this.#departed.keys().next().value!);
+      this.#departed.set(key, detach(bytes));
+      this.#departedBytes += bytes.length;
+    }
   }
 
-  lastKnown(id: Sortable): Bytes | undefined {
-    return this.rows.get(id)?.bytes ?? this.#departed.get(id);
+  /** A cell of JSON as the device last had it. */
+  lastKnown(id: Sortable, column: number): Bytes | null | undefined {
+    const [row, family] = [this.rows.get(id), this.familyOf(column)];
+    return splitCells(this.#has(row, family) ? row!.bytes : (this.#departed.get(`${family} ${id}`) ?? ""))[column];
   }
 
   /** The rows whose column equals the value, in no order. NULL equals nothing. */

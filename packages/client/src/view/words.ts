@@ -2,7 +2,8 @@
 
 export const separators =
   // oxlint-disable-next-line no-misleading-character-class -- it is matched against single characters
-  /[\0-/:-@[-`{-\xac\xae-\xbf\xd7\xf7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f\u{10000}-\u{1ffff}\u{2f800}-\u{2ffff}]+/gu;
+  /[\0-/:-@[-`{-\xac\xae-\xbf\xd7\xf7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f\u{10000}-\u{1d3ff}\u{1d800}-\u{1e8ff}\u{1e95e}-\u{1ffff}\u{2f800}-\u{2ffff}]+/gu;
+const unsearchable = /[\u1c80-\u1c8f\ua7cb-\ua7ff\u{10000}-\u{1cbff}\u{1df00}-\u{1e8ff}\u{2f800}-\u{2ffff}]/u;
 export const accents = /[\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0670\u0640\xad\ufeff]/gu;
 export const ideographs = /[\u3400-\u9fff\u{20000}-\u{3ffff}]/gu;
 export const respelled: Readonly<Record<string, string>> = {
@@ -40,6 +41,7 @@ export const words = (text: string): string => ` ${foldAll(text)} `.replace(sepa
 
 /** What the words of a row must contain to match a search: `" quick "` and `" bro"` for `"Quick bro"`. */
 export function needles(search: string): string[] {
+  if (unsearchable.test(search)) throw new TypeError("the text has a letter of a script that cannot be searched");
   const wanted = words(search).split(" ").slice(1, -1);
   return wanted.map((word, i) => (i < wanted.length - 1 ? ` ${word} ` : ` ${word}`));
 }
