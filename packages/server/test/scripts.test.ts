@@ -19,12 +19,12 @@ test("a node, a device and the backend find words of rare scripts, or refuse to 
   for (const [text, id] of Object.entries(found)) {
     const { ast } = search(text);
     expect(await client.fetch(search(text)), text).toEqual([{ id }]);
-    const { rows } = await pool.query(select(schema, ast, {}));
+    const { rows } = await pool.query(select(schema, ast, { sub: "1" }));
     expect(readAnswer(schema, ast, JSON.parse(rows[0].answer)), text).toEqual([{ id }]);
   }
   for (const text of ["𐒰𐒱", "plain 𑄃"]) {
     expect(await answerOrRefusal(client, search(text))).toBe("refused");
     expect(client.watch(search(text).local()).current.data).toEqual([]);
-    expect(() => select(schema, search(text).ast, {})).toThrow("cannot be searched");
+    expect(() => select(schema, search(text).ast, { sub: "1" })).toThrow("cannot be searched");
   }
 });
