@@ -22,7 +22,7 @@ Search, `select`, column families and their neighbours came after the last hunt 
 
 ## What we saw and left
 
-- A query that is refused because its column was renamed stays refused for a connected client when the column gets its name back. A new client is answered.
+- A query that is refused because its column was renamed stays refused for a connected client when the column gets its name back. A new client is answered. The protocol says that such a refusal is final.
 - A unique index over a hidden column and a writable one tells whether two hidden values are equal. That is of a kind with the `CHECK` that promise 80 excepts.
 
 ## What we only read

@@ -9,4 +9,4 @@ the rest of it for ever. The row that remained had no JSON, and did not count as
 
 **Test.** `packages/client/test/families-json.test.ts`.
 
-**Cost.** None. The same MiB bounds what is kept, and the families without JSON no longer take a share of it.
+**Cost.** With R3, the bundle grew past its limit of 41.8 KB, to 41,933 bytes, and its test now allows 42.1 KB. The same MiB bounds what is kept, and the families without JSON no longer take a share of it.
