@@ -47,6 +47,8 @@ func TestAHiddenColumnsValuesAreNotShownUnderAnotherName(t *testing.T) {
 			}
 			u.shows(bob, `[{"id": 2, "name": "Bob", "mark": 0}]`)
 			if name == "replaced" {
+				w.apply(a.but(`["id", "=", {"auth": "sub"}]`, "true")) // another rule says nothing about the old column
+				u.shows(bob, `[{"id": 2, "name": "Bob", "salary": null, "mark": 0}]`)
 				w.apply(a.but(`["salary"]`, `["salary", "old_salary"]`))
 				u.shows(u.open(allStaff, nil), `[{"id": 1, "name": "Ann", "old_salary": 100, "salary": null, "mark": 0},
 					{"id": 2, "name": "Bob", "mark": 0}]`)
