@@ -329,6 +329,9 @@ func TestAnErrorThatOnlySoundsLikeAnOutageRejectsItsWrite(t *testing.T) {
 			q.Submit(event(1), personOne)
 			f.until("it is rejected, or stuck", func() bool { return w.rejected.Load() > 0 || w.retried.Load() > 10 })
 			f.want(ledgered, "1 [1]")
+			if w.givenUp.Load() > 0 {
+				t.Error("it was given up, and not rejected for its error")
+			}
 		})
 	}
 }

@@ -60,7 +60,7 @@ func TestALongWriteOnASlowLinkIsGivenMoreTimeUntilItArrives(t *testing.T) {
 	f := newFixture(t, "ALTER TABLE doc ALTER title TYPE text; ALTER TABLE doc DROP CONSTRAINT doc_team_title_key")
 	w := &Writer{pool: f.poolBehind(100 * time.Millisecond), log: f.node(Config{}).log}
 	q, _ := f.open(w, "c")
-	q.Submit(ops(1, `{"update": "doc", "row": {"id": 1, "title": "`+strings.Repeat("x", 24*16<<10)+`"}}`), personOne)
+	q.Submit(ops(1, `{"update": "doc", "row": {"id": 1, "title": "`+strings.Repeat("x", 40*16<<10)+`"}}`), personOne)
 	f.untilLast("c", "1")
 	f.want(ledgered, "1 []")
 }

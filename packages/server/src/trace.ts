@@ -2,8 +2,10 @@
  * Follows a mutator's code across its awaits, timers and requests. The order of its statements cannot tell two things that
  * decide whether a write is whole: which statements were meant to be inside a savepoint, and whether a helper that nobody
  * awaits has failed.
+ *
+ * Only Node can tell. Nothing of it is imported, so that the handler also loads elsewhere, where it goes by the order alone.
  */
-import { AsyncResource, createHook, executionAsyncResource, type AsyncHook } from "node:async_hooks";
+import type * as AsyncHooks from "node:async_hooks";
 
 /** What is known of the code that made a promise, a timer or a request, and so of the code that runs when that ends. */
 interface Mark {
@@ -14,43 +16,96 @@ interface Mark {
 
 /** Taken now, so that a test's fake timers do not stop them. */
 const later: (callback: () => void) => unknown = globalThis.setImmediate ?? setTimeout;
-const { nextTick } = process;
+const nextTick = globalThis.process?.nextTick;
 
 /** By then, Node has reported every rejection so far that has no handler. */
 export const nextTurn = () => new Promise<void>((resolve) => later(resolve));
 
-const marks = new WeakMap<object, Mark>();
+/** A connection or an interval goes on to serve the whole process, although a mutator may happen to be the first to need it. */
+const servesOthers = (type: string, resource: object) =>
+  /^(TCP|TLS|PIPE|UDP)WRAP$/.test(type) || (type === "Timeout" && Boolean((resource as { _repeat?: number })._repeat));
 
-/** How many mutators are running. The process is watched only while there are some. */
-let running = 0;
-let hook: AsyncHook | undefined;
+/** With these options, Node deals with an unhandled rejection although it has a listener. */
+const reportsAnyway = () =>
+  /--unhandled-rejections[= ](strict|warn)(?!-)/.test([process.env.NODE_OPTIONS, ...process.execArgv].join(" "));
 
-function watchIfNeeded(): void {
-  hook ??= createHook({ init: inherit });
-  process.off("unhandledRejection", onUnhandled).off("rejectionHandled", onHandled);
-  if (running === 0) return void hook.disable();
-  process.on("unhandledRejection", onUnhandled).on("rejectionHandled", onHandled);
-  hook.enable();
+/** Watches the process while any mutator runs. */
+class Watcher {
+  readonly #node: typeof AsyncHooks;
+  readonly #hook: AsyncHooks.AsyncHook;
+  readonly #marks = new WeakMap<object, Mark>();
+  #running = 0;
+
+  constructor(node: typeof AsyncHooks) {
+    this.#node = node;
+    this.#hook = node.createHook({
+      init: (_id, type, _trigger, resource) => {
+        const trace = this.mark?.trace;
+        if (!trace?.active || servesOthers(type, resource)) return;
+        this.#marks.set(resource, { trace, savepoint: trace.savepoint });
+      },
+    });
+  }
+
+  /** That of the running code. */
+  get mark(): Mark | undefined {
+    return this.#marks.get(this.#node.executionAsyncResource());
+  }
+
+  async follow<T>(trace: Trace, work: () => Promise<T>): Promise<T> {
+    const root = new this.#node.AsyncResource("levada.mutator");
+    this.#marks.set(root, { trace, savepoint: 0 });
+    if (this.#running++ === 0) this.#watchIfNeeded();
+    try {
+      return await root.runInAsyncScope(work);
+    } finally {
+      if (--this.#running === 0) this.#watchIfNeeded();
+    }
+  }
+
+  #watchIfNeeded(): void {
+    process.off("unhandledRejection", this.#onUnhandled).off("rejectionHandled", this.#onHandled);
+    if (this.#running === 0) return void this.#hook.disable();
+    // It goes first, since a listener that was added with `once` is no longer counted after its turn.
+    process.prependListener("unhandledRejection", this.#onUnhandled).on("rejectionHandled", this.#onHandled);
+    this.#hook.enable();
+  }
+
+  readonly #onUnhandled = (error: unknown, promise: Promise<unknown>): void => {
+    const trace = this.#marks.get(promise)?.trace;
+    if (trace?.active) return void trace.unhandled.set(promise, error);
+    if (process.listenerCount("unhandledRejection") > 1 || reportsAnyway()) return;
+    // It is no mutator's, and this listener has kept Node from doing what it would have done. So Node gets it again,
+    // between two callbacks that are next to each other, where no mutator's rejection can be missed.
+    later(() => {
+      process.off("unhandledRejection", this.#onUnhandled);
+      void Promise.reject(error);
+    });
+    later(() => this.#watchIfNeeded());
+  };
+
+  readonly #onHandled = (promise: Promise<unknown>): void => {
+    this.#marks.get(promise)?.trace.unhandled.delete(promise);
+  };
 }
 
-function inherit(_id: number, _type: string, _trigger: number, resource: object): void {
-  const trace = marks.get(executionAsyncResource())?.trace;
-  if (trace?.active) marks.set(resource, { trace, savepoint: trace.savepoint });
+/** Other runtimes lack Node's hooks, or have some that throw, do nothing or do a part. */
+function newWatcher(): Watcher | undefined {
+  if ("Bun" in globalThis || "Deno" in globalThis) return undefined;
+  try {
+    const node = globalThis.process.getBuiltinModule("node:async_hooks");
+    let heard = false;
+    const hook = node.createHook({ init: () => (heard = true) }).enable();
+    void Promise.resolve();
+    hook.disable();
+    return heard ? new Watcher(node) : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
-function onUnhandled(error: unknown, promise: Promise<unknown>): void {
-  const trace = marks.get(promise)?.trace;
-  if (trace?.active) return void trace.unhandled.set(promise, error);
-  if (process.listenerCount("unhandledRejection") > 1) return;
-  // It is no mutator's, and this listener has kept Node from doing what it would have done. So Node gets it again.
-  process.off("unhandledRejection", onUnhandled);
-  void Promise.reject(error);
-  later(watchIfNeeded);
-}
-
-function onHandled(promise: Promise<unknown>): void {
-  marks.get(promise)?.trace.unhandled.delete(promise);
-}
+/** Copies of this package share one, or each would take the other's listener for the app's. */
+const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for("levada.watcher.1")] ??= newWatcher());
 
 /** One run of one mutator. */
 export class Trace {
@@ -61,26 +116,26 @@ export class Trace {
   #resumed = 0;
 
   async run<T>(work: () => Promise<T>): Promise<T> {
-    const root = new AsyncResource("levada.mutator");
-    marks.set(root, { trace: this, savepoint: 0 });
-    [this.active, running] = [true, running + 1];
-    watchIfNeeded();
+    this.active = true;
     try {
-      return await root.runInAsyncScope(work);
+      return await (watcher ? watcher.follow(this, work) : work());
     } finally {
-      [this.active, running] = [false, running - 1];
-      watchIfNeeded();
+      this.active = false;
     }
   }
 
   /** The number of the latest savepoint that the running code has waited for, or 0. */
   get savepoint(): number {
-    const mark = marks.get(executionAsyncResource());
+    const mark = watcher?.mark;
     return Math.max(this.#resumed, mark?.trace === this ? mark.savepoint : 0);
   }
 
   /** Ends an operation with `settle`. Whatever that sets off has waited for the operation's savepoint. Returns after all of it. */
   async resume(savepoint: number, settle: () => void): Promise<void> {
+    if (!watcher) {
+      this.#resumed = Math.max(this.#resumed, savepoint); // all code from now on is taken to have waited for it
+      return settle();
+    }
     const drained = new Promise<void>((resolve) => nextTick(() => resolve(void (this.#resumed = 0))));
     this.#resumed = savepoint;
     settle();

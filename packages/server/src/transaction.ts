@@ -218,9 +218,13 @@ export class PostgresTransaction implements Transaction<Schema> {
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");
       if (value === undefined && this.#ids.length === 0) return undefined;
       return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
-    } finally {
+    } catch (error) {
       this.#finished = true;
       await this.#queue; // or what is left of it would run after the handler's ROLLBACK, and commit by itself
+      await nextTurn(); // or a helper that fails with it would end the process
+      throw error;
+    } finally {
+      this.#finished = true;
     }
   }
 }

@@ -229,11 +229,14 @@ describe("what the mutator does not await", () => {
       },
     ],
   ])("rejects the write if it fails: %s", async (_, failing) => {
-    const it: It = async (tx) => {
-      void failing(tx, {});
-      for (const part of ["the", "other", "half"]) await sql(tx, add(part));
-    };
-    expect(await effect(it)).toBe("rejected: ");
+    // The mutator returns before the failure, at about that time, or after it.
+    for (const parts of [[], ["the other half"], ["the", "other", "half"]]) {
+      const it: It = async (tx) => {
+        void failing(tx, {});
+        for (const part of parts) await sql(tx, add(part));
+      };
+      expect(await effect(it)).toBe("rejected: ");
+    }
   });
 
   test("is part of the write, although a library begins it late", async () => {

@@ -1,0 +1,24 @@
+import { randomUUID } from "node:crypto";
+import type { Mutator } from "@levada/client";
+import pg from "pg";
+import { onTestFinished } from "vitest";
+import { createMutatorHandler } from "../src/index.ts";
+import { startDev } from "../../testing/dev.ts";
+
+/** Starts a database for one test. `post` sends one client's first write, and returns its outcome or the status. */
+export async function startBackend(ddl: string, it: Mutator<{}, never>) {
+  const dev = await startDev();
+  const pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
+  onTestFinished(() => pool.end().finally(() => dev.stop()));
+  await pool.query(ddl);
+  const handler = createMutatorHandler({ schema: {}, mutators: { it }, pool, secret: "s", onError() {} });
+  const client = randomUUID();
+  const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
+  const body = JSON.stringify({ mutator: "it", client, id: 1, ticket, claims: { sub: 1 } });
+  async function post(): Promise<string | number> {
+    const init = { method: "POST", headers: { authorization: "Bearer s" }, body };
+    const response = await handler(new Request("http://backend/", init));
+    return response.ok ? (await response.json()).outcome : response.status;
+  }
+  return { pool, post };
+}

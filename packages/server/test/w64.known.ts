@@ -1,0 +1,22 @@
+import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
+import { startBackend } from "./backend.ts";
+
+test("a slow mutator is saved although others keep changing its row", async () => {
+  const bump = "UPDATE hot SET n = n + 1";
+  const { pool, post } = await startBackend("CREATE TABLE hot AS SELECT 0 AS n", async (tx) => {
+    await sql(tx, "SELECT pg_sleep(0.1)");
+    await sql(tx, bump);
+  });
+  let outcome: string | number | undefined;
+  const others = async () => {
+    while (outcome === undefined) await pool.query(bump);
+  };
+  const node = async () => {
+    let answer = await post();
+    for (let tries = 1; tries < 20 && typeof answer === "number"; tries++) answer = await post();
+    outcome = answer;
+  };
+  await Promise.all([others(), node()]);
+  expect(outcome, "it lost every conflict").toBe("done");
+});
