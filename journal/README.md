@@ -277,7 +277,7 @@ The older entries use words of their own, most of which the code has since given
 
 ## All entries
 
-Add each new entry at the end.
+Add each new entry at the end. The files `bug-ID-*.md` are not listed: each tells how one bug showed, what caused it, how it was fixed and what that cost.
 
 - [001](001-one-row-encoding.md) One encoding for a row, from the log to the socket
 - [002](002-views-as-windows.md) A view is a tree of windows, over rows held by content
@@ -519,3 +519,5 @@ Add each new entry at the end.
 - [695](695-holding-busy-clients.md) Holding the changes of busy clients
 - [696](696-the-node-outside-the-engine.md) What a node spends outside the engine
 - [697](697-neighbours-are-no-witnesses.md) Nodes on the same machine are no witnesses
+- [800](800-runs-of-the-black-box-check.md) 800. Runs of the black-box check
+- [801](801-a-review-of-search-and-families.md) 801. A review of search and column families
