@@ -97,3 +97,40 @@ func TestARevocationAndAWriteWaitForEachOther(t *testing.T) {
 		t.Errorf("there were %s deadlocks", n)
 	}
 }
+
+// Trying each team would read the table of seats 5,000 times, which outlasts a statement's timeout.
+func TestANestedRuleThatLocksIsStillPlannedAsAJoin(t *testing.T) {
+	t.Parallel()
+	const seated = `{"exists": {"from": "seat", "on": {"team": "id"}, "where": ["person", "=", {"auth": "sub"}]}}`
+	rule := func(where string) string {
+		return `{"write": {"exists": {"from": "team", "on": {"org": "org"}, "where": ` + where + `}},
+			"insert": {"columns": ["id", "org"]}, "update": false}`
+	}
+	w := start(t, app{`
+		CREATE TABLE team (id int PRIMARY KEY, org int, open bool); INSERT INTO team SELECT n, 1 FROM generate_series(1, 5000) n;
+		CREATE TABLE seat (id serial PRIMARY KEY, team int, person int);
+		INSERT INTO seat (team, person) SELECT n % 4999 + 1, n + 1 FROM generate_series(1, 100000) n UNION ALL VALUES (5000, 1);
+		CREATE TABLE post (id int PRIMARY KEY, org int); CREATE TABLE poll (LIKE post INCLUDING ALL); ANALYZE team, seat`,
+		`{"tables": {"team": {}, "seat": {}, "post": {}, "poll": {}},
+			"rules": {"post": ` + rule(seated) + `, "poll": ` + rule(`{"or": [["open", "=", true], `+seated+`]}`) + `}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, table := range []string{"post", "poll"} {
+		u.save(client.Insert(table, client.Values{"id": 1, "org": 1}))
+	}
+}
+
+func TestAChangeOfARowThatNamesTheUserInEitherColumnStopsAWrite(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{`
+		CREATE TABLE chat (id int PRIMARY KEY, a int, b int); INSERT INTO chat VALUES (1, 2, 1);
+		CREATE TABLE line (id int PRIMARY KEY, chat int)`,
+		`{"tables": {"chat": {}, "line": {}}, "rules": {"line": {"insert": {"columns": ["id", "chat"]}, "update": false,
+			"write": {"exists": {"from": "chat", "on": {"id": "chat"},
+				"where": {"or": [["a", "=", {"auth": "sub"}], ["b", "=", {"auth": "sub"}]]}}}}}}`,
+	}, devcluster.Options{})
+	line := client.Insert("line", client.Values{"id": 1, "chat": 1})
+	if err := w.racedBy("UPDATE chat SET b = 3", w.connect(1, client.Options{}), line); codeOf(err) != protocol.Forbidden {
+		t.Errorf("a write that met its user's removal gave %v", err)
+	}
+}

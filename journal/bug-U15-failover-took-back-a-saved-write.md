@@ -23,3 +23,6 @@ Waiting for every standby would close the first of these, but then the loss of a
 
 **Two standbys that were missed.** One came and went while no tailer ran. `levada.physical_slot` now lists the slots that a tailer has seen, and a tailer that starts counts every other idle one (`TestAStandbyThatCameAndWentWhileNoTailerRanIsWaitedFor`).
 The other was named `backup`, which a role without `pg_read_all_stats` took for a backup program. Only those programs' own names are passed over now (`TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot`).
+
+A slot that is made in the usual way keeps no WAL until its standby first connects. If a tailer had seen it in that state, a standby that then came and went while no tailer ran was still missed.
+So only slots that keep WAL are listed (`TestASlotThatWasFirstUsedWhileNoTailerRanIsWaitedFor`).

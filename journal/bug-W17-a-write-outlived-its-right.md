@@ -16,3 +16,7 @@ And Postgres grants a shared lock past a waiting update, so a user's overlapping
 Two users who take each other's right at the same moment wait for each other for half a second, until one gives way.
 
 **What is left** is [W40](bug-W40-a-ban-stops-no-write-under-way.md).
+
+A row that names the user in either of two columns, as a chat does, was at first kept only from being deleted. An `or` now counts if each of its parts names the user (`TestAChangeOfARowThatNamesTheUserInEitherColumnStopsAWrite`).
+
+**What it broke** is [W70](bug-W70-a-nested-rule-timed-out.md) and [W71](bug-W71-an-owners-write-stalls-with-another.md).

@@ -78,12 +78,12 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 		coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).Scan(&s.Synchronous, &s.List)
 }
 
-// recordStandbys makes levada.standby say who the standbys are now, and levada.physical_slot which slots there are. It
+// recordStandbys makes levada.standby say who the standbys are now, and levada.physical_slot which slots keep WAL. It
 // writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline from (`+standbysSQL+`) s),
 		gone as (delete from levada.standby where (name, slot, timeline) not in (select * from now)),
-		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical'),
+		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical' and restart_lsn is not null),
 		dropped as (delete from levada.physical_slot where name not in (table slots)),
 		made as (insert into levada.physical_slot table slots except table levada.physical_slot on conflict do nothing)
 		insert into levada.standby select * from now except select * from levada.standby on conflict do nothing`)

@@ -156,3 +156,16 @@ func TestAStandbyThatCameAndWentWhileNoTailerRanIsWaitedFor(t *testing.T) {
 	f.retail(TailOptions{})
 	f.wantHeldBack("run SELECT pg_drop_replication_slot('spare'), or")
 }
+
+func TestASlotThatWasFirstUsedWhileNoTailerRanIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.exec("select pg_create_physical_replication_slot('spare')")
+	f.must(recordStandbys(f.ctx, pgtest.Connect(t, f.url)))
+	f.tail.Close()
+	// This is how a standby leaves the slot: idle, and with a place in the WAL.
+	f.exec("select pg_drop_replication_slot('spare')")
+	f.exec("select pg_create_physical_replication_slot('spare', true)")
+	f.retail(TailOptions{})
+	f.wantHeldBack("run SELECT pg_drop_replication_slot('spare'), or")
+}

@@ -144,11 +144,13 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 			b.cond(part, s)
 		}
 	case query.Exists, query.NotExists:
-		locking := b.locking
-		b.locking = locking && c.Op == query.Exists
-		b.add(operators[c.Op])
-		b.subquery(c.Query, s)
-		b.locking = locking
+		b.add(operators[c.Op], " (")
+		if b.locking && c.Op == query.Exists {
+			b.lockingSubquery(c.Query, s)
+		} else {
+			b.subquery("", c.Query, s)
+		}
+		b.add(")")
 	case query.After:
 		b.cond(after(c.Order, c.Values, c.Inclusive), s)
 	case query.Nested:
@@ -183,10 +185,13 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	}
 }
 
-func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
+// subquery adds a SELECT that locks nothing, at any depth, and returns the row that it finds.
+func (b *sqlBuilder) subquery(columns string, q *query.Query, parent subject) subject {
+	defer func(locking bool) { b.locking = locking }(b.locking)
+	b.locking = false
 	b.aliases++
 	child := subject{table: q.Table, alias: "s" + strconv.Itoa(b.aliases)}
-	b.add(" (SELECT FROM ", tableName(q.Table), " ", child.alias, " WHERE ")
+	b.add("SELECT", columns, " FROM ", tableName(q.Table), " ", child.alias, " WHERE ")
 	for _, join := range q.On {
 		b.equal(child, join.Child, func(exact bool) string {
 			if of := q.Table.Type(join.Child); of.Kind == row.Timestamp && of.Name != parent.table.Type(join.Parent).Name {
@@ -200,10 +205,7 @@ func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
 		b.add(" AND ")
 	}
 	b.cond(q.Where, child)
-	if b.locking {
-		b.add(grantLock(q.Where))
-	}
-	b.add(")")
+	return child
 }
 
 // after spells out a cursor as plain tests.
