@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -34,13 +35,16 @@ func (v Values) literals() (replica.Values, error) {
 // JSONNull returns a JSON null that is written as such, also where the column had SQL's NULL. Row.Get gives the same.
 func JSONNull() json.RawMessage { return replica.JSONNull() }
 
-// written is literals for the columns of a write. It reports whether one is a null that could be JSON's or SQL's.
-func (v Values) written() (literals replica.Values, unsure bool, err error) {
+// written is literals for the columns of a write. It names those with a null that could be JSON's or SQL's.
+func (v Values) written() (literals replica.Values, unsure []string, err error) {
 	exact := make(Values, len(v))
 	for name, value := range v {
-		raw, _ := value.(json.RawMessage)
-		exact[name], unsure = spelled(value), unsure || string(raw) == "null" && !replica.IsJSONNull(raw)
+		exact[name] = spelled(value)
+		if raw, _ := value.(json.RawMessage); string(raw) == "null" && !replica.IsJSONNull(raw) {
+			unsure = append(unsure, name)
+		}
 	}
+	slices.Sort(unsure)
 	literals, err = exact.literals()
 	return literals, unsure, err
 }

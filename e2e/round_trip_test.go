@@ -118,3 +118,19 @@ func TestAnExponentCannotHideInSpelledJSON(t *testing.T) {
 		u.refuse(protocol.BadWrite, "exponents", client.RawOp(protocol.Op{Update: "doc", Row: row}))
 	}
 }
+
+// One null that could be either kind says nothing about the other columns of its row.
+func TestANullOfUnknownKindKeepsOnlyItsOwnColumn(t *testing.T) {
+	t.Parallel()
+	w := start(t, oddValues, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	unsure := json.RawMessage("null")
+	u.save(client.Update("doc", client.Values{"id": 2, "n": unsure, "raw": unsure, "meta": nil}),
+		client.Update("doc", client.Values{"id": 3, "meta": json.RawMessage("1.5")}),
+		client.Upsert("doc", client.Values{"id": 3, "n": unsure, "meta": json.RawMessage("1.50")}),
+		client.Update("doc", client.Values{"id": 4, "meta": unsure, "raw": unsure}))
+	got := w.value("(SELECT string_agg(format('%s|%s', meta, raw), ',' ORDER BY id) FROM doc WHERE id > 1)")
+	if want := "| null,1.50|,|"; got != want {
+		t.Errorf("Postgres has %s, want %s", got, want)
+	}
+}

@@ -11,3 +11,5 @@
 **Cost.** Each read of a mutator copies its answer.
 
 **What lost, and what remains.** Freezing the values would not protect a `Uint8Array`, and would make a mutator throw here that works on the backend.
+
+**Found later.** The object that stands for a long number in JSON was still shared, so a mutator that set its `$number` changed the row. It is now copied too.

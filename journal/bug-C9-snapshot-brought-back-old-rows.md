@@ -13,3 +13,6 @@ that still show a snapshot leave it before any other source tells of later rows.
 
 **What lost, and what remains.** Ignoring every snapshot once the client is online is simpler, but would make `prefetch` useless on a navigation and
 in a second tab.
+
+**Found later.** A query that opened while the client was connecting again hid a pending write, which the rest of the page showed. Once any query has left a snapshot,
+pending writes now count as they do online.

@@ -28,7 +28,9 @@ Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a r
 - A stored object `{"$number": "DIGITS"}` became a number when it was copied, and a long number that moved to its place became an object. Such a field is now read with a further `$`.
 - A user who stored deeply nested `json` made every later write to that column throw.
 - An array of `bpchar` lost its trailing spaces.
+- `keep` at first covered a whole operation. In Go, one `null` of unknown kind then made a `nil` for another column leave its JSON `null`, and `1.50` leave `1.5`, though the write was
+  reported saved. It now names its columns; see `TestANullOfUnknownKindKeepsOnlyItsOwnColumn`.
 
 These add 0.1 KB to the bundle. Reading JSON that is full of numbers such as `1.0` takes about 0.5 s for each MB, where `JSON.parse` takes 0.02 s.
 
-**What is left.** [Copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md) and [arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md). A mutator's arguments are JSON, so they have no `-0`, `NaN` or infinity. No digit is lost in any of these.
+**What is left.** [Copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md) and [arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md). A mutator's arguments are JSON, so they have no `-0`, and [refuse `NaN` and infinities](bug-C50-nan-reached-a-mutator-as-null.md). No digit is lost in any of these.

@@ -107,8 +107,8 @@ type Op struct {
 	Row    map[string]json.RawMessage `json:"row"`
 	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
 	Serial string `json:"serial,omitempty"`
-	// Keep says that the JSON in Row may have been respelled since it was read, so a stored value that it stands for stays.
-	Keep bool `json:"keep,omitempty"`
+	// Keep names the columns whose JSON may have been respelled since it was read, so a stored value that it stands for stays.
+	Keep []string `json:"keep,omitempty"`
 }
 
 // Token replaces the token of a live socket.

@@ -1,11 +1,15 @@
 package write
 
-import "github.com/levada-sync/levada/internal/row"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // assigned is what an update stores in a given column. A stored value can have more to it than clients read or can
 // write: an array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without
 // a length. Such a value stays if it reads as the given one, so that saving a row back does not change it.
-// If the operation says "keep", so does a JSON null, and a jsonb that is only spelled differently.
+// If the operation has the column under "keep", so does a JSON null, and a jsonb that is only spelled differently.
 // packages/server/src/change.ts has the same for mutators.
 func (b *opBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
@@ -13,7 +17,7 @@ func (b *opBuilder) assigned(column int) string {
 	switch t := b.table.Type(column); {
 	case t.Name == "bpchar" && t.Width == 0:
 		same = "to_jsonb(" + stored + "::text) = to_jsonb(" + given + ")" // only the cast drops spaces
-	case t.Kind == row.JSON && b.keep:
+	case t.Kind == row.JSON && slices.Contains(b.keep, b.table.Columns[column].Name):
 		same = given + " IS NULL AND " + stored + "::text ~ '^[[:space:]]*null'"
 		if t.Name == "jsonb" {
 			same += " OR " + stored + " = " + given

@@ -47,7 +47,7 @@ type operation struct {
 	table   *row.Table
 	columns []int    // those given, ascending
 	values  [][]byte // for each of columns
-	keep    bool     // as in protocol.Op
+	keep    []string // as in protocol.Op
 
 	generated  *generatedID // of an insert; its column is not among those given
 	references []int        // the given columns whose values are temporary ids of earlier operations

@@ -201,14 +201,13 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     const live = (this.#live ??= this.#open()).current;
     if (!this.#superseded || this.#superseded.has(this.#key)) return live;
     const status = this.#client.status.current;
-    const online = status.connection === "online";
+    const wasOnline = status.connection === "online" || this.#superseded.size > 0;
     const hasItsOwn =
-      status.pendingWrites > 0 ? online || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
+      status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
     if (live.status === "partial" && status.connection !== "stopped" && !hasItsOwn) {
       const { epoch, version } = this.#client.inspect().position;
       // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-      const past =
-        epoch === this.#position?.epoch ? version > this.#position.version : online || this.#superseded.size > 0;
+      const past = epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
       if (!past) return this.rendered;
     }
     this.#superseded.add(this.#key);

@@ -5,7 +5,7 @@ import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds }
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
 import { cell, splitCells, toText } from "./replica/bytes.ts";
-import { longNumber, plainLiteral } from "./replica/json.ts";
+import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
 import type { Report } from "./report.ts";
@@ -19,8 +19,8 @@ type Verb = keyof RowWriter<Schema>;
 export type Op = { readonly [verb in Verb]?: string } & {
   readonly row: Record<string, Json>;
   readonly serial?: string;
-  /** It replaces JSON whose text the device does not know. If that reads the same, the node is to leave it. */
-  readonly keep?: boolean;
+  /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
+  readonly keep?: readonly string[];
 };
 
 export interface WriteBody {
@@ -104,18 +104,18 @@ export function rowWriter<Returns>(
           (name !== "delete" || key?.includes(column))
         );
       });
-      let keep: object | undefined;
+      let keep: string[] | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
           const type = own(columns, column);
           if (type?.kind !== "json") return [column, writtenLiteral(type, value)];
           const before = textBefore(replica, table, row, column);
-          if (!before && name !== "insert") keep = { keep: true };
+          if (!before && name !== "insert") (keep ??= []).push(column);
           return [column, writtenLiteral(type, value, before)];
         }),
       );
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
-      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, ...keep };
+      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep };
       return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
     });
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
@@ -181,8 +181,9 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
 function copyOf(value: unknown): unknown {
   if (value instanceof Uint8Array) return value.slice();
   if (Array.isArray(value)) return value.map(copyOf);
-  if (!value || typeof value !== "object" || longNumber(value)) return value;
-  return mapValues(value as Record<string, unknown>, copyOf);
+  if (!value || typeof value !== "object") return value;
+  const digits = longNumber(value);
+  return digits ? parseJson(digits) : mapValues(value as Record<string, unknown>, copyOf);
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */

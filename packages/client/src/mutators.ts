@@ -61,11 +61,13 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
 
 /**
  * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a field
- * of the app's own that is named so gets a further `$`.
+ * of the app's own that is named so gets a further `$`. It throws for `NaN` or an infinity, which would become `null`.
  */
 export function encodeArgs(args: unknown): Json {
-  const encode = (_: string, v: unknown) =>
-    typeof v === "bigint" ? { $bigint: String(v) } : escaping(v, (name) => `$${name}`);
+  const encode = (_: string, v: unknown) => {
+    if (typeof v === "number" && !Number.isFinite(v)) throw new TypeError(`${v} is not JSON: give it as a string`);
+    return typeof v === "bigint" ? { $bigint: String(v) } : escaping(v, (name) => `$${name}`);
+  };
   return JSON.parse(JSON.stringify(args ?? null, encode));
 }
 

@@ -90,6 +90,7 @@ export function sqlWrite(schema: Schema, body: WriteBody): WriteBody {
       ...mapValues<unknown, unknown>(op, renamed),
       row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
       ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
+      ...(op.keep && { keep: op.keep.map((name) => sqlColumn(schema, table, name)) }),
     };
   });
   return ops ? { ...body, ops } : body;

@@ -12,6 +12,7 @@ const schema = defineSchema({
       tags: { kind: "array", name: "_text", elem: { kind: "text", name: "text" }, nullable: true },
       icon: { kind: "bytes", name: "bytea", nullable: true },
       doc: { kind: "json", name: "jsonb", nullable: true },
+      big: { kind: "json", name: "jsonb", nullable: true },
     },
   },
 });
@@ -24,12 +25,18 @@ const mutators = defineMutators(schema, {
     (card.doc as { a: number[] }).a.pop();
     await tx.update("card", card);
   },
+  async countUp(tx) {
+    const card = (await tx.read(first))!;
+    (card.big as { $number: string }).$number = "1234567890123456790";
+    await tx.update("card", card);
+  },
+  take(_tx, _args: unknown) {},
 });
 
 let rig: Rig;
 beforeAll(async () => {
-  const sql = `CREATE TABLE card (id int PRIMARY KEY, tags text[], icon bytea, doc jsonb);
-    INSERT INTO card VALUES (1, '{bug}', '\\x01', '{"a": [1]}');`;
+  const sql = `CREATE TABLE card (id int PRIMARY KEY, tags text[], icon bytea, doc jsonb, big jsonb);
+    INSERT INTO card VALUES (1, '{bug}', '\\x01', '{"a": [1]}', '1234567890123456789');`;
   rig = await startRig({ sql, more: ["card"] });
 });
 afterAll(() => rig.stop());
@@ -66,5 +73,13 @@ test("a rejected mutator that changed what it read leaves nothing in the rows th
   await client.fetch(first);
   // This node has no backend, so it rejects every mutator.
   expect(await client.mutate.inPlace().outcome).toMatchObject({ status: "rejected" });
-  expect(live.current.data).toEqual({ id: 1, tags: ["bug"], icon: Uint8Array.of(1), doc: { a: [1] } });
+  expect(await client.mutate.countUp().outcome).toMatchObject({ status: "rejected" });
+  const big = { $number: "1234567890123456789" };
+  expect(live.current.data).toEqual({ id: 1, tags: ["bug"], icon: Uint8Array.of(1), doc: { a: [1] }, big });
+});
+
+test.each([NaN, { price: Infinity }, [[1, -Infinity]]])("a mutator is not given null in place of %o", (args) => {
+  const client = connect();
+  expect(() => client.mutate.take(args)).toThrow(/(NaN|Infinity) is not JSON/);
+  expect(client.status.current.pendingWrites).toBe(0);
 });

@@ -67,3 +67,11 @@ test("a snapshot that comes with a navigation is shown to a client that is not p
   client.setOffline(true);
   expect(querySource({ client, snapshot }, query).current).toMatchObject({ status: "complete", data: { length: 30 } });
 });
+
+test("a panel that is opened while the client connects again shows a pending write", async () => {
+  const { client, id, openPanel } = await loadPage(7);
+  client.setOffline(true);
+  client.update("issue", { id, title: "renamed" });
+  client.setOffline(false);
+  expect(openPanel()()).toMatchObject({ data: ["renamed"] });
+});

@@ -93,6 +93,12 @@ test("a mutator reads its own changes, through generated relations", async () =>
   expect((await pool.query("SELECT id FROM profile")).rows).toEqual([{ id: String(2n ** 60n + 1n) }]);
 });
 
+test("a mutator that returns NaN is rejected, and its result is not taken for null", async () => {
+  const average: Mutator<Shop> = async (tx) => (await count(tx, {}), { average: NaN });
+  expect(await post(average)).toMatchObject({ outcome: "rejected" });
+  expect(await state()).toEqual(untouched);
+});
+
 test("a write that many nodes send at once applies once", async () => {
   const same = request();
   expect(await Promise.all(Array.from({ length: 8 }, () => post(count, same)))).toEqual(Array(8).fill(done));

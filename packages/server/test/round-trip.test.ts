@@ -62,11 +62,14 @@ test("a row that is saved back keeps every value", async () => {
     expect(await stored(), `tx.${verb}`).toEqual(before);
   }
   // Arguments are JSON, which has no -0 or NaN. Nor may they have a number that Postgres would expand.
-  const columns = all.replace("ratio, ratios, ", "");
+  expect(() => client.mutate.save({ verb: "update", rows })).toThrow("NaN is not JSON");
+  const columns = all.replace("ratio, ", "");
   const others = await stored(columns);
   for (const verb of ["update", "upsert"])
     for (const row of rows)
-      await saved(client.mutate.save({ verb, row: row.id === 1 ? { ...row, raw: undefined } : row }));
+      await saved(
+        client.mutate.save({ verb, row: row.id === 1 ? { ...row, raw: undefined, ratios: undefined } : row }),
+      );
   expect(await stored(columns)).toEqual(others);
 });
 
