@@ -11,3 +11,6 @@ former value.
 **Test.** packages/client/test/together.test.ts.
 
 **Cost.** Each change reads the current value of every open query once. Effects still run only for those that changed.
+
+**Found later.** An app's own listener could be called before those of the bindings. If it set a signal, an effect saw a cached old value beside one that it read
+for the first time. A client now lets the bindings check their sources before it calls any listener, which costs a comparison for each of them at every change.

@@ -18,7 +18,7 @@ import type {
   Write,
 } from "./api.ts";
 import { own, queryKey } from "./ast.ts";
-import { callEach, listen } from "./live.ts";
+import { callEach, firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query.ts";
 import { noAnswer } from "./view/view.ts";
@@ -124,18 +124,25 @@ export function reusing<Q extends Query | undefined, S>(
  */
 export function sharedSignal(track: () => void, fire: () => void) {
   let readSinceFired = new WeakMap<Source<unknown>, unknown>();
+  /** To be called when a source may have changed. */
+  function check(source: Source<unknown>): void {
+    if (!readSinceFired.has(source) || readSinceFired.get(source) === source.current) return;
+    readSinceFired = new WeakMap();
+    fire();
+  }
   return {
+    check,
     read<T>(source: Source<T>): T {
       track();
       const value = source.current;
       readSinceFired.set(source, value);
       return value;
     },
-    /** To be called when a source may have changed. */
-    check(source: Source<unknown>): void {
-      if (!readSinceFired.has(source) || readSinceFired.get(source) === source.current) return;
-      readSinceFired = new WeakMap();
-      fire();
+    /** Subscribes to a source, and checks it ahead of the app's own listeners. Returns what ends that. */
+    follow(source: Source<unknown>): () => void {
+      const changed = () => check(source);
+      const stops = [listen(firstToHear, changed), source.subscribe(changed)];
+      return () => stops.forEach((stop) => stop());
     },
   };
 }

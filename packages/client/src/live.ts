@@ -25,6 +25,9 @@ export function listen<T>(listeners: Set<(value: T) => void>, listener: (value: 
   return () => void listeners.delete(entry);
 }
 
+/** Are called when any client shows a change, before its listeners. So a binding can drop its cached values before an app runs. */
+export const firstToHear = new Set<() => void>();
+
 /** Whether any of the fields has another value than in the record. */
 export function differ<T extends object>(record: T, fields: Partial<T>): boolean {
   for (const name in fields) {

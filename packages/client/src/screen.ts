@@ -4,7 +4,7 @@
  */
 import type { FailedWrite, Problem, Status } from "./api.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./guess.ts";
-import { LiveRecord, callEach, listen } from "./live.ts";
+import { LiveRecord, callEach, firstToHear, listen } from "./live.ts";
 import type { Claims, Mutators } from "./mutators.ts";
 import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
 import { Replica } from "./replica/replica.ts";
@@ -168,6 +168,7 @@ export class Screen {
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.#ended });
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });
+    callEach(firstToHear, () => {});
     tell();
     this.status.tell();
     for (const [{ promises, body, inherited }, outcome] of outcomes) {

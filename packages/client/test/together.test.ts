@@ -31,5 +31,6 @@ test("in Solid 1 and in Vue, a card that moves between two columns is always in 
   expect(await page.evaluate(({ url, token }) => board.moveCard(url, token), given)).toEqual({
     solid: steps,
     vue: steps,
+    late: [20],
   });
 });

@@ -86,7 +86,7 @@ function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): A
   const source = createMemo(getSource);
   createMemo(() => {
     const followed = source();
-    if (live()) onCleanup(followed.subscribe(() => changes.check(followed)));
+    if (live()) onCleanup(changes.follow(followed));
   });
   return createMemo(() => (live() ? changes.read(source()) : source().rendered));
 }

@@ -100,7 +100,7 @@ function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedR
   watchEffect((onCleanup) => {
     if (!live.value) return;
     const followed = source.value;
-    onCleanup(followed.subscribe(() => changes.check(followed)));
+    onCleanup(changes.follow(followed));
     changes.check(followed); // Vue runs this effect late, so the value may have been read and have changed since
   });
   return computed(() => (live.value ? changes.read(source.value) : source.value.rendered));
