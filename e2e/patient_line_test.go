@@ -11,7 +11,8 @@ import (
 // One user, within every limit, sends writes that lock two of its own rows in opposite orders.
 func TestDeadlockingWritesHoldUpNoOtherUser(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
+	// Under a rule with a subquery, the user's writes would take turns at its membership, and never deadlock.
+	w := start(t, bank.but(`"write": `+inTeam, `"write": ["team", "=", {"auth": "sub"}]`), devcluster.Options{})
 	touch := func(ids ...int) (ops []client.Op) {
 		for _, id := range ids {
 			ops = append(ops, client.Update("note", client.Values{"id": id, "body": "touched"}))
@@ -49,6 +50,7 @@ func TestDeadlockingWritesHoldUpNoOtherUser(t *testing.T) {
 		}
 	}
 	time.Sleep(3 * time.Second)
+	w.until("its writes are in each other's way", func() bool { return w.stat("write_retries") > 0 })
 	waits := []time.Duration{bulk(), bulk(), bulk()}
 	t.Logf("alone %v; beside the other user %v; %d retries", alone, waits, w.stat("write_retries"))
 	if min(waits[0], waits[1], waits[2]) > 3*time.Second {

@@ -17,7 +17,7 @@ const leadsTheCrew = `{"exists": {"from": "seat", "on": {"crew": "crew"},
 // lock 1 is taken, every commit of a post waits.
 var crews = app{`
 	CREATE TABLE seat (crew int, person int, role text NOT NULL, PRIMARY KEY (crew, person));
-	INSERT INTO seat SELECT crew, person, 'lead' FROM generate_series(0, 39) crew, generate_series(1, 2) person;
+	INSERT INTO seat SELECT crew, person, 'lead' FROM generate_series(0, 201) crew, generate_series(1, 2) person;
 	CREATE TABLE board (id int PRIMARY KEY, crew int, posts int DEFAULT 0); INSERT INTO board SELECT n, n FROM generate_series(0, 39) n;
 	CREATE TABLE post (id int PRIMARY KEY, board int);
 	CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -34,22 +34,31 @@ var crews = app{`
 func TestOfTwoUsersWhoTakeEachOthersRightOneSucceeds(t *testing.T) {
 	t.Parallel()
 	w := start(t, crews, devcluster.Options{})
-	users := []*user{w.connect(1, client.Options{}), w.connect(2, client.Options{})}
-	for crew := range 20 {
-		var writes []*client.Write
-		for _, u := range users {
-			op := client.Delete("seat", client.Values{"crew": crew, "person": 3 - u.person})
-			if crew%2 == 1 {
-				op = client.Update("seat", client.Values{"crew": crew, "person": 3 - u.person, "role": "guest"})
+	const together = 5 // since a pair that meets waits for half a second
+	var pairs [together][2]*user
+	for i := range pairs {
+		pairs[i] = [2]*user{w.connect(1, client.Options{}), w.connect(2, client.Options{})}
+	}
+	for first := 0; first < 200; first += together {
+		var writes [together][2]*client.Write
+		for i, pair := range pairs {
+			for j, u := range pair {
+				crew := first + i
+				op := client.Delete("seat", client.Values{"crew": crew, "person": 3 - u.person})
+				if crew%2 == 1 {
+					op = client.Update("seat", client.Values{"crew": crew, "person": 3 - u.person, "role": "guest"})
+				}
+				writes[i][j] = u.write(op)
 			}
-			writes = append(writes, u.write(op))
 		}
-		if a, b := writes[0].Wait(w.ctx()), writes[1].Wait(w.ctx()); (a == nil) == (b == nil) {
-			t.Fatalf("the two writes in crew %d gave %v and %v", crew, a, b)
+		for i, both := range writes {
+			if a, b := both[0].Wait(w.ctx()), both[1].Wait(w.ctx()); (a == nil) == (b == nil) {
+				t.Fatalf("the two writes in crew %d gave %v and %v", first+i, a, b)
+			}
 		}
 	}
-	users[0].save(client.Update("seat", client.Values{"crew": 30, "person": 1, "role": "guest"}))
-	users[0].save(client.Delete("seat", client.Values{"crew": 31, "person": 1}))
+	pairs[0][0].save(client.Update("seat", client.Values{"crew": 200, "person": 1, "role": "guest"}))
+	pairs[0][0].save(client.Delete("seat", client.Values{"crew": 201, "person": 1}))
 }
 
 func TestARevocationAndAWriteWaitForEachOther(t *testing.T) {

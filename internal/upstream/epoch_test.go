@@ -52,7 +52,8 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			// Without the event trigger, nothing tells a partition that was rewritten from one that was also loaded unlogged.
 			if !triggered && strings.HasPrefix(ddl, "alter table t ") {
 				f.verify()
-				if f.schema.Table("t").Birth == before.Table("t").Birth || f.schema.Table("m").Revision != 0 {
+				m := f.schema.Table("m")
+				if f.schema.Table("t").Birth == before.Table("t").Birth || m.Revision != 0 || m.Birth != before.Table("m").Birth {
 					f.Fatalf("%q should have t backfilled, and no other table: %s", ddl, f.schema.Text())
 				}
 			} else if f.schema.Number != before.Number {

@@ -66,6 +66,9 @@ func TestAnIdentityOfLevadasGivesWayToAMigrationOnPostgres18(t *testing.T) {
 				"alter table t add g int generated always as (2 * n) stored", "alter table t add primary key (n)",
 			} {
 				f.exec(migration)
+				if triggered { // the app's updates must work at once
+					f.exec("update t set n = n + 1")
+				}
 				if triggered && !ask[bool](f, "select count(*) = 1 from pg_publication_rel where prrelid = 't'::regclass") {
 					t.Fatalf("%q unpublished the table", migration)
 				}
