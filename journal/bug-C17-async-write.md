@@ -11,4 +11,4 @@
 **Cost.** None that we know of.
 
 **What lost, and what remains.** A function that starts async work without returning it, as `forEach(async …)` does, cannot be recognised in time. Its
-earlier operations are saved, and its late ones throw.
+earlier operations are saved, and its late ones throw. That is the open bug W65.

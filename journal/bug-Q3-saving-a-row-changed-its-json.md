@@ -22,8 +22,8 @@ Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a r
 
 **What a second look found.** Each of these has a test in `round-trip.test.ts` or `e2e/round_trip_test.go` that failed before.
 
-- A device that did not know the row, as after server rendering, still wrote SQL's NULL over a JSON `null`, and `19.9` over `19.90`. Its operation now says `keep`, and the node leaves a stored value that reads the same.
-- In Go, a row that had been through `Row.MarshalJSON` lost its JSON `null`s, or with one changed value its SQL NULLs. Such a `null` now says `keep`. The one that `Row.Get` or `JSONNull` gives is known to be JSON's.
+- A device that did not know the row, as after server rendering, still wrote SQL's NULL over a JSON `null`, and `19.9` over `19.90`. Its operation now lists such columns in `keep`, and the node leaves a stored value that reads the same.
+- In Go, a row that had been through `Row.MarshalJSON` lost its JSON `null`s, or with one changed value its SQL NULLs. The column of such a `null` is now listed in `keep`. The one that `Row.Get` or `JSONNull` gives is known to be JSON's.
 - A row could not be saved back if a column that the user may not change had bounds, a JSON `null`, or `json` that `jsonb` refuses. The check now looks at what an update would store.
 - A stored object `{"$number": "DIGITS"}` became a number when it was copied, and a long number that moved to its place became an object. Such a field is now read with a further `$`.
 - A user who stored deeply nested `json` made every later write to that column throw.
@@ -34,3 +34,4 @@ Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a r
 These add 0.1 KB to the bundle. Reading JSON that is full of numbers such as `1.0` takes about 0.5 s for each MB, where `JSON.parse` takes 0.02 s.
 
 **What is left.** [Copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md) and [arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md). A mutator's arguments are JSON, so they have no `-0`, and [refuse `NaN` and infinities](bug-C50-nan-reached-a-mutator-as-null.md). No digit is lost in any of these.
+Inside the value of a JSON column, a row operation [saves those as `null`](bug-C51-nan-inside-json-is-saved-as-null.md).

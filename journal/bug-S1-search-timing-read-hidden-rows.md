@@ -12,7 +12,7 @@
 
 Indexes of trigrams and words still find the candidates. An index search reads a bounded number of lists, and a hidden candidate costs one lookup of the rule, whatever the pattern is.
 
-**Test.** `TestACostlyTestNeverRunsOnAHiddenRow` counts the work of a right and a wrong guess, for eight rules, five tests and four places in a query.
+**Test.** `TestACostlyTestNeverRunsOnAHiddenRow` counts the work of a right and a wrong guess, for eight rules, seven tests and four places in a query.
 
 **Cost.** Under a rule with a subquery, a search without an index looks the rule up for each row, and is repaired for more changes. Fewer users share its common view, since hidden rows now mention their users whether or not they match.
 A relation with a costly test may become a personal part.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAGeneratedColumnLeavesUpdatesWorkingOnPostgres18`, `TestATableWhoseUpdatesPostgresWouldRefuseIsHiddenUntilItIsMended`.
 
-**Cost.** The table is hidden until its identity is changed. Without the event trigger, its updates fail until a tailer has noticed.
+**Cost.** If the app set `FULL`, the table is hidden until its identity is changed. Levada replaces an identity that it set itself ([U11](bug-U11-table-with-a-unique-key-stayed-hidden.md)). Without the event trigger, its updates fail until a tailer has noticed.

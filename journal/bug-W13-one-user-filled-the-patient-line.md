@@ -7,5 +7,7 @@
 **Fix.** Every attempt first takes one of its user's turns, for Postgres and for the mutator backend alike (`places` in internal/write). This was done before the test was adopted.
 
 **Test.** `TestDeadlockingWritesHoldUpNoOtherUser` fails only if the quickest of three such writes takes over 3 s by `timeOnIdleMachine`, which does not count time that other load takes. It failed at b9051ec.
+After the fix of [W17](bug-W17-a-write-outlived-its-right.md), the attacker's writes took turns at its membership and never deadlocked, so the test passed even without the users' turns.
+Its rule now has no subquery, and it waits until a write has been retried. Without the turns, the honest writes take 16 s.
 
 **Cost.** One user's long writes run fewer at a time.
