@@ -62,3 +62,66 @@ The three verdicts that go by `wire.mjs` held in every run, and so did `no-crash
 
 To tell whose fault `within-a-second` is, we ran the first ten seconds of two of those seeds again, one at a time, with `--reloads --seconds 10 --faults none`. Both held: 270106 with a p99 of 65 ms, and 270107 with 300 ms.
 So the likely cause is that four runs shared eight cores. These two do not replace the failed runs, and 270109 was not tried alone. Give each run more than two cores on a busy machine, with a lower `CHECK_JOBS`.
+
+## Seed 270205 at `1e04bce`: all ten runs held
+
+The pass had a network namespace, and four runs at once on twenty cores, at a load of 9 to 40. The clients were not short of processor time.
+
+| seed | states | faults | outcome | p99 without faults, ms | `harness_loop_p99_ms` | longest recovery, s |
+|--:|--:|--:|---|--:|--:|--:|
+| 270205 | 226,982 | 7 | held | 32 | 13 | 3.7 |
+| 270206 | 91,612 | 11 | held | 38 | 9 | 2.3 |
+| 270207 | 70,799 | 14 | held | 41 | 9 | 17.8 |
+| 270208 | 59,000 | 22 | held | 30 | 8 | 5.0 |
+| 270209 | 61,274 | 21 | held | 31 | 9 | 9.0 |
+| 270210 | 54,955 | 10 | held | 107 | 21 | 15.3 |
+| 270211 | 86,698 | 42 | held | 27 | 6 | 2.9 |
+| 270212 | 51,809 | 12 | held | 32 | 8 | 9.4 |
+| 270213 | 70,040 | 30 | held | 112 | 9 | 50.5 |
+| 270214 | 7,168 | 4 | held | 37 | 8 | 2.4 |
+
+`saved-is-kept` held through five failovers to an asynchronous standby, three of which came after it had been kept from replicating (U15). The check has only one standby, so it cannot show P32.
+
+**Seed 270213 came near the limit of 60 s,** after six faults that included a restore of everything. A run that holds keeps no record, so we ran that seed once more with `--out`. It held, with 53,351 states, and that recovery took 33 s.
+There the nodes were current after 6 s. The last two devices were among those whose tokens last 3 to 6 s. Each was turned away with `token_expired`, `ledger_behind` and `token_expired`, and backed off each time. We cannot say that the 50 s had the same cause.
+
+## The planted bugs, seed 270205 at `1e04bce`: 14 of 15 were caught
+
+This was their first run since the reader was changed. The seeds are 270205 to 270219, in the order of `all.mjs`. **`lost-delete`, at seed 270207, was not caught.** That is a gap in the check, and no fault of the product.
+
+The plant keeps one delete from device 1, and `only-needed-rows` is judged only at the end. But device 1 has tokens that soon expire. It resumed by content 11 s after the plant struck, which takes away any row that is not needed.
+So **the check misses a needless row that is readable and not shown, if its device later resumes by content.** We ran that plant five more times to trace this. None of these replaces the run that failed.
+
+| seed | planted on | resumed by content afterwards | broken | `harness_loop_p99_ms` |
+|--:|---|---|---|--:|
+| 270207 | device 1 | yes | **not caught**; `within-a-second`, with 1,226 ms | 569 |
+| 270220 | device 1 | yes | **not caught** | 418 |
+| 270221 | device 1 | yes | only `one-version`, since the row was shown | 137 |
+| 270222 | device 1 | yes | only `one-version` | 414 |
+| 270207 | device 2, in a copy of the check | no | `only-needed-rows`, `one-version`, `only-readable-rows` | 9 |
+
+The first four ran at once beside other runs, at a load of about 70. Their clients were starved, which is the likely cause of that `within-a-second`.
+The last shows that the verdict works with the present reader. The check is unchanged: the plant should strike a device that stays connected, and the verdict should be judged more often than once.
+
+## Seed 270305 at `1e04bce`, with the first reader: no run held
+
+This was the check as it was written for `b9051ec`, which knows neither brief nor salted contents. Five runs went at once, at a load of 16 to 66.
+**Nine runs broke `no-wrong-patch`, `only-needed-rows` and `only-readable-rows`, and nothing else. One could not be judged.**
+
+| seed | states | faults | outcome | p99 without faults, ms | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|--:|
+| 270305 | 224,500 | 5 | those three | 33 | 10 |
+| 270306 | 99,257 | 11 | those three | 237 | 16 |
+| 270307 | 85,681 | 20 | those three | 463 | 29 |
+| 270308 | 82,430 | 24 | those three | 118 | 12 |
+| 270309 | 66,928 | 24 | those three | 267 | 24 |
+| 270310 | 56,923 | 10 | those three | 109 | 15 |
+| 270311 | | | **could not be judged** | | |
+| 270312 | 45,687 | 14 | those three | 37 | 8 |
+| 270313 | 43,078 | 18 | those three | 128 | 7 |
+| 270314 | 8,403 | 5 | those three | 19 | 4 |
+
+- **The three are the old reader's,** as at seed 270105. It orders a device's rows by another hash than the node and the client, and so keeps the wrong ones. Every report of `no-wrong-patch` was of its own digest.
+  Each of those, and each of `only-needed-rows`, came after that device had resumed by content. We did not go through those of `only-readable-rows`, which go by the same rows. No client threw a patch away, and `one-version` held in every state.
+- **At 270311 both client processes ended in the old `wire.mjs`,** just after a `rewrite-key`. It took a row for kept whose table was not in the schema. The record then lacked writes, and `check.mjs` failed on it.
+  The wrong order would explain that, but we did not prove it. The present reader has the same line, and went through the same kinds of fault at 270211.
