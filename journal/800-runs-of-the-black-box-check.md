@@ -83,7 +83,7 @@ The pass had a network namespace, and four runs at once on twenty cores, at a lo
 `saved-is-kept` held through five failovers to an asynchronous standby, three of which came after it had been kept from replicating (U15). The check has only one standby, so it cannot show P32.
 
 **Seed 270213 came near the limit of 60 s,** after six faults that included a restore of everything. A run that holds keeps no record, so we ran that seed once more with `--out`. It held, with 53,351 states, and that recovery took 33 s.
-There the nodes were current after 6 s. The last two devices were among those whose tokens last 3 to 6 s. Each was turned away with `token_expired`, `ledger_behind` and `token_expired`, and backed off each time. We cannot say that the 50 s had the same cause.
+There the nodes were current after 6 s. Of the devices that did not go offline, the two slowest were among those whose tokens last 3 to 6 s. Each was turned away with `token_expired`, `ledger_behind` and `token_expired`, and backed off each time. We cannot say that the 50 s had the same cause.
 
 ## The planted bugs, seed 270205 at `1e04bce`: 14 of 15 were caught
 
