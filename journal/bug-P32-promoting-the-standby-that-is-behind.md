@@ -1,10 +1,16 @@
-# P32. Promoting the standby that is behind loses a saved write (open)
+# P32. Promoting the standby that is behind lost a saved write
 
 **How it showed.** The primary had two asynchronous standbys, and one was away. A write was reported saved, the primary died, and the standby that had been away was promoted without the write.
 
-**Cause.** Since [U15](bug-U15-failover-took-back-a-saved-write.md), a commit is delivered once *some* standby has it. Levada cannot know which one will be promoted.
+**Cause.** Since [U15](bug-U15-failover-took-back-a-saved-write.md), a commit was delivered once *some* standby had it. Levada cannot know which one will be promoted.
 
-**Fix.** None yet. Waiting for every standby would close it, but then one read replica that is down or lags would stop or delay all sync. It has not been built. A cluster manager that promotes the most advanced
-standby does not meet this, unless that standby is lost together with the primary.
+**Fix.** A commit is delivered once every standby has flushed it. `synchronous_standby_names` is the operator's way to say that fewer will do, and its rule is followed as before.
+Standbys without a slot all have the name `walreceiver` unless they are given another, and counted as one. So `levada.standby` now says how many servers have answered under a name at once. A connection that has not answered since
+the latest one began is not counted, since it may be what is left of the same server.
 
-**Test.** `TestPromotingTheStandbyThatIsBehindLosesNoSavedWrite`, which is expected to fail.
+**Test.** `TestPromotingTheStandbyThatIsBehindLosesNoSavedWrite`, and `TestCommitsWaitForEachOfSeveralStandbys`, in which one restarts and is then retired. `TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot` ended by
+expecting a delivery while one of two standbys was away, which was this bug. It now expects the wait, and brings that standby back.
+
+**Cost.** Commits arrive at the pace of the slowest standby, and none arrives while any standby restarts or is down. `status`, `doctor` and the log name it, with the ways out.
+
+**What Levada cannot know.** The primary does not see a standby of a standby. A server that has never caught up is not waited for, or seeding one would stop delivery for hours. The documents say not to promote those.

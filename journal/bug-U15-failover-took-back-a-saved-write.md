@@ -18,8 +18,7 @@ Having clients keep and resend their saved writes lost: it fails for a client th
 **Test.** `TestFailoverToAnAsynchronousStandbyLosesNoSavedWrite`, and those in `internal/upstream/standby_test.go`. The second half of `TestFailoverSlotKeepsTheEpochUnlessCommitsWereLost` needs a lost commit, so it now sets `failover_may_lose_writes`.
 
 **Cost.** While every standby is away, nothing is delivered, unless `failover_may_lose_writes` is set. Otherwise a commit waits for the standby's flush and a query, at least 2 ms apart.
-A failover to a standby that is behind another, or that had never caught up, can still lose writes ([P32](bug-P32-promoting-the-standby-that-is-behind.md)).
-Waiting for every standby would close the first of these, but then the loss of any one would stop all delivery.
+Since [P32](bug-P32-promoting-the-standby-that-is-behind.md), a commit waits for every standby.
 
 **Two standbys that were missed.** One came and went while no tailer ran. `levada.physical_slot` now lists the slots that a tailer has seen, and a tailer that starts counts every other idle one (`TestAStandbyThatCameAndWentWhileNoTailerRanIsWaitedFor`).
 The other was named `backup`, which a role without `pg_read_all_stats` took for a backup program. Only those programs' own names are passed over now (`TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot`).

@@ -38,6 +38,8 @@ create table if not exists levada.standby (
   timeline text, -- the system and the timeline of the primary that it followed
   primary key (name, slot, timeline)
 );
+-- How many servers have that name.
+alter table levada.standby add if not exists servers int not null default 1;
 
 -- The physical slots that a tailer has seen, whether or not they are standbys'.
 create table if not exists levada.physical_slot (name text primary key);

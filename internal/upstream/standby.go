@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,7 +17,9 @@ import (
 // One that is still being seeded does not count, or adding a standby would stop all delivery for hours. Nor do programs
 // that take backups or archive the WAL. Those replay nothing, and a role that may not see that goes by their names.
 //
-// Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats.
+// Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats. Several of those can
+// have one name, so a row says how many servers have answered under it at once. A sender that has not been answered since
+// the latest began may be what is left of the same server's last connection.
 const (
 	thisTimelineSQL = `(` + systemIDSQL + ` || '/' || ` + timelineSQL + `)`
 
@@ -26,25 +29,32 @@ const (
 			coalesce(not temporary, false) as slot, coalesce(flush_lsn, restart_lsn) as flushed, r.state,
 			r.application_name ~* '(base|pro|streaming_)backup|receive_?(wal|xlog)' and replay_lsn is null
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
-			replay_lsn is not null or r.state is null as may_replay
+			replay_lsn is not null or r.state is null as may_replay,
+			reply_time > max(r.backend_start) over (partition by r.application_name) as answered
 		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
 		where a.datid is null and a.usesysid is not null), -- Postgres 18 lists a session before it has either
 	known as (
-		select name, slot from levada.standby where timeline = ` + thisTimelineSQL + `
-			and (not slot or name in (select slot_name from pg_replication_slots))
-		except select name, slot from sender where archives and slot
-		union select name, slot from sender where may_replay and not archives
-			and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null)))
-	select name, slot, count(sender.name) > 0 as connected,
-		coalesce(max(flushed) - '0/0', 0) as flushed,
-		coalesce(greatest(0, pg_current_wal_lsn() - max(flushed)), 0) as behind_bytes
-	from known left join (select * from sender where not archives) sender using (name, slot) group by name, slot`
+		select name, slot, max(servers) as servers from (
+			select name, slot, servers from levada.standby where timeline = ` + thisTimelineSQL + `
+				and (not slot or name in (select slot_name from pg_replication_slots))
+				and (name, slot) not in (select name, slot from sender where archives and slot)
+			union select name, slot, greatest(1, count(*) filter (where answered)) from sender where may_replay and not archives
+				and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null))
+			group by name, slot) seen
+		group by name, slot)
+	select name, slot, servers, coalesce(cardinality(positions), 0) >= servers as connected,
+		coalesce(positions[servers] - '0/0', 0) as flushed,
+		coalesce(greatest(0, pg_current_wal_lsn() - positions[servers]), 0) as behind_bytes
+	from known left join (
+		select name, slot, array_agg(flushed order by flushed desc nulls last) as positions
+		from sender where not archives group by name, slot) connections using (name, slot)`
 )
 
 // Standby is a server to which the primary could fail over.
 type Standby struct {
 	Name      string `json:"name"` // of its slot; without one, its application_name
 	Slot      bool   `json:"slot"`
+	Servers   int    `json:"servers"` // that have this name; the other fields are of the one that is furthest behind
 	Connected bool   `json:"connected"`
 	Flushed   uint64 `json:"flushed"` // how far it has the WAL; 0 if it is away, or this role may not see that
 	Behind    int64  `json:"behind_bytes"`
@@ -65,8 +75,9 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 	}
 	defer hangUp(conn)
 	s, err := db.readStandbys(ctx, conn, standbysSQL)
-	if sqlState(err) == undefinedTable {
-		unrecorded := `(select slot_name::text as name, true as slot, ` + thisTimelineSQL + ` as timeline ` + idleSlotsSQL + `) s`
+	if code := sqlState(err); code == undefinedTable || code == undefinedColumn { // not installed, or not yet upgraded
+		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, ` + thisTimelineSQL + ` as timeline ` +
+			idleSlotsSQL + `) s`
 		return db.readStandbys(ctx, conn, strings.Replace(standbysSQL, "levada.standby", unrecorded, 1))
 	}
 	return s, err
@@ -81,12 +92,13 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 // recordStandbys makes levada.standby say who the standbys are now, and levada.physical_slot which slots keep WAL. It
 // writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline from (`+standbysSQL+`) s),
-		gone as (delete from levada.standby where (name, slot, timeline) not in (select * from now)),
+	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers from (`+standbysSQL+`) s),
+		gone as (delete from levada.standby where (name, slot, timeline) not in (select name, slot, timeline from now)),
 		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical' and restart_lsn is not null),
 		dropped as (delete from levada.physical_slot where name not in (table slots)),
 		made as (insert into levada.physical_slot table slots except table levada.physical_slot on conflict do nothing)
-		insert into levada.standby select * from now except select * from levada.standby on conflict do nothing`)
+		insert into levada.standby select * from now except select * from levada.standby
+		on conflict (name, slot, timeline) do update set servers = excluded.servers`)
 	return err
 }
 
@@ -102,12 +114,12 @@ func presumeStandbys(ctx context.Context, conn *pgx.Conn) error {
 // awaited reports whether commits wait at all.
 func (s *Standbys) awaited() bool { return s.Synchronous || len(s.List) > 0 && !s.MayLose }
 
-// flushed returns how far the most advanced standby has the WAL.
-func (s *Standbys) flushed() (position uint64) {
-	for _, standby := range s.List {
-		position = max(position, standby.Flushed)
+// flushed returns how far every standby has the WAL, since any of them may be the one that is promoted.
+func (s *Standbys) flushed() uint64 {
+	if len(s.List) == 0 {
+		return 0
 	}
-	return position
+	return slices.MinFunc(s.List, func(a, b Standby) int { return cmp.Compare(a.Flushed, b.Flushed) }).Flushed
 }
 
 // String says what commits wait for.
@@ -115,6 +127,8 @@ func (s *Standbys) String() string {
 	var each []string
 	for _, standby := range s.List {
 		switch {
+		case !standby.Connected && standby.Servers > 1:
+			each = append(each, fmt.Sprintf("one of the %d named %s is away", standby.Servers, standby.Name))
 		case !standby.Connected:
 			each = append(each, standby.Name+" is away")
 		case standby.Flushed == 0:
@@ -130,8 +144,10 @@ func (s *Standbys) String() string {
 		return strings.TrimSuffix("commits wait for no standby, since failover_may_lose_writes is set: "+list, ": ")
 	case len(s.List) == 0:
 		return "Postgres has no standby, so commits are delivered at once"
-	default:
+	case len(s.List) == 1 && s.List[0].Servers == 1:
 		return "commits are delivered once a standby has them: " + list
+	default:
+		return "commits are delivered once every standby has them: " + list
 	}
 }
 
@@ -141,18 +157,26 @@ func (s *Standbys) Obstacle() string {
 		return ""
 	}
 	const otherwise = `, or set "failover_may_lose_writes" in the configuration`
-	if i := slices.IndexFunc(s.List, func(s Standby) bool { return s.Connected }); i >= 0 {
+	if i := slices.IndexFunc(s.List, func(s Standby) bool { return s.Connected && s.Flushed == 0 }); i >= 0 {
 		return fmt.Sprintf("no commit reaches a client, since this role may not see how far the standby %q has come: "+
 			"GRANT pg_read_all_stats to it, give the standby a slot"+otherwise, s.List[i].Name)
 	}
-	var removals []string
+	var away, removals []string
 	for _, standby := range s.List {
 		removal := "DELETE FROM levada.standby WHERE name = '%s'"
 		if standby.Slot {
 			removal = "SELECT pg_drop_replication_slot('%s')"
 		}
-		removals = append(removals, fmt.Sprintf(removal, strings.ReplaceAll(standby.Name, "'", "''")))
+		if !standby.Connected {
+			away = append(away, standby.Name)
+			removals = append(removals, fmt.Sprintf(removal, strings.ReplaceAll(standby.Name, "'", "''")))
+		}
 	}
-	return "no commit reaches a client while every standby is away, since a failover would lose it: bring one back; " +
-		"or if they are gone for good, run " + strings.Join(removals, "; ") + otherwise
+	which := "every standby is away"
+	if len(away) < len(s.List) {
+		which = "a standby is away"
+	}
+	return fmt.Sprintf("no commit reaches a client while %s (%s), since a failover to it would lose the commit: bring it back; "+
+		"or if it is gone for good, run %s, or name those that you would promote in synchronous_standby_names"+otherwise,
+		which, strings.Join(away, ", "), strings.Join(removals, "; "))
 }

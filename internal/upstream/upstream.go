@@ -233,6 +233,7 @@ func hangUp(conn interface{ Close(context.Context) error }) {
 const (
 	insufficientPrivilege = "42501"
 	undefinedTable        = "42P01"
+	undefinedColumn       = "42703"
 	undefinedFunction     = "42883"
 	duplicateObject       = "42710"
 	objectInUse           = "55006"
