@@ -142,6 +142,8 @@ func TestARoleThatMayNotSeeAStandbysProgressGoesByItsSlot(t *testing.T) {
 	f.awaitSQL("not active from pg_replication_slots where slot_name = 'backup'")
 	f.wantHeldBack("GRANT pg_read_all_stats")
 	pgtest.Exec(t, primary.URL("postgres"), "grant pg_read_all_stats to app")
+	f.wantHeldBack("pg_drop_replication_slot('backup')")
+	f.must(slotted.Restart(f.ctx))
 	f.verify()
 }
 
@@ -168,4 +170,36 @@ func TestASlotThatWasFirstUsedWhileNoTailerRanIsWaitedFor(t *testing.T) {
 	f.exec("select pg_create_physical_replication_slot('spare', true)")
 	f.retail(TailOptions{})
 	f.wantHeldBack("run SELECT pg_drop_replication_slot('spare'), or")
+}
+
+// Any of them may be promoted. Without slots, both have the name that Postgres gives by default.
+func TestCommitsWaitForEachOfSeveralStandbys(t *testing.T) {
+	t.Parallel()
+	for removal, slots := range map[string]bool{
+		"SELECT pg_drop_replication_slot('behind')":             true,
+		"DELETE FROM levada.standby WHERE name = 'walreceiver'": false,
+	} {
+		f, primary := followServer(t, localpg.Options{})
+		var options localpg.Options
+		if !slots {
+			options.Settings = map[string]string{"primary_slot_name": "", "primary_conninfo": primary.URL("postgres")}
+		}
+		pgtest.Standby(t, primary, "ahead", options)
+		behind := pgtest.Standby(t, primary, "behind", options)
+		f.awaitSQL("sum(servers) = 2 from levada.standby")
+		f.catchUp()
+		const oneSender = "count(*) = 1 from pg_stat_activity where backend_type = 'walsender' and datid is null"
+
+		behind.Kill()
+		f.awaitSQL(oneSender)
+		f.wantHeldBack(removal)
+		f.must(behind.Restart(f.ctx))
+		f.verify()
+
+		behind.Kill()
+		f.awaitSQL(oneSender)
+		f.wantHeldBack(removal)
+		f.exec(removal)
+		f.verify()
+	}
 }
