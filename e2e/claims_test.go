@@ -22,7 +22,7 @@ func TestAMissingOrMistypedClaimGrantsNothingAndIsReported(t *testing.T) {
 	w := start(t, app{
 		ddl: `CREATE TABLE ban (org int8 PRIMARY KEY); INSERT INTO ban VALUES (13);
 			CREATE TABLE doc (id int8 PRIMARY KEY, owner int8, body text); INSERT INTO doc VALUES (1, 1), (2, 2);`,
-		config: `{"tables": {"ban": {}, "doc": {}}, "rules": {"doc": {"read": ` + rule + `, "write": ` + rule + `}}}`,
+		config: `{"tables": {"ban": {}, "doc": {}}, "rules": {"doc": {"read": ` + rule + `, ` + allColumns + `, "write": ` + rule + `}}}`,
 	}, devcluster.Options{})
 	for _, c := range []struct {
 		claims string

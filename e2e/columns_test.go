@@ -26,7 +26,7 @@ var newsroom = app{
 		INSERT INTO post SELECT n, 'post ' || n, repeat(md5(n::text), 625) FROM generate_series(1, 40) n;
 		INSERT INTO staff VALUES (1, 'Ann', 100), (2, 'Bob', 200)`,
 	config: `{"tables": {"post": {}, "staff": {}},
-		"rules": {"post": {"read": true, "write": true` + bodyApart + `}, "staff": {"read": true` + ownSalary + `}}}`,
+		"rules": {"post": {"read": true, ` + allColumns + `, "write": true` + bodyApart + `}, "staff": {"read": true` + ownSalary + `}}}`,
 }
 
 func (u *user) wantReceived(when string, wantPuts, wantDeletes int) {

@@ -28,7 +28,7 @@ INSERT INTO value VALUES
  (4, NULL, NULL, NULL, 9007199254740993, '-0', 1e-320, '-0.00', repeat('long ', 2000), NULL, NULL, NULL, NULL,
   '0001-01-01 BC', '24:00', '294276-12-31 23:59:59', 'infinity', NULL, 'true', NULL, NULL, NULL, NULL, NULL);
 CREATE TABLE echo (LIKE value INCLUDING ALL);`,
-	config: `{"tables": {"value": {}, "echo": {}}, "rules": {"value": {"read": true}, "echo": {"write": true}}}`,
+	config: `{"tables": {"value": {}, "echo": {}}, "rules": {"value": {"read": true}, "echo": {` + allColumns + `, "write": true}}}`,
 }
 
 // Each row reaches the client once by the first copy and once by the log, and Postgres judges what it writes back.
@@ -69,7 +69,7 @@ CREATE TABLE early PARTITION OF event FOR VALUES FROM (0) TO (10);
 CREATE TABLE late PARTITION OF event FOR VALUES FROM (10) TO (20);
 INSERT INTO event VALUES (1, 1, 'a'), (2, 1, 'b'), (11, 1, 'c');`,
 	config: `{"tables": {"My App.Doc \"1\"": {}, "event": {}},
-"rules": {"My App.Doc \"1\"": {"read": true, "write": true}, "event": {"read": true, "write": true}}}`,
+"rules": {"My App.Doc \"1\"": {"read": true, ` + allColumns + `, "write": true}, "event": {"read": true, ` + allColumns + `, "write": true}}}`,
 }
 
 func TestAwkwardTablesAreFollowed(t *testing.T) {

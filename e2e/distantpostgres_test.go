@@ -62,7 +62,7 @@ func TestAWriteOfManyShapesSurvivesADistantPostgres(t *testing.T) {
 	upstream.Host = delayedPostgres(t, upstream.Host, 30*time.Millisecond)
 	w := start(t, app{
 		ddl:    `CREATE TABLE sheet (id int PRIMARY KEY, c0 int, c1 int, c2 int, c3 int, c4 int, c5 int, c6 int, c7 int)`,
-		config: `{"tables": {"sheet": {}}, "rules": {"sheet": {"read": true, "write": true}}}`,
+		config: `{"tables": {"sheet": {}}, "rules": {"sheet": {"read": true, ` + allColumns + `, "write": true}}}`,
 	}, devcluster.Options{Upstream: upstream.String()})
 	rows := func(first int, filled func(row int) int) (ops []client.Op) {
 		for i := range 150 {

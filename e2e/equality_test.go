@@ -24,8 +24,8 @@ CREATE TABLE ban (email citext PRIMARY KEY);
 INSERT INTO person VALUES ('Ann@Example.com', 'Ann', 'Annie', 0.1), ('bob@example.com', 'Bob', 'bobby', 2);
 INSERT INTO post VALUES (1, 'ann@example.COM'), (2, 'BOB@example.com');`,
 	config: `{"tables": {"person": {}, "post": {}, "ban": {}}, "rules": {
-		"person": {"read": true, "write": ["email", "=", {"auth": "email"}]},
-		"post": {"read": ` + notBanned + `, "write": ` + notBanned + `}}}`,
+		"person": {"read": true, ` + allColumns + `, "write": ["email", "=", {"auth": "email"}]},
+		"post": {"read": ` + notBanned + `, ` + allColumns + `, "write": ` + notBanned + `}}}`,
 }
 
 func (w *world) connectByEmail(email string) *user {

@@ -34,8 +34,8 @@ CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
   $$ BEGIN INSERT INTO inserted VALUES (NEW.label, NEW.id); RETURN NULL; END $$;
 CREATE TRIGGER audit AFTER INSERT ON thread FOR EACH ROW EXECUTE FUNCTION audit();
 CREATE TRIGGER audit AFTER INSERT ON reply FOR EACH ROW EXECUTE FUNCTION audit();`,
-	config: `{"tables": {"thread": {}, "reply": {}}, "rules": {"thread": {"read": true, "write": true},
-"reply": {"read": true, "write": true, "update": {"columns": ["body", "thread", "quotes"]}}}}`,
+	config: `{"tables": {"thread": {}, "reply": {}}, "rules": {"thread": {"read": true, ` + allColumns + `, "write": true},
+"reply": {"read": true, "insert": {"columns": "all"}, "write": true, "update": {"columns": ["body", "thread", "quotes"]}}}}`,
 }
 
 // post is a thread or a reply in the model. It refers to others by their labels, where 0 is none.

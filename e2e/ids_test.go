@@ -23,7 +23,7 @@ var forum = app{
 CREATE TABLE thread (id int4 GENERATED ALWAYS AS IDENTITY (START 40) PRIMARY KEY, title text CHECK (title <> 'bad'));
 CREATE TABLE reply (id bigserial PRIMARY KEY, thread int4 NOT NULL REFERENCES thread, body text);`,
 	config: `{"tables": {"thread": {}, "reply": {}},
-"rules": {"thread": {"read": true, "write": true}, "reply": {"read": true, "write": true}}}`,
+"rules": {"thread": {"read": true, ` + allColumns + `, "write": true}, "reply": {"read": true, ` + allColumns + `, "write": true}}}`,
 }
 
 const (

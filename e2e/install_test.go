@@ -90,7 +90,7 @@ func asTheGuideSays(t *testing.T, migrations ...string) (asApp, asLevada string)
 	return asApp, asLevada
 }
 
-var openItems = app{config: `{"tables": {"item": {}}, "rules": {"item": {"read": true, "write": true, "insert": {"columns": ["id"]}}}}`}
+var openItems = app{config: `{"tables": {"item": {}}, "rules": {"item": {"read": true, "update": {"columns": "all"}, "write": true, "insert": {"columns": ["id"]}}}}`}
 
 // pg_dump locks and reads every table and sequence. Not every build of Postgres that the tests use has that program.
 func TestTheDatabasesOwnerCanReadAllThatADumpNeeds(t *testing.T) {

@@ -18,7 +18,7 @@ func TestAWriteOfOver20SecondsEnds(t *testing.T) {
 			INSERT INTO item SELECT generate_series(1, 2000);
 			CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.025); RETURN OLD; END $$;
 			CREATE TRIGGER dawdle BEFORE DELETE ON item FOR EACH ROW EXECUTE FUNCTION dawdle();`,
-		config: `{"tables": {"item": {}}, "rules": {"item": {"read": true, "write": true}}}`,
+		config: `{"tables": {"item": {}}, "rules": {"item": {"read": true, ` + allColumns + `, "write": true}}}`,
 	}, devcluster.Options{})
 	deletes := func(from, to int) (ops []client.Op) {
 		for id := from; id <= to; id++ {

@@ -191,7 +191,7 @@ func TestRulesColumnsAndTablesAreAppliedWithoutARestart(t *testing.T) {
 	w.restart(w.Nodes[1])
 	other := w.connect(1, client.Options{Addrs: w.Addrs()[1:]})
 	other.agree(other.open(teamNotes, other.team()), "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
-	mistyped := bank.but(`"person", "=", {"auth": "sub"}], "write"`, `"typo", "=", 1], "write"`)
+	mistyped := bank.but(`"tally": {"read": ["person"`, `"tally": {"read": ["typo"`)
 	if err := w.Apply(w.ctx(), mistyped.configText()); err == nil ||
 		!strings.Contains(err.Error(), `no synced column "typo"`) {
 		t.Errorf("applying a wrong rule ended with %v", err)

@@ -33,7 +33,7 @@ func openTables(ddl string, tables ...string) app {
 			table = fmt.Sprintf("%q: {}", table)
 		}
 		name, _, _ := strings.Cut(table, ":")
-		listed, rules = append(listed, table), append(rules, name+`: {"read": true, "write": true}`)
+		listed, rules = append(listed, table), append(rules, name+`: {"read": true, `+allColumns+`, "write": true}`)
 	}
 	return app{
 		ddl:    "CREATE TABLE mark (id int PRIMARY KEY, n int); INSERT INTO mark VALUES (1, 0);" + ddl,

@@ -21,7 +21,7 @@ CREATE TABLE other (id int PRIMARY KEY);
 INSERT INTO box (id, title, meta) SELECT n, 'box', '{}' FROM generate_series(1, 50) n;
 CREATE FUNCTION huge(n int) RETURNS text RETURN array_to_string(array_fill('1e131071'::text, ARRAY[n]), ',');`,
 	config: `{"tables": {"box": {"columns": ["id", "title", "meta", "metas", "amounts", "padded"]}, "other": {}},
-"rules": {"box": {"read": true, "write": true}, "other": {"read": true}}}`,
+"rules": {"box": {"read": true, ` + allColumns + `, "write": true}, "other": {"read": true}}}`,
 }
 
 func repeated(item string, n int) json.RawMessage {

@@ -29,9 +29,11 @@ func (u *user) refuse(code protocol.Code, words string, ops ...client.Op) {
 const (
 	ownRow = `["id", "=", {"auth": "sub"}]`
 	inOrg  = `{"exists": {"from": "member", "on": {"org": "org"}, "where": ["person", "=", {"auth": "sub"}]}}`
+
+	noColumn = `"insert": {"columns": []}, "update": {"columns": []}`
 )
 
-// company has no list of columns. Its users may delete their own row, and so try to insert it again with other values.
+// company lists only harmless columns. Its users may delete their own row, and so try to insert it again with other values.
 var company = app{
 	ddl: `
 CREATE TABLE person (id int PRIMARY KEY, name text, email text, is_admin bool NOT NULL DEFAULT false, hash text);
@@ -47,9 +49,11 @@ INSERT INTO salary VALUES (2, 99);`,
 	config: `{
 "tables": {"person": {"columns": ["id", "name", "email", "is_admin"]}, "member": {}, "doc": {}, "salary": {}},
 "rules": {
-  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `, "delete": ` + ownRow + `},
-  "member": {"read": ` + inOrg + `, "write": ["person", "=", {"auth": "sub"}]},
-  "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `},
+  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `, "delete": ` + ownRow + `,
+    "insert": {"columns": ["name"]}, "update": {"columns": ["name"]}},
+  "member": {"read": ` + inOrg + `, "delete": ["person", "=", {"auth": "sub"}]},
+  "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `,
+    "insert": {"columns": "all"}, "update": {"columns": ["reviewer", "title"]}},
   "salary": {"read": {"exists": {"from": "person", "where": {"and": [` + ownRow + `, ["is_admin", "=", true]]}}}}}}`,
 }
 
@@ -65,7 +69,7 @@ func TestAUserCannotWriteWhatARuleOrAKeyDependsOn(t *testing.T) {
 	u.refuse(protocol.Forbidden, "rules.person.insert.columns", client.Delete("person", admin), client.Insert("person", admin))
 	u.refuse(protocol.Forbidden, `"is_admin"`, client.Delete("person", admin), client.Upsert("person", admin))
 	u.refuse(protocol.Forbidden, `"email"`, client.Update("person", client.Values{"id": 1, "email": "boss@example.com"}))
-	u.refuse(protocol.Forbidden, `"org"`, client.Insert("member", client.Values{"org": 2, "person": 1}))
+	u.refuse(protocol.Forbidden, "no write rule", client.Insert("member", client.Values{"org": 2, "person": 1}))
 	u.refuse(protocol.Forbidden, `"author"`, client.Update("doc", client.Values{"id": 1, "author": 1}))
 	u.refuse(protocol.Forbidden, `"org"`, client.Update("doc", client.Values{"id": 1, "org": 3}))
 	u.refuse(protocol.Forbidden, "sequence", client.Insert("doc", client.Values{"id": 2, "org": 1}))
@@ -78,18 +82,18 @@ func TestAUserCannotWriteWhatARuleOrAKeyDependsOn(t *testing.T) {
 		t.Errorf("the user reads %v", rows)
 	}
 
-	w.exec("ALTER TABLE doc ADD FOREIGN KEY (reviewer) REFERENCES person; UPDATE person SET is_admin = true")
+	w.exec("ALTER TABLE doc ADD approver int; UPDATE person SET is_admin = true")
 	u.agree(salaries, "SELECT * FROM salary") // so the node has passed the migration
-	u.refuse(protocol.Forbidden, `"reviewer"`, client.Update("doc", client.Values{"id": 1, "reviewer": 2}))
+	u.refuse(protocol.Forbidden, `"approver"`, client.Update("doc", client.Values{"id": 1, "approver": 2}))
 
-	w.apply(company.but(`"doc": {"read"`, `"doc": {"update": {"columns": ["org"]}, "read"`))
+	w.apply(company.but(`["reviewer", "title"]`, `["org"]`))
 	u.save(client.Update("doc", client.Values{"id": 1, "org": 3}))
 	u.refuse(protocol.Forbidden, "does not allow", client.Update("doc", client.Values{"id": 1, "org": 2}))
 	u.refuse(protocol.Forbidden, `"title"`, client.Update("doc", client.Values{"id": 1, "title": "unlisted"}))
 }
 
-// Every table has the single "write" rule, and nothing else.
-func TestTheShortWriteRuleGrantsOnlyPlainContent(t *testing.T) {
+// No verb has a condition of its own, so each goes by its table's "write" rule.
+func TestTheWriteRuleGrantsOnlyListedColumnsAndHarmlessDeletes(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
 		ddl: `
@@ -107,13 +111,16 @@ INSERT INTO doc (id, org, author) VALUES (1, 1, 2); INSERT INTO section VALUES (
 		config: `{
 "tables": {"person": {}, "member": {}, "doc": {}, "section": {}, "login": {"columns": ["id"]}, "list": {}, "item": {}},
 "rules": {
-  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `},
-  "login": {"read": ` + ownRow + `, "write": ` + ownRow + `},
-  "member": {"read": ` + inOrg + `, "write": ` + inOrg + `},
-  "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `},
-  "section": {"write": {"exists": {"from": "person", "where": {"and": [` + ownRow + `, ["is_admin", "=", true]]}}}},
-  "list": {"read": ["person", "=", {"auth": "sub"}], "write": ["person", "=", {"auth": "sub"}]},
-  "item": {"write": {"exists": {"from": "list", "on": {"id": "list"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
+  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `, ` + noColumn + `},
+  "login": {"read": ` + ownRow + `, "write": ` + ownRow + `, ` + allColumns + `},
+  "member": {"read": ` + inOrg + `, "write": ` + inOrg + `, ` + noColumn + `},
+  "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `,
+    "insert": {"columns": ["org", "author", "title"]}, "update": {"columns": ["title", "priority", "paid"]}},
+  "section": {` + allColumns + `,
+    "write": {"exists": {"from": "person", "where": {"and": [` + ownRow + `, ["is_admin", "=", true]]}}}},
+  "list": {"read": ["person", "=", {"auth": "sub"}], "write": ["person", "=", {"auth": "sub"}], ` + allColumns + `},
+  "item": {` + allColumns + `,
+    "write": {"exists": {"from": "list", "on": {"id": "list"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
 	}, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	first := client.Values{"id": 1}
@@ -144,24 +151,21 @@ INSERT INTO doc (id, org, author) VALUES (1, 1, 2); INSERT INTO section VALUES (
 
 func TestDoctorWarnsOfLooseWriteRules(t *testing.T) {
 	t.Parallel()
-	w := start(t, company.but(`"person": {"read"`, `"person": {"update": {"columns": ["is_admin"]}, "read"`),
+	w := start(t, company.but(`"update": {"columns": ["name"]}`, `"update": {"columns": ["is_admin"]}`),
 		devcluster.Options{})
 	w.levada("doctor", "--upstream", w.Upstream, "--data", t.TempDir()).want(0,
 		"rules.salary.read depends on person.is_admin, and a client that may update the row",
-		"may update a row of doc chooses its reviewer, title",
-		"deleting a row of person and inserting it again resets its name, email, is_admin",
+		"may insert a row of doc chooses its org, author, reviewer, title",
+		"deleting a row of person and inserting it again resets its email, is_admin",
 		"deleting a row of doc also deletes rows of audit")
 }
 
-// exampleApp returns an example's empty tables, with the given rules or else with those of its workload as written.
+// exampleApp returns an example's empty tables, with the given rules.
 func exampleApp(t *testing.T, name string, rules any, seed string) app {
 	w := &world{T: t}
 	folder := "examples/" + name + "/workload"
 	loaded, err := workload.Load(os.DirFS("../" + folder))
 	w.must(err)
-	if rules == nil {
-		rules = loaded.RulesJSON()
-	}
 	tables := map[string]struct{}{}
 	for _, table := range loaded.Tables() {
 		tables[table] = struct{}{}
@@ -173,14 +177,6 @@ func exampleApp(t *testing.T, name string, rules any, seed string) app {
 
 const colleaguesIssue = `INSERT INTO member VALUES (2, 1), (2, 2);
 	INSERT INTO issue (id, project_id, creator_id, title) VALUES (1, 2, 2, 't')`
-
-func TestTheShortWriteRuleKeepsAMemberFromChangingAnIssuesCreator(t *testing.T) {
-	t.Parallel()
-	u := start(t, exampleApp(t, "tallyboard", nil, colleaguesIssue), devcluster.Options{}).connect(1, client.Options{})
-	u.refuse(protocol.Forbidden, `"creator_id"`, client.Update("issue", client.Values{"id": 1, "creator_id": 777}))
-	u.refuse(protocol.Forbidden, `"assignee_id"`, client.Update("issue", client.Values{"id": 1, "assignee_id": 999}))
-	u.save(client.Update("issue", client.Values{"id": 1, "title": "renamed"}))
-}
 
 func TestTallyboardsMembersCannotForgeAnIssue(t *testing.T) {
 	t.Parallel()
@@ -201,7 +197,9 @@ func TestTallyboardsMembersCannotForgeAnIssue(t *testing.T) {
 func TestQuaydesksAgentsCannotMoveToAnotherTenant(t *testing.T) {
 	t.Parallel()
 	const id = "00000000-0000-0000-0000-000000000001"
-	w := start(t, exampleApp(t, "quaydesk", nil, "INSERT INTO agent VALUES ('"+id+"', 'acme', 'Mallory', '{}')"),
+	rules := json.RawMessage(`{"agent": {"read": ["tenant", "=", {"auth": "tenant"}], "write": ` + ownRow + `,
+		"insert": {"columns": ["name"]}, "update": {"columns": ["name"]}}}`)
+	w := start(t, exampleApp(t, "quaydesk", rules, "INSERT INTO agent VALUES ('"+id+"', 'acme', 'Mallory', '{}')"),
 		devcluster.Options{})
 	claims := query.Values{"sub": fmt.Appendf(nil, "%q", id), "tenant": []byte(`"acme"`)}
 	token, err := auth.Sign(auth.Config{Secret: secret}, claims, time.Now().Add(time.Hour))

@@ -19,7 +19,7 @@ INSERT INTO doc (id, meta, raw) VALUES (1, '{"id": 1234567890123456789, "price":
 UPDATE doc SET ratio = '-0', bounded = '[0:1]={1,2}', grid = '{{1.0,"null"},{NULL,2}}', padded = 'a  ',
   pads = '{"a  ",b}',
   raws = ARRAY['{"b": "\u0000"}'::json] WHERE id = 1;`,
-	config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": true, "write": true}}}`,
+	config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": true, ` + allColumns + `, "write": true}}}`,
 }
 
 func TestARowThatIsSavedBackKeepsEveryValue(t *testing.T) {

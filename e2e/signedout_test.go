@@ -21,8 +21,8 @@ CREATE TABLE post (id int8 PRIMARY KEY, author int8 NOT NULL, published bool NOT
 INSERT INTO author VALUES (1, 'ann@example.com');
 INSERT INTO post SELECT n, 1, n % 2 = 0 FROM generate_series(1, 400) n;`,
 	config: `{"tables": {"author": {}, "post": {}},
-"rules": {"author": {"read": true, "write": true},
-  "post": {"public": true, "read": {"or": [["published", "=", true], ["author", "=", {"auth": "sub"}]]}, "write": true}},
+"rules": {"author": {"read": true, ` + allColumns + `, "write": true},
+  "post": {"public": true, "read": {"or": [["published", "=", true], ["author", "=", {"auth": "sub"}]]}, ` + allColumns + `, "write": true}},
 "queries": {"posts": ` + allPosts + `, "authors": ` + allAuthors + `, "by_email": ` + postsByEmail + `}}`,
 }
 

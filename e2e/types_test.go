@@ -14,7 +14,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// rentals has no list of columns, although it has types that Levada knows nothing of, and a table with no primary key.
+// rentals lists no synced columns, although it has types that Levada knows nothing of, and a table with no primary key.
 var rentals = app{
 	ddl: `
 CREATE SCHEMA extensions; CREATE EXTENSION ltree SCHEMA extensions;
@@ -30,9 +30,10 @@ INSERT INTO film (id, title, length, topic, extra) VALUES
 INSERT INTO kiosk VALUES ('10.0.0.1', 5);`,
 	config: `{"tables": {"film": {"exclude": ["notes"]}, "kiosk": {}}, "rules": {
 		"film": {"read": ["free", "=", false],
+			"update": {"columns": ["title", "run"]},
 			"write": {"and": [["topic", "in", ["film.horror", "film.new"]], ["extra", "is not", null], ["length", "<", "1 day"]]},
 			"insert": {"columns": ["title", "length", "topic", "extra"]}},
-		"kiosk": {"read": true, "write": ["address", "!=", "10.0.0.9"]}}}`,
+		"kiosk": {"read": true, ` + allColumns + `, "write": ["address", "!=", "10.0.0.9"]}}}`,
 }
 
 func TestEveryTypeAndGeneratedColumnsSyncWithNoListOfColumns(t *testing.T) {
@@ -55,7 +56,7 @@ func TestEveryTypeAndGeneratedColumnsSyncWithNoListOfColumns(t *testing.T) {
 		want   protocol.Code
 	}{
 		{client.Values{"id": 2, "title": "of another topic"}, protocol.Forbidden},
-		{client.Values{"id": 1, "rate": 0}, protocol.Forbidden}, // the read rule depends on it, by way of free
+		{client.Values{"id": 1, "rate": 0}, protocol.Forbidden}, // it is not listed
 		{client.Values{"id": 1, "free": true}, protocol.BadWrite},
 		{client.Values{"id": 1, "run": "soon"}, protocol.BadWrite},
 		{client.Values{"id": 3, "title": "Up", "run": nil}, ""},
@@ -94,7 +95,7 @@ func TestTextIsInHumanOrderUnlessByteOrderIsAskedFor(t *testing.T) {
 CREATE TABLE song (title text COLLATE "en-x-icu" PRIMARY KEY, position text COLLATE "en-x-icu" NOT NULL);
 CREATE INDEX ON song (position);
 INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('Éclair', 'aa'), ('egg', 'b');`,
-		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "write": ["title", "<", "M"]}}}`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, ` + allColumns + `, "write": ["title", "<", "M"]}}}`,
 	}
 	w := start(t, a, devcluster.Options{})
 	u := w.connect(1, client.Options{})
@@ -131,7 +132,7 @@ func serveDatabase(t *testing.T, options string) {
 	}
 	w := start(t, app{
 		ddl:    `CREATE TABLE song (title text PRIMARY KEY); INSERT INTO song VALUES ('Banana'), ('Zebra'), ('apple')`,
-		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "insert": true}}}`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "insert": {"after": true, "columns": "all"}}}}`,
 	}, devcluster.Options{Upstream: url})
 	u := w.connect(1, client.Options{})
 	first := u.complete(`{"from": "song", "limit": 3}`, nil)
@@ -149,7 +150,7 @@ CREATE TABLE doc (id int PRIMARY KEY, readers int[] NOT NULL, meta jsonb, due da
 INSERT INTO doc SELECT n, ARRAY[n % 3, 9], jsonb_build_object('size', n % 5, 'tags', ARRAY['t' || n % 2]),
   CASE WHEN n % 4 > 0 THEN date '2026-01-01' + n END FROM generate_series(1, 60) n;`,
 		config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": ["readers", "contains", [{"auth": "sub"}]],
-			"write": [["meta", "locked"], "is not", true], "update": {"columns": ["meta", "due"]}}}}`,
+			"insert": {"columns": "all"}, "write": [["meta", "locked"], "is not", true], "update": {"columns": ["meta", "due"]}}}}`,
 	}, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	q := u.complete(`{"from": "doc", "where": {"and": [[["meta", "size"], ">=", 2], [["meta", "tags"], "overlaps", ["t0", "new"]]]},
@@ -170,7 +171,7 @@ func TestMoneyAndSingleBytesAreTestedForEqualityInQueriesAndRules(t *testing.T) 
 		ddl: `CREATE TABLE fare (id int PRIMARY KEY, price money, class "char");
 			INSERT INTO fare VALUES (1, 1200, 'a'), (2, 1200, '\351'), (3, 5, 'a'), (4, -5, 'x')`,
 		config: `{"tables": {"fare": {}}, "rules": {"fare": {"read": ["class", "!=", "x"], "update": {"columns": ["price"]},
-			"write": {"and": [["class", "in", ["\\351", "b"]], ["price", "!=", "$0.00"]]}}}}`,
+			"insert": {"columns": "all"}, "write": {"and": [["class", "in", ["\\351", "b"]], ["price", "!=", "$0.00"]]}}}}`,
 	}, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	q := u.complete(`{"from": "fare", "where": ["price", "in", ["$1,200.00", "-$5.00"]]}`, nil)

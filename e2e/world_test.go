@@ -54,8 +54,8 @@ INSERT INTO sealed VALUES (1);`,
 "tables": {"member": {}, "account": {"columns": ["id", "team", "balance"]}, "note": {}, "tally": {}, "sealed": {}},
 "rules": {
   "account": {"read": ` + inTeam + `},
-  "note": {"read": {"or": [["team", "in", {"auth": "guest"}], ` + inTeam + `]}, "write": ` + inTeam + `},
-  "tally": {"read": ["person", "=", {"auth": "sub"}], "write": ["person", "=", {"auth": "sub"}]}}}`,
+  "note": {"read": {"or": [["team", "in", {"auth": "guest"}], ` + inTeam + `]}, ` + allColumns + `, "write": ` + inTeam + `},
+  "tally": {"read": ["person", "=", {"auth": "sub"}], ` + allColumns + `, "write": ["person", "=", {"auth": "sub"}]}}}`,
 }
 
 const (
@@ -66,6 +66,9 @@ const (
 		"order": [["balance", "desc"]], "limit": 3}`
 	myTally = `{"from": "tally", "where": ["person", "=", {"auth": "sub"}]}`
 )
+
+// allColumns is the part of a table's rules that lets inserts and updates set every column.
+const allColumns = `"insert": {"columns": "all"}, "update": {"columns": "all"}`
 
 // with returns the app with one more setting.
 func (a app) with(name, value string) app {

@@ -41,7 +41,7 @@ func columnsWhere(t *row.Table, test func(column int) bool) string {
 
 func (d *doctor) checkColumns(rules *query.WriteRules, t *row.Table, verb query.Verb) {
 	writable := func(column int) bool { return rules.Writable(t, verb, column) }
-	if names := columnsWhere(t, writable); names != "" && !rules.HasList(t, verb) {
+	if names := columnsWhere(t, writable); names != "" && rules.WritesAll(t, verb) {
 		d.warn("a client that may %s a row of %s chooses its %s, and any column that you add later: "+
 			"list those that it should in rules.%[2]s.%[1]s.columns", verb, t.Name, names)
 	}
@@ -61,11 +61,12 @@ func (d *doctor) checkDeletes(e *upstream.Examination, rules *query.WriteRules, 
 		false: ", so such deletes are rejected: set rules.%[1]s.delete to false, or to who may do that",
 	}
 	reset := strings.Join(rules.Resets(t), ", ")
-	if listed := d.config.Tables[t.Name]; reset == "" && (listed.Columns != nil || listed.Exclude != nil) {
+	listed := d.config.Tables[t.Name]
+	if reset == "" && rules.HoldsUsers(t) && (listed.Columns != nil || listed.Exclude != nil) {
 		reset = "unsynced columns"
 	}
 	if reset != "" && rules.Allows(t, query.Insert) {
-		d.warn("deleting a row of %s and inserting it again resets its %s"+advice[rules.MayReset(t)], t.Name, reset)
+		d.warn("deleting a row of %s and inserting it again resets its %s"+advice[rules.HasOwnRule(t, query.Delete)], t.Name, reset)
 	}
 	for _, name := range e.Cascades[t.ID] {
 		if child := e.Schema.Table(name); child == nil || !rules.Allows(child, query.Delete) {

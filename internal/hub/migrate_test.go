@@ -67,7 +67,7 @@ func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
 			s.Tables[5].ID, s.Tables[5].Revision = 5, 1
 		}, 0, 0},
 		{"a write rule", func(s *row.Schema) {
-			s.Rules = []byte(strings.Replace(string(s.Rules), `"task":{`, `"task":{"write":true,`, 1))
+			s.Rules = []byte(strings.Replace(string(s.Rules), `"task":{`, `"task":{"delete":true,`, 1))
 		}, 0, 0},
 		{"a column", func(s *row.Schema) { addColumn(s.Tables[1], 3) }, 1, 1},
 		{"a column of the rule's table", func(s *row.Schema) { addColumn(s.Tables[2], 4) }, 1, 0},
@@ -210,7 +210,7 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 	n.migrate(func(s *row.Schema) { // the old rules lose their table, and the new ones do without it
 		s.Tables[2] = row.Vacancy()
 		s.Tables[2].ID = 2
-		s.Rules = []byte(`{"notice": {"read": true, "write": true},
+		s.Rules = []byte(`{"notice": {"read": true, "insert": {"columns": "all"}, "update": {"columns": "all"}, "write": true},
 			"task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
 	})
 	n.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))

@@ -26,7 +26,7 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 		}
 	}
 	settings, err := config.Parse("test", []byte(`{"auth": {"secret": "s"}, "tables": {"t": {}},
-		"rules": {"t": {"read": true, "write": true}}}`), os.LookupEnv)
+		"rules": {"t": {"read": true, "insert": {"columns": "all"}, "update": {"columns": "all"}, "write": true}}}`), os.LookupEnv)
 	must(err)
 	token, err := auth.Sign(settings.Auth, query.Values{"sub": []byte("1")}, time.Now().Add(time.Hour))
 	must(err)

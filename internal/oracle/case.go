@@ -341,16 +341,8 @@ func (b binding) list(v any) (values []any) {
 func (c *Case) rulesJSON() json.RawMessage {
 	rules := object{}
 	for name, read := range c.Rules {
-		rules[name] = object{"read": read, "write": true}
-	}
-	for _, t := range c.Tables {
-		if own, ok := rules[t.Name].(object); ok {
-			var names []string
-			for _, column := range t.Columns {
-				names = append(names, column.Name)
-			}
-			own["insert"], own["update"] = object{"columns": names}, object{"columns": names}
-		}
+		all := object{"columns": "all"}
+		rules[name] = object{"read": read, "write": true, "delete": true, "insert": all, "update": all}
 	}
 	for name, families := range c.Families {
 		if len(families) > 0 {

@@ -143,7 +143,7 @@ func TestOneSubjectIsOneUser(t *testing.T) {
 func TestUnusableNamesTheClaimsAndSaysWhy(t *testing.T) {
 	rules, err := ParseRules(claimSchema, []byte(`{"t": {"read": {"and": [["id", "=", {"auth": "sub"}],
 		{"exists": {"from": "t", "where": ["org", "in", {"auth": "app.orgs"}]}}]},
-		"write": [{"auth": "role"}, "=", "admin"]}}`))
+		"insert": {"columns": "all"}, "update": {"columns": "all"}, "write": [{"auth": "role"}, "=", "admin"]}}`))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,8 @@ func divided(families string, more ...row.Column) *row.Schema {
 		{Name: "id", Type: number}, {Name: "team", Type: number}, {Name: "salary", Type: number}, {Name: "bonus", Type: number},
 	}}
 	staff.Columns = append(staff.Columns, more...)
-	rules := `{"read": true, "write": true, "families": ` + families + `}`
+	rules := `{"read": true, "write": true, "insert": {"columns": ["bonus"]}, "update": {"columns": ["bonus"]},
+		"families": ` + families + `}`
 	staff.Divide([]byte(rules))
 	schema := row.NewSchema([]*row.Table{row.Ledger(), staff})
 	schema.Rules = []byte(`{"staff": ` + rules + `}`)

@@ -43,6 +43,11 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 				r.Writes.noteBroken(tree)
 			}
 		}
+		for _, verb := range verbs { // an older release stored rules with no list of columns
+			if err := r.Writes.checkVerb(t, verb); err != nil && r.Writes.Allows(t, verb) {
+				r.broken[ruleName{t.ID, string(verb)}], problems = true, append(problems, err)
+			}
+		}
 		if r.broken[ruleName{t.ID, "read"}] {
 			delete(r.read, t.ID)
 		}

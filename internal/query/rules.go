@@ -62,8 +62,10 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 				return nil, err
 			}
 		}
-		if err := r.Writes.checkVerbs(t); err != nil {
-			return nil, err
+		for _, verb := range verbs {
+			if err := r.Writes.checkVerb(t, verb); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return r, nil

@@ -4,20 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // WriteRules says who may insert, update and delete in each table, and which columns they may set. What has no rule is
-// denied. It also knows which columns any rule reads, since by default a client may not change those. Once its Rules have
-// been parsed it never changes, so any goroutine may use it.
+// denied. It also knows which columns any rule reads, since a delete must not reset those. Once its Rules have been
+// parsed it never changes, so any goroutine may use it.
 type WriteRules struct {
 	short      map[uint32]*condTemplate // each table's single "write" rule
 	verbs      map[ruleName]verbRule
 	dependents map[columnName]string // for each column that a rule reads, the path of one such rule
-	userTables map[uint32]bool       // in which some rule looks the user up by the primary key
+	userTables map[uint32]bool       // see HoldsUsers
 
 	broken       brokenRules
 	readByBroken map[string]bool // the tables that a broken rule may have been meant to read
@@ -40,6 +39,8 @@ const (
 	Delete Verb = "delete"
 )
 
+var verbs = []Verb{Insert, Update, Delete}
+
 // verbFields lists what the long form of each verb's rule may have.
 var verbFields = map[Verb][]string{
 	Insert: {"after", "columns"}, Update: {"before", "after", "columns"}, Delete: {"before"},
@@ -48,7 +49,8 @@ var verbFields = map[Verb][]string{
 // verbRule is what the configuration says of one verb on one table.
 type verbRule struct {
 	before, after *condTemplate // nil where the table's "write" rule stands in
-	columns       map[int]bool  // nil if there is no list, and the defaults of WriteRules.Writable apply
+	columns       map[int]bool  // those that are listed; nil if there is no list
+	all           bool          // "columns": "all" stands in place of a list
 }
 
 // Permission is what one user may do to a table with one verb. An insert has no row before, and a delete none after.
@@ -85,9 +87,9 @@ func (w *WriteRules) Allows(t *row.Table, verb Verb) bool {
 	return before != nil && before.op != False && after.op != False
 }
 
-// HasList reports whether the configuration lists the columns that the verb may write.
-func (w *WriteRules) HasList(t *row.Table, verb Verb) bool {
-	return w.verbs[ruleName{t.ID, string(verb)}].columns != nil
+// WritesAll reports whether the configuration lets the verb write every column, also one that is added later.
+func (w *WriteRules) WritesAll(t *row.Table, verb Verb) bool {
+	return w.verbs[ruleName{t.ID, string(verb)}].all
 }
 
 // Lists reports whether the configuration names a column among those that the verb may write.
@@ -97,14 +99,13 @@ func (w *WriteRules) Lists(t *row.Table, verb Verb, column int) bool {
 
 // Writable reports whether a client may set a column in an insert, or change it in an update.
 func (w *WriteRules) Writable(t *row.Table, verb Verb, column int) bool {
-	inKey := slices.Contains(t.Key, column)
 	switch {
-	case verb == Update && inKey, t.Columns[column].Generated:
+	case t.Columns[column].Generated:
 		return false
-	case w.HasList(t, verb):
-		return inKey || w.Lists(t, verb, column)
+	case slices.Contains(t.Key, column):
+		return verb == Insert
 	}
-	return w.writableUnlisted(t, verb, column)
+	return w.WritesAll(t, verb) || w.Lists(t, verb, column)
 }
 
 // columnName names a column of any table of the schema.
@@ -148,6 +149,7 @@ func (c *condTemplate) ownColumns(visit func(column int)) {
 // noteDependencies records every column that a rule reads, of its own table and in its subqueries.
 func (w *WriteRules) noteDependencies(path string, t *row.Table, c *condTemplate) {
 	c.ownColumns(func(column int) { w.noteDependency(path, t, column) })
+	w.noteUserTable(t, c)
 	for _, part := range c.parts {
 		w.noteDependencies(path, t, part)
 	}
@@ -156,7 +158,6 @@ func (w *WriteRules) noteDependencies(path string, t *row.Table, c *condTemplate
 			w.noteDependency(path, q.Table, join.Child)
 		}
 		w.noteDependencies(path, q.Table, q.where)
-		w.noteUserTable(q.Table, q.where)
 	}
 }
 
@@ -168,7 +169,8 @@ func (w *WriteRules) noteDependency(path string, t *row.Table, column int) {
 	}
 }
 
-// addVerb reads COND, or {"before": COND, "after": COND, "columns": [COLUMN]} with the fields that suit the verb.
+// addVerb reads COND, or {"before": COND, "after": COND, "columns": [COLUMN] or "all"} with the fields that suit the
+// verb.
 func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (err error) {
 	path := fmt.Sprintf("rules.%s.%s", t.Name, verb)
 	fields, _ := tree.(map[string]any)
@@ -185,7 +187,9 @@ func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (
 		case "after":
 			rule.after, _, err = r.parseRule(schema, t, path, fields[name])
 		case "columns":
-			rule.columns, err = r.parseColumns(t, path+".columns", fields[name])
+			if rule.all = fields[name] == "all"; !rule.all {
+				rule.columns, err = r.parseColumns(t, path+".columns", fields[name])
+			}
 		}
 		if err != nil {
 			return err
@@ -199,7 +203,7 @@ func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (
 func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool, error) {
 	names, ok := tree.([]any)
 	if !ok {
-		return nil, errors.New(path + ": give a list of columns")
+		return nil, errors.New(path + `: give a list of columns, or "all"`)
 	}
 	columns := map[int]bool{}
 	for _, name := range names {
@@ -212,29 +216,33 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 	return columns, nil
 }
 
-// checkVerbs refuses a verb that has columns or an "after" but could never be used, which must be a mistake.
-func (w *WriteRules) checkVerbs(t *row.Table) error {
-	for _, verb := range slices.Sorted(maps.Keys(verbFields)) {
-		_, given := w.verbs[ruleName{t.ID, string(verb)}]
-		if before, _ := w.conditions(t, verb); given && before == nil {
-			return fmt.Errorf(`rules.%s.%s: say who may do it, in %q or in the table's "write" rule`,
-				t.Name, verb, verbFields[verb][0])
-		}
+// checkVerb refuses a verb that has columns or an "after" but could never be used, which must be a mistake. It also
+// refuses one that says who may write but not what, since nobody but the app knows which of its columns are harmless.
+func (w *WriteRules) checkVerb(t *row.Table, verb Verb) error {
+	own, given := w.verbs[ruleName{t.ID, string(verb)}]
+	if before, _ := w.conditions(t, verb); given && before == nil {
+		return fmt.Errorf(`rules.%s.%s: say who may do it, in %q or in the table's "write" rule`,
+			t.Name, verb, verbFields[verb][0])
+	}
+	if verb != Delete && w.Allows(t, verb) && own.columns == nil && !own.all {
+		return fmt.Errorf(`rules.%s.%s: say which columns a client may set besides the primary key, as in `+
+			`%[2]q: {"columns": [...]}; give "all" in place of the list to allow every column, or say %[2]q: false`,
+			t.Name, verb)
 	}
 	return nil
 }
 
 // Migrating returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
-// depend on. That is one of its own write rules, or any rule that reads the table while the table has no list of
-// writable columns: after "is_admin" is renamed, nobody can tell which column the broken rule was meant to read.
+// depend on. That is one of its own write rules, or any rule that reads the table while a delete must reset nothing
+// that a rule reads: after "suspended" is renamed, nobody can tell which column the broken rule was meant to read.
 func (w *WriteRules) Migrating(t *row.Table) error {
 	err := w.broken.check(t, "write")
-	for _, verb := range []Verb{Insert, Update, Delete} {
+	for _, verb := range verbs {
 		err = cmp.Or(err, w.broken.check(t, string(verb)))
-		if verb != Delete && w.readByBroken[t.Name] && w.Allows(t, verb) && !w.HasList(t, verb) {
-			err = cmp.Or(err, fmt.Errorf("%s is closed %w: a rule that reads it does not fit the schema since a migration",
-				t.Name, row.ErrMigrating))
-		}
+	}
+	if w.readByBroken[t.Name] && w.Allows(t, Insert) && w.Allows(t, Delete) && !w.HasOwnRule(t, Delete) {
+		err = cmp.Or(err, fmt.Errorf("%s is closed %w: a rule that reads it does not fit the schema since a migration",
+			t.Name, row.ErrMigrating))
 	}
 	return err
 }

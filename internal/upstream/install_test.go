@@ -161,7 +161,7 @@ func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
 			t.Fatalf("with %+v: differs is %v, %v changed, and the schema is %d", tables, got.Differs, changed, f.schema.Number)
 		}
 	}
-	u := Table{Name: "u", Columns: []string{"id", "a"}, Rules: []byte(`{"read": true, "write": false}`)}
+	u := Table{Name: "u", Columns: []string{"id", "a"}, Rules: []byte(`{"read": true, "insert": {"columns": "all"}, "update": {"columns": "all"}, "write": false}`)}
 	install(true, u, Table{Name: "t"})
 	u.Columns, u.Rules = []string{"a", "id"}, []byte(`{"write":false,"read":true}`)
 	install(false, Table{Name: "t"}, u)

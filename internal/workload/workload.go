@@ -143,7 +143,7 @@ func (w *Workload) RulesJSON() json.RawMessage {
 }
 
 // nodeRules returns the rules with the columns that the workload's clients write listed for each verb. In a workload
-// the "write" rule alone decides, whereas a node would also protect the columns that rules and keys depend on.
+// the "write" rule alone decides, whereas a node must also be told what may be written.
 func (w *Workload) nodeRules() map[string]map[string]any {
 	rules := map[string]map[string]any{}
 	for table, rule := range w.Rules {
@@ -160,8 +160,11 @@ func (w *Workload) nodeRules() map[string]map[string]any {
 			rules[table]["families"] = rule.Families
 		}
 		for _, verb := range []string{"insert", "update"} {
-			if columns := w.written(table, verb); columns != nil && rule.Write != nil {
-				rules[table][verb] = map[string][]string{"columns": columns}
+			if rule.Write != nil {
+				rules[table][verb] = map[string]any{"columns": "all"}
+				if columns := w.written(table, verb); columns != nil {
+					rules[table][verb] = map[string]any{"columns": columns}
+				}
 			}
 		}
 	}

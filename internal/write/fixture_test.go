@@ -15,6 +15,9 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
+// allColumns is the part of a table's rules that lets inserts and updates set every column.
+const allColumns = `"insert": {"columns": "all"}, "update": {"columns": "all"}`
+
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
 const testDDL = `
@@ -42,11 +45,11 @@ CREATE TRIGGER guard BEFORE INSERT OR UPDATE ON doc FOR EACH ROW EXECUTE FUNCTIO
 const inTeam = `{"exists": {"from": "member", "on": {"team": "team"}, "where": ["person", "=", {"auth": "sub"}]}}`
 
 const testRules = `{
-	"member": {"read": ` + inTeam + `, "write": ` + inTeam + `, "insert": {"columns": ["team", "person"]}},
-	"doc": {"read": ` + inTeam + `, "write": ` + inTeam + `, "delete": ` + inTeam + `,
+	"member": {"read": ` + inTeam + `, "update": {"columns": "all"}, "write": ` + inTeam + `, "insert": {"columns": ["team", "person"]}},
+	"doc": {"read": ` + inTeam + `, "insert": {"columns": "all"}, "write": ` + inTeam + `, "delete": ` + inTeam + `,
 		"update": {"columns": ["team", "title", "parent"]}},
-	"notice": {"read": true, "write": ["author", "=", {"auth": "sub"}]},
-	"event": {"write": true}, "Other.a\"b": {"write": true}, "fixed": {"read": true}}`
+	"notice": {"read": true, ` + allColumns + `, "write": ["author", "=", {"auth": "sub"}]},
+	"event": {` + allColumns + `, "write": true}, "Other.a\"b": {` + allColumns + `, "write": true}, "fixed": {"read": true}}`
 
 var testTypes = map[string]row.Type{
 	"int8": {Kind: row.Int, Name: "int8"}, "text": {Kind: row.Text, Name: "text"},

@@ -28,9 +28,9 @@ func threadSchema() *row.Schema {
 		t.Columns[0].Serial = true
 	}
 	s := row.NewSchema(append([]*row.Table{row.Ledger(), table("notice", 1, "id int8", "author int8")}, tables...))
-	s.Rules = json.RawMessage(`{"thread": {"write": ` + isAuthor + `}, "notice": {"write": true},
-		"reply": {"write": {"exists": {"from": "thread", "on": {"id": "thread"}, "where": ` + isAuthor + `}}},
-		"folder": {"write": {"exists": {"from": "folder", "where": ["id", "=", 0]}}}}`)
+	s.Rules = json.RawMessage(`{"thread": {` + allColumns + `, "write": ` + isAuthor + `}, "notice": {` + allColumns + `, "write": true},
+		"reply": {` + allColumns + `, "write": {"exists": {"from": "thread", "on": {"id": "thread"}, "where": ` + isAuthor + `}}},
+		"folder": {` + allColumns + `, "write": {"exists": {"from": "folder", "where": ["id", "=", 0]}}}}`)
 	return s
 }
 

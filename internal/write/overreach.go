@@ -21,15 +21,15 @@ func (p *policy) boundDelete(o *operation) *protocol.Error {
 	if p.rules.Writes.HasOwnRule(o.table, query.Delete) {
 		return nil
 	}
-	if o.bounds = (&deleteBounds{deletable: p.deletable}); p.rules.Writes.MayReset(o.table) {
-		return nil
-	}
 	if names := p.rules.Writes.Resets(o.table); names != nil {
 		return o.overreaches("deleting the row and inserting it again would reset its " + strings.Join(names, ", "))
 	}
-	for _, c := range o.table.Columns {
-		if c.Name != "" && !c.Generated && p.rules.Writes.Allows(o.table, query.Insert) {
-			o.bounds.columns++
+	o.bounds = &deleteBounds{deletable: p.deletable}
+	if p.rules.Writes.HoldsUsers(o.table) && p.rules.Writes.Allows(o.table, query.Insert) {
+		for _, c := range o.table.Columns {
+			if c.Name != "" && !c.Generated {
+				o.bounds.columns++
+			}
 		}
 	}
 	return nil

@@ -59,7 +59,7 @@ var verbCases = map[string][][3]string{
 		{"delete post", `{"id": 2}`, "does not allow"},
 	},
 	// A verb's own rule replaces the short form, and a verb with neither is denied.
-	`{"post": {"read": true, "write": ` + isAuthor + `, "delete": false}, "seat": {"insert": true}}`: {
+	`{"post": {"read": true, ` + allColumns + `, "write": ` + isAuthor + `, "delete": false}, "seat": {"insert": {"after": true, "columns": "all"}}}`: {
 		{"update post", `{"id": 1, "state": "live"}`, ""},
 		{"delete post", `{"id": 1}`, "no write rule of post"},
 		{"upsert seat", `{"id": 2, "person": 5}`, ""},
@@ -114,16 +114,25 @@ func TestEachVerbHasItsOwnRuleAndColumns(t *testing.T) {
 	}
 }
 
-// The rule names a column that was renamed, so its new name would be unprotected until the rule is mended.
+// The rule names a column that was renamed, so a delete could reset it under its new name until the rule is mended.
 func TestWritesWaitWhileARuleThatReadsTheirTableIsBroken(t *testing.T) {
 	const broken = `{"post": {"read": {"exists": {"from": "seat", "where": ["rank", "=", "admin"]}}}, "seat": `
 	promote := ops(1, `{"update": "seat", "row": {"id": 1, "role": "admin"}}`).Ops
 	for rules, waits := range map[string]bool{
-		`{"write": true}}`: true, `{"update": {"before": true, "columns": ["person", "dropped"]}}}`: false,
+		`{"write": true, "insert": {"columns": ["person"]}, "update": false}}`: true,
+		`{"update": {"before": true, "columns": ["person", "dropped"]}}}`:      false,
 	} {
 		p, _ := new(Writer).policyFor(postSchema(broken + rules))
 		if err := p.awaits(promote); errors.Is(err, row.ErrMigrating) != waits {
 			t.Errorf("under %s: %v", rules, err)
 		}
+	}
+}
+
+// An older release stored such rules. Until others are applied, they neither allow a write nor reject it.
+func TestWritesWaitUnderAStoredRuleWithNoColumns(t *testing.T) {
+	p, _ := new(Writer).policyFor(postSchema(`{"seat": {"write": true}}`))
+	if err := p.awaits(ops(1, `{"update": "seat", "row": {"id": 1, "role": "admin"}}`).Ops); !errors.Is(err, row.ErrMigrating) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -74,9 +74,9 @@ func TestAWriteWaitsForTheRulesThatAreInForce(t *testing.T) {
 	f := newFixture(t)
 	w, known := f.node(Config{}), testSchema
 	for i, step := range []struct{ rules, op, events, rejected string }{
-		{`{"event": {"write": false}}`, `{"insert": "event", "row": {"id": 1}}`, "0", "1"},
-		{`{"event": {"write": ["n", "=", 1]}}`, `{"insert": "event", "row": {"id": 1, "n": 1}}`, "1", "1"},
-		{`{"event": {"write": true}}`, `{"insert": "event", "row": {"id": 2, "n": 2}}`, "2", "1"},
+		{`{"event": {` + allColumns + `, "write": false}}`, `{"insert": "event", "row": {"id": 1}}`, "0", "1"},
+		{`{"event": {` + allColumns + `, "write": ["n", "=", 1]}}`, `{"insert": "event", "row": {"id": 1, "n": 1}}`, "1", "1"},
+		{`{"event": {` + allColumns + `, "write": true}}`, `{"insert": "event", "row": {"id": 2, "n": 2}}`, "2", "1"},
 	} {
 		next, retried := testSchema.Clone(), w.retried.Load()
 		next.Rules, next.Applied = []byte(step.rules), fmt.Sprint(i)

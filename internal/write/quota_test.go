@@ -54,7 +54,7 @@ func TestShortUpdatesOfLongRowsArePaced(t *testing.T) {
 	const rowBytes = 8 << 20
 	f := newFixture(t, postDDL)
 	f.exec(fmt.Sprintf("INSERT INTO post (id, body) VALUES (1, repeat('x', %d)), (2, 'short')", rowBytes))
-	w, schema := f.node(Config{}), postSchema(`{"post": {"read": true, "write": true}}`)
+	w, schema := f.node(Config{}), postSchema(`{"post": {"read": true, `+allColumns+`, "write": true}}`)
 	touch := func(ctx context.Context, user string, id uint64, post int) {
 		write := ops(id, fmt.Sprintf(`{"update": "post", "row": {"id": %d, "score": %d}}`, post, id))
 		w.settle(ctx, ticket{client: user, issued: time.Now(), id: id, settled: id - 1, owner: ownerOf(user), mostRows: 2},

@@ -138,12 +138,12 @@ func (f *fixture) rows(sql string, args [][]byte) (firstCells []string) {
 }
 
 func (f *fixture) rule(cond any) *query.Cond {
-	text, _ := json.Marshal(map[string]any{"t": map[string]any{"write": cond}})
+	text, _ := json.Marshal(map[string]any{"t": map[string]any{"delete": cond}})
 	rules, err := query.ParseRules(awkward, text)
 	if err != nil {
 		f.Fatalf("%s: %v", text, err)
 	}
-	return rules.Writes.Permission(awkward.Table("t"), query.Update, nil).Before
+	return rules.Writes.Permission(awkward.Table("t"), query.Delete, nil).Before
 }
 
 func selectIDs(c *query.Cond) (string, [][]byte) {

@@ -65,6 +65,8 @@ function givenValue(values: Record<string, unknown> | undefined, name: string): 
 
 type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);
 
+type Columns<S extends Schema, T extends TableName<S>> = readonly ColumnName<S, T>[] | "all";
+
 /** Who may read and write one table. A missing rule denies. */
 export interface TableRules<S extends Schema, T extends TableName<S>> {
   readonly read?: Rule<S, T>;
@@ -79,12 +81,11 @@ export interface TableRules<S extends Schema, T extends TableName<S>> {
   readonly families?: readonly { readonly columns: readonly ColumnName<S, T>[]; readonly read?: Rule<S, T> }[];
   /** The condition of each verb that gives none of its own. */
   readonly write?: Rule<S, T>;
-  /** `columns` lists all that an insert may set, besides the primary key. */
-  readonly insert?: Rule<S, T> | { readonly after?: Rule<S, T>; readonly columns?: readonly ColumnName<S, T>[] };
-  /** A plain condition must hold both before and after. `columns` lists all that an update may change. */
+  /** `columns` lists all that an insert may set, besides the primary key. A table that allows inserts needs it. */
+  readonly insert?: false | { readonly after?: Rule<S, T>; readonly columns: Columns<S, T> };
+  /** Without `after`, `before` must hold both times. `columns` lists all that an update may change. */
   readonly update?:
-    | Rule<S, T>
-    | { readonly before?: Rule<S, T>; readonly after?: Rule<S, T>; readonly columns?: readonly ColumnName<S, T>[] };
+    false | { readonly before?: Rule<S, T>; readonly after?: Rule<S, T>; readonly columns: Columns<S, T> };
   readonly delete?: Rule<S, T> | { readonly before?: Rule<S, T> };
 }
 
@@ -100,8 +101,9 @@ export function defineRules<S extends Schema>(
         if (condition === undefined) throw new TypeError(`a rule of ${table} returns no condition`);
         return sqlCondition(schema, table, condition);
       }
-      if (Array.isArray(field)) return field.map(toJson);
-      if (typeof field === "string") return sqlColumn(schema, table, field);
+      if (Array.isArray(field)) {
+        return field.map((item) => (typeof item === "string" ? sqlColumn(schema, table, item) : toJson(item)));
+      }
       return typeof field === "object" && field !== null ? mapValues(field as Record<string, unknown>, toJson) : field;
     };
     return [sqlTable(schema, table), toJson(fields)];

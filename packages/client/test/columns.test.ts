@@ -16,7 +16,7 @@ import {
   type Query,
 } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
-import { startRig, tokenFor, type Rig } from "./rig.ts";
+import { allColumns, startRig, tokenFor, type Rig } from "./rig.ts";
 
 const int = { kind: "int", name: "int4" } as const;
 const text = { kind: "text", name: "text" } as const;
@@ -37,10 +37,12 @@ const schema = defineSchema({
 
 const me = claim("sub");
 const rules = defineRules(schema, {
-  post: { read: true, write: true, families: [{ columns: ["body"] }] },
+  post: { read: true, write: true, ...allColumns, families: [{ columns: ["body"] }] },
   staff: {
     read: true,
     write: true,
+    insert: false,
+    update: { columns: ["name"] },
     families: [{ columns: ["salary"], read: (c) => c.or(c.test("id", "=", me), c.test("boss", "=", me)) }],
   },
 });

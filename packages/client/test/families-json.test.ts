@@ -7,7 +7,17 @@ test.for(["the rest of the row is still held", "the whole row has left"])("JSON 
     `CREATE TABLE doc (id int PRIMARY KEY, place int NOT NULL, meta jsonb, raw json, note text);
     INSERT INTO doc VALUES (1, 1, 'null', '{"price":  19.90}', 'note')`,
     ["doc"],
-    { rules: { doc: { read: true, write: true, families: [{ columns: ["meta"] }, { columns: ["raw"] }] } } },
+    {
+      rules: {
+        doc: {
+          read: true,
+          write: true,
+          insert: false,
+          update: { columns: "all" },
+          families: [{ columns: ["meta"] }, { columns: ["raw"] }],
+        },
+      },
+    },
   );
   const client = connect();
   const stored = () => rig.saved("SELECT ROW(meta, raw)::text FROM doc");

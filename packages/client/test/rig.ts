@@ -31,13 +31,17 @@ export const someIssues = `
   INSERT INTO issue SELECT p * 100 + n, p, 1 + n % 5, n % 3, timestamptz '2026-01-01Z' + n * interval '1.000001 s', 'issue ' || n
   FROM generate_series(1, 10) p, generate_series(0, 29) n;`;
 
+/** The part of a table's rules that lets inserts and updates set every column. */
+export const allColumns = { insert: { columns: "all" }, update: { columns: "all" } } as const;
+
 const rules = defineRules(schema, {
   person: { read: true },
   issue: {
     read: (c) => c.or(c.test("project_id", "<", 1000), c.test("project_id", "in", claim("projects"))),
-    write: (c) => c.test("project_id", ">", 0), // an insert may set a column of the read rule only if this tests it
+    write: (c) => c.test("project_id", ">", 0),
+    ...allColumns,
   },
-  comment: { read: true, write: (c) => c.test("author_id", "=", claim("sub")) },
+  comment: { read: true, write: (c) => c.test("author_id", "=", claim("sub")), ...allColumns },
 });
 
 interface Started {
@@ -76,7 +80,7 @@ export async function startRig(options: {
     auth: { secret },
     queries: options.queries, // without any, the nodes serve every query
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
-    rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
+    rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true, ...allColumns }])) },
     ...options.config,
   };
   const { addresses, admin, upstream, files } = await ask<Started>({

@@ -4,7 +4,7 @@ import { avg, count } from "../src/aggregates.ts";
 import type { ConditionAst, QueryAst } from "../src/ast.ts";
 import { average } from "../src/view/aggregate.ts";
 import { seeded } from "./engine.ts";
-import { tokenFor } from "./rig.ts";
+import { allColumns, tokenFor } from "./rig.ts";
 import { startWorld } from "./world.ts";
 
 const seeds = Math.ceil(Number(process.env["LEVADA_SEEDS"] ?? 100) / 10);
@@ -23,7 +23,7 @@ const families = [{ columns: ["price", "kind"] }, { columns: ["n"] }];
 const rules = Object.fromEntries(
   ["board", "pin", "card", ...orders].map((name) => [
     name,
-    { read: true, write: true, ...(orders.indexOf(name) >= 3 && { families }) },
+    { read: true, write: true, ...allColumns, ...(orders.indexOf(name) >= 3 && { families }) },
   ]),
 );
 const CAP = 2;

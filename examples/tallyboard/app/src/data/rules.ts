@@ -32,9 +32,14 @@ export const rules = defineRules(schema, {
     },
     update: { before: inProject, columns: ["title", "status", "priority", "updated_at"] },
   },
-  issue_label: { read: ofMyIssue, write: ofMyIssue },
+  issue_label: { read: ofMyIssue, write: ofMyIssue, insert: { columns: [] }, update: false },
   comment: { read: inProject, delete: (c) => c.and(c.test("author_id", "=", me), inProject(c)) },
-  watcher: { read: ofMyIssue, write: (c) => c.and(c.test("person_id", "=", me), ofMyIssue(c)) },
+  watcher: {
+    read: ofMyIssue,
+    write: (c) => c.and(c.test("person_id", "=", me), ofMyIssue(c)),
+    insert: { columns: [] },
+    update: false,
+  },
   notification: {
     read: (c) => c.test("person_id", "=", me),
     update: { before: (c) => c.test("person_id", "=", me), columns: ["read"] },
