@@ -155,6 +155,7 @@ func (f *fixture) moodyBackend() *moodyBackend {
 		case r.Method != http.MethodPost:
 			w.WriteHeader(http.StatusMethodNotAllowed)
 		case request.Mutator == "times out":
+			w.Header().Set("Levada-Time-In", "postgres")
 			w.WriteHeader(http.StatusGatewayTimeout)
 		case request.Mutator == "crashes":
 			w.WriteHeader(http.StatusInternalServerError)
