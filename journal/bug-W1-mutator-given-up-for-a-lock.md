@@ -21,4 +21,4 @@ It treats Prisma's own limit on a transaction as a timeout. An operator's `pg_ca
 **Waits too short to be seen.** A backend of the app's own with a very short `lock_timeout`, or `NOWAIT`, still had its writes given up during a `CREATE INDEX`. After a probe that passes, the node now asks whether any table is
 locked against writers, and if so the failure does not count (`TestAMutatorThatFailsAtOnceWhileATableIsLockedWaitsUntilItIsFree`). So a hopeless write also waits until such a lock has gone.
 
-**What is left.** A wait of under a second for a row's lock may not be seen, so a backend of the app's own that answers 500 for it is misjudged. So is a single mutator that hangs on a service which is down; it must throw `RetryLater`. Both are the open bug W63.
+**Short waits for a row, and mutators that hang on a service,** were mended in [W63](bug-W63-given-up-for-trouble-that-would-pass.md).

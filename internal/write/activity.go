@@ -1,10 +1,12 @@
 package write
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +19,11 @@ type activity struct {
 	waiting        bool   // at the latest look
 	waitedFor      string // the last time that it waited
 	claims
+
+	// A mutator's transaction is busy at a look if it runs statements, and idle if it waits for its backend. It is
+	// neither if Postgres hides that from Levada's role.
+	busy, idle int
+	lockedOut  string // what a closely watched mutator waited for, at the latest look that found its transaction
 }
 
 // claims is what has been seen of the transactions that claimed one mutator's write. Each attempt begins with what the one
@@ -84,66 +91,123 @@ type request struct {
 	watched
 	client  string
 	claimed bool // at the latest look; guarded by watchdog.mu
+	closely bool // it is looked at every closeGap as well, since its write may be given up for a short wait
 }
 
-// claimsSQL finds the transactions that hold levada.advance's lock for some clients. It reads pg_locks, since
-// pg_stat_activity hides what the backend's role is doing.
+// closeGap is the time between looks at the few requests that are watched closely.
+const closeGap = 10 * time.Millisecond
+
+// claimsSQL finds the transactions that hold levada.advance's lock for some clients. It relies on pg_locks, since
+// pg_stat_activity may hide what the backend's role is doing.
 const claimsSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT n, pid || '/' || virtualtransaction, CASE WHEN pid IN (SELECT pid FROM locks WHERE NOT granted)
-	THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ') END
+	THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ') END,
+	(SELECT CASE WHEN state = 'active' OR state_change > now() - interval '100 ms' THEN 'busy'
+		WHEN state LIKE 'idle%' THEN 'idle' END FROM pg_stat_get_activity(pid))
 FROM unnest(string_to_array($1, E'\n')) WITH ORDINALITY AS c (client, n)
 JOIN locks ON locktype = 'advisory' AND granted AND classid = x'6c657661'::int::oid AND objsubid = 2
 	AND objid = hashtext(client)::oid AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
 
-// lookAtRequests notes whether the backend has claimed each slow request's write, and whether it is kept waiting.
-func (d *watchdog) lookAtRequests(ctx context.Context) {
-	requests := olderThan(d, d.requests, probeGap)
+// claimsOf returns the row of claimsSQL for each request whose write has been claimed.
+func (d *watchdog) claimsOf(ctx context.Context, requests []*request) (map[*request][][]byte, error) {
 	if len(requests) == 0 {
-		return
+		return nil, nil
+	} else if d.conn == nil { // connecting is left to probe, so that an outage does not halve its pace
+		return nil, net.ErrClosed
 	}
 	clients := make([]string, len(requests))
 	for i, r := range requests {
 		clients[i] = r.client
 	}
-	var rows [][][]byte
-	err := net.ErrClosed // connecting is left to probe, so that an outage does not halve its pace
-	if d.conn != nil {
-		rows, err = d.query(ctx, claimsSQL, []byte(strings.Join(clients, "\n")))
-	}
-	claims := map[string][][]byte{}
+	rows, err := d.query(ctx, claimsSQL, []byte(strings.Join(clients, "\n")))
+	claims := map[*request][][]byte{}
 	for _, row := range rows {
-		claims[string(row[0])] = row
+		n, _ := strconv.Atoi(string(row[0])) // it counts from 1
+		claims[requests[n-1]] = row
 	}
+	return claims, err
+}
+
+// lookAtRequests notes whether the backend has claimed each slow request's write, and whether it is kept waiting.
+func (d *watchdog) lookAtRequests(ctx context.Context) {
+	requests := olderThan(d, d.requests, probeGap)
+	claims, err := d.claimsOf(ctx, requests)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for i, r := range requests {
-		switch claim := claims[strconv.Itoa(i+1)]; {
-		case err != nil:
-			r.seen.see(waitsForPostgres)
-			r.claimed = false
-		case claim == nil:
-			r.claimed = false
-		default:
+	for _, r := range requests {
+		claim := claims[r]
+		if r.claimed = claim != nil; r.claimed {
 			r.seen.seeClaim(string(claim[1]), string(claim[2]), d.longWork)
-			r.claimed = true
+			r.seen.seeState(string(claim[3]))
+		} else if err != nil {
+			r.seen.see(waitsForPostgres)
 		}
 	}
 }
 
-// lockedTableSQL finds a lock that keeps writers out of a whole table, as a migration's does.
-const lockedTableSQL = `SELECT format('process %s has locked the table %s', pid, relname)
-FROM pg_locks JOIN pg_class ON pg_class.oid = relation AND relkind IN ('r', 'p') AND relpersistence <> 't'
-WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-	AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock') LIMIT 1`
-
-// lockedTable returns nil if no table is locked now. A backend with a short lock_timeout, or NOWAIT, fails for such a lock
-// before any look has seen it wait. Any goroutine may call it.
-func (d *watchdog) lockedTable(ctx context.Context) error {
-	r := d.pool.run(ctx, attempt{patient: true, statements: []statement{{sql: lockedTableSQL}}})
-	if r.verdict != "" {
-		return errors.New(r.verdict)
+// lookClosely notes what the closely watched requests wait for, and reports whether there are any.
+func (d *watchdog) lookClosely(ctx context.Context) bool {
+	requests := slices.DeleteFunc(olderThan(d, d.requests, 0), func(r *request) bool { return !r.closely })
+	claims, _ := d.claimsOf(ctx, requests) // probe reports a Postgres that does not answer
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for r, claim := range claims {
+		r.seen.lockedOut = string(claim[2])
+		r.seen.seeState(string(claim[3]))
 	}
-	return r.err
+	return len(requests) > 0
+}
+
+func (a *activity) seeState(state string) {
+	switch state {
+	case "busy":
+		a.busy++
+	case "idle":
+		a.idle++
+	}
+}
+
+// holdersSQL lists the locks that may keep out a writer of the app's tables: those on a whole table, as a migration has,
+// and those of a transaction that may have locked rows. Postgres does not show which rows.
+const holdersSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+SELECT coalesce(json_agg(held), '[]') FROM (
+	SELECT virtualtransaction AS transaction, pid, relname AS table, mode NOT LIKE 'Row%' AS whole
+	FROM locks JOIN pg_class ON pg_class.oid = relation AND relkind IN ('r', 'p') AND relpersistence <> 't'
+	WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		AND (mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+			OR mode LIKE 'Row%' AND relnamespace <> 'levada'::regnamespace
+				AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid'))
+	ORDER BY whole DESC, virtualtransaction LIMIT 1000) AS held`
+
+// holder is a row of holdersSQL.
+type holder struct {
+	Transaction, Table string
+	PID                int
+	Whole              bool
+}
+
+// holders is what holdersSQL gave after a write's latest failure, or nil if it has not been asked.
+type holders []holder
+
+// inTheWay returns nil if no lock can have made a write fail at once, as with NOWAIT. That needs no table to be locked
+// and, if rows count, no transaction to have kept locks on rows since the write's previous failure.
+// Any goroutine may call it.
+func (d *watchdog) inTheWay(ctx context.Context, known *holders, rowsCount bool) error {
+	r := d.pool.run(ctx, attempt{patient: true, statements: []statement{{sql: holdersSQL}}})
+	var now holders
+	if err := cmp.Or(r.err, json.Unmarshal([]byte(r.verdict), &now)); err != nil {
+		return err
+	}
+	before := *known
+	*known = now
+	for _, h := range now {
+		if h.Whole {
+			return fmt.Errorf("process %d has locked the table %s", h.PID, h.Table)
+		} else if rowsCount && (before == nil || slices.Contains(before, h)) {
+			return fmt.Errorf("process %d keeps rows of the table %s locked", h.PID, h.Table)
+		}
+	}
+	return nil
 }
 
 // seeClaim notes who has the claim. If another had it before, the time so far went to an earlier attempt, or to one that

@@ -67,6 +67,13 @@ func (t tally) lasts(patience time.Duration) bool {
 	return t.count >= mostOwnFailures && t.took >= patience
 }
 
+// shown is what a write's failed requests to the backend mean for its next.
+type shown struct {
+	claims  claims // as the latest request left them
+	suspect bool   // it has failed at a backend that was well, perhaps after a wait too short for the usual looks
+	hung    bool   // the latest request timed out, and its time did not go to Postgres
+}
+
 // failures is the record of one write's failed attempts.
 type failures struct {
 	all     int
@@ -80,9 +87,10 @@ type failures struct {
 	aloneSince  time.Time // a write that began after this and went through starts amongOthers
 	nodesCount  int64     // of all writes' own failures, at this write's latest
 
-	claims         claims // as the latest request to the backend left them
-	ranLong        bool   // one of its own failures needed no probe
-	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
+	shown
+	holders        holders
+	ranLong        bool  // one of its own failures needed no probe
+	timeoutsBefore int64 // the backend's count at the first failure, plus this write's own timeouts since then
 }
 
 // count adds a failure of the write's own. If other writes fail too, and none has gone through during this attempt or for
@@ -174,8 +182,9 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 
 // statusError is an answer of the backend's with a status other than 200.
 type statusError struct {
-	status int
-	text   string
+	status     int
+	text       string
+	inPostgres bool // the backend says that the mutator's time went to its statements
 }
 
 func (e statusError) Error() string { return e.text }
@@ -184,13 +193,15 @@ func (e statusError) Error() string { return e.text }
 type failedRequest struct {
 	error
 	seen activity
+	took time.Duration
 }
 
 func (f failedRequest) Error() string { return "mutator backend: " + f.seen.explain(f.error).Error() }
 func (f failedRequest) Unwrap() error { return f.error }
 
 // blame marks a failed request as the write's own fault, if nothing was in its way in Postgres and the backend is well
-// right after it. A status such as 500 or 504 does not tell: backends give those in an outage too.
+// right after it. A status such as 500 or 504 does not tell: backends give those in an outage too. Nor is time
+// that a mutator spent outside Postgres ever its fault, since it may be waiting for a service that is down.
 func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, err failedRequest, previous time.Time) error {
 	status, _ := errors.AsType[statusError](err)
 	timedOut := status.status == http.StatusGatewayTimeout || errors.Is(err, context.DeadlineExceeded)
@@ -205,10 +216,17 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	f.claims = err.seen.claims
 	behindItself := err.seen.worked > 0 && f.claims.holder == before.holder // an earlier attempt has yet to end
 	tooSlow := ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
+	f.hung = timedOut && !status.inPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
 
 	switch {
 	case status.status == http.StatusRequestEntityTooLarge:
 		return ownFailure{error: err, told: "is too large for the backend"}
+	case err.seen.lockedOut != "": // so may the earlier ones have been, between two looks
+		f.own, f.amongOthers = tally{}, tally{}
+		return fmt.Errorf("%w, after a short wait for %s", err, err.seen.lockedOut)
+	case f.hung:
+		f.suspect = err.took < 2*probeGap // too short to have been seen at work
+		return fmt.Errorf("%w; it was not seen at work in Postgres, so it may be waiting for another service", err)
 	case timedOut && f.claims.longHolder != before.longHolder:
 		// It has had its full time. A probe might fail, since a few such writes can take all of the backend's connections.
 		f.ranLong = true
@@ -228,7 +246,8 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 		}
 		return err
 	}
-	if doubt := b.watchdog.lockedTable(ctx); doubt != nil {
+	f.suspect = f.suspect || !timedOut
+	if doubt := b.watchdog.inTheWay(ctx, &f.holders, !timedOut); doubt != nil {
 		return fmt.Errorf("%w, while %v", err, doubt)
 	}
 	switch {

@@ -22,6 +22,8 @@ import (
 const (
 	backendTimeout  = 30 * time.Second
 	backendRequests = 64 // at once, from one node
+	// hangingRequests is far below a backend's usual pool of 10 connections, which writes that hang would otherwise fill.
+	hangingRequests = 2
 	// hedgeAfter is how long a request may go unanswered, with no sign of work in Postgres, before it is sent again.
 	hedgeAfter     = 3 * time.Second
 	maxAnswerBytes = 1 << 20
@@ -35,6 +37,7 @@ type backend struct {
 	watchdog    *watchdog
 	answered    latestStart  // of the writes that got an outcome; probes do not count
 	timeouts    atomic.Int64 // of requests
+	hanging     semaphore    // a place for each write that is tried again after it hung outside Postgres
 	*places
 }
 
@@ -89,7 +92,7 @@ func newBackend(url, secret string) *backend {
 		}
 	}
 	return &backend{
-		url: url, secret: secret, client: newClient(true), fresh: newClient(false),
+		url: url, secret: secret, client: newClient(true), fresh: newClient(false), hanging: make(semaphore, hangingRequests),
 		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
 }
@@ -97,20 +100,33 @@ func newBackend(url, secret string) *backend {
 // run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
 func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) outcome {
+	if p.earlier.hung {
+		if err := b.hanging.acquire(ctx); err != nil {
+			return outcome{retry: err}
+		}
+		defer b.hanging.release()
+	}
 	leave, err := b.places.take(ctx, p.user(), patient)
 	if err != nil {
 		return outcome{retry: err}
 	}
 	defer leave()
 
-	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier}}, client: t.client}
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: t.client}
+	r.closely = p.earlier.suspect
 	defer register(b.watchdog, b.watchdog.requests, r)()
+	if r.closely {
+		select {
+		case b.watchdog.wake <- struct{}{}:
+		default:
+		}
+	}
 	answer, err := b.ask(ctx, r, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
 		Exact: exact(p),
 	})
 	if err != nil {
-		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen)}}
+		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen), r.age()}}
 	}
 	b.answered.note(r.began)
 	if answer.Outcome == "rejected" {
@@ -182,7 +198,10 @@ func (b *backend) post(ctx context.Context, client *http.Client, body mutatorReq
 		return answer, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return answer, statusError{response.StatusCode, b.url + " answered " + response.Status}
+		return answer, statusError{
+			status: response.StatusCode, text: b.url + " answered " + response.Status,
+			inPostgres: response.Header.Get("Levada-Time-In") == "postgres",
+		}
 	}
 	if len(text) == maxAnswerBytes {
 		return answer, errAnswerTooLong

@@ -43,8 +43,8 @@ type pending struct {
 	schema func() *row.Schema
 	bytes  int
 
-	earlier  claims // what its attempts at the backend have shown
-	silences int    // how often an attempt at it has been cut off as silent
+	earlier  shown
+	silences int // how often an attempt at it has been cut off as silent
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }

@@ -37,6 +37,7 @@ type Trouble struct {
 type watchdog struct {
 	pool     *pool
 	longWork time.Duration
+	wake     chan struct{}  // signalled when a request that is watched closely begins
 	conn     *pgconn.PgConn // nil while it has none; only run may use it
 	history  uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
 
@@ -76,7 +77,7 @@ type wait struct {
 
 func newWatchdog(p *pool) *watchdog {
 	return &watchdog{
-		pool: p, longWork: longWork, answered: time.Now(),
+		pool: p, longWork: longWork, answered: time.Now(), wake: make(chan struct{}, 1),
 		inFlight: map[*flight]struct{}{}, requests: map[*request]struct{}{}, waiting: map[*wait]struct{}{},
 	}
 }
@@ -150,13 +151,20 @@ func (w *Writer) Trouble() Trouble {
 
 func (d *watchdog) run(ctx context.Context) {
 	defer d.disconnect()
+	d.probe(ctx)
+	var soon <-chan time.Time
 	for ticks := time.Tick(probeGap); ; {
-		d.probe(ctx)
-		d.lookAtRequests(ctx)
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+			d.probe(ctx)
+			d.lookAtRequests(ctx)
+		case <-d.wake:
+		case <-soon:
+		}
+		if soon = nil; d.lookClosely(ctx) {
+			soon = time.After(closeGap)
 		}
 	}
 }

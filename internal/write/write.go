@@ -130,7 +130,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.retry != nil && ctx.Err() == nil {
 			o = w.countFailure(ctx, &failed, t, p, o.retry)
 		}
-		p.earlier = failed.claims
+		p.earlier = failed.shown
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {

@@ -59,7 +59,10 @@ export function createMutatorHandler<S extends Schema>(
       verdict = await inSession(options, (session, restart) => decide(options, call, (used = session), restart));
     } catch (error) {
       report(error, write);
-      return new Response("try again", { status: used?.claimed ? statusOf(error, used.connected) : 503 });
+      const status = used?.claimed ? statusOf(error, used.connected) : 503;
+      // Postgres hides from the node what another role's transaction is doing.
+      const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
+      return new Response("try again", { status, headers });
     }
     if (verdict.outcome === "done") return Response.json(verdict);
     if (!isRefusal(verdict.error)) report(verdict.error, write);

@@ -24,7 +24,7 @@ export function toNodeHandler(handler: (request: Request) => Promise<Response>) 
     } catch {
       response = new Response("try again", { status: 500 });
     }
-    outgoing.writeHead(response.status, { "content-type": response.headers.get("content-type") ?? "text/plain" });
+    outgoing.writeHead(response.status, Object.fromEntries(response.headers));
     outgoing.end(await response.text());
   };
 }

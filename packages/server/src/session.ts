@@ -40,6 +40,10 @@ export class Session {
   claimed = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
+  readonly #began = Date.now();
+  /** The time that the statements which have ended took, and when the one that is running began. */
+  #busyMs = 0;
+  #busySince: number | undefined;
   readonly #lost = () => void (this.connected = false);
   #connection: Connection | undefined;
   #queue: Promise<unknown> = Promise.resolve();
@@ -57,6 +61,7 @@ export class Session {
 
   async #run(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     if (!this.#connection) throw new RetryLater("the transaction has ended");
+    this.#busySince = Date.now();
     try {
       const result = await this.#connection.query(query, values);
       this.lastError = undefined;
@@ -65,7 +70,16 @@ export class Session {
       this.lastError ??= error;
       if (isMomentary(error)) this.trouble ??= error;
       throw error;
+    } finally {
+      this.#busyMs += Date.now() - this.#busySince;
+      this.#busySince = undefined;
     }
+  }
+
+  /** Most of the time so far went to statements, and not to whatever else the mutator waits for. */
+  get mostlyBusy(): boolean {
+    const now = Date.now();
+    return 2 * (this.#busyMs + now - (this.#busySince ?? now)) > now - this.#began;
   }
 
   /** Only a connection that is known to be outside a transaction may be used again. */

@@ -29,14 +29,18 @@ beforeAll(async () => {
 beforeEach(async () => void (await pool.query("DELETE FROM outbox; DELETE FROM levada.ledger")));
 afterAll(() => pool?.end().finally(() => dev.stop()));
 
-/** Returns the answer to a client's first write, or the status if there is none. */
-async function post(it: It, options: Partial<HandlerOptions<Shop>> = {}, fields = '"claims": {"sub": 1}') {
+function respond(it: It, options: Partial<HandlerOptions<Shop>> = {}, fields = '"claims": {"sub": 1}') {
   const client = randomUUID();
   const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
   const body = `{"mutator": "it", "client": "${client}", "id": 1, "ticket": "${ticket}", ${fields}}`;
   const handler = createMutatorHandler({ schema, mutators: { it }, pool, secret, onError() {}, ...options });
   const init = { method: "POST", headers: { authorization: `Bearer ${secret}` }, body };
-  const response = await handler(new Request("http://backend/", init));
+  return handler(new Request("http://backend/", init));
+}
+
+/** Returns the answer to a client's first write, or the status if there is none. */
+async function post(...args: Parameters<typeof respond>) {
+  const response = await respond(...args);
   return response.ok ? response.json() : response.status;
 }
 
@@ -385,4 +389,12 @@ test("tx.read prints values as clients get them, and leaves the session's styles
     [{ id: 1, length: "1 day 02:00:00", period: '["2026-01-31 10:00:00+00",)' }],
     [{ length: "P1DT2H", lower: "31.01.2026 19:00:00 JST" }],
   ]);
+});
+
+test.each<[string, It, string | null]>([
+  ["its statements", (tx) => sql(tx, "SELECT pg_sleep(600)"), "postgres"],
+  ["another service", () => new Promise(() => {}), null],
+])("the node is told whether a mutator's time went to Postgres: %s", async (_, it, expected) => {
+  const response = await respond(it, { timeoutMs: 2000 });
+  expect([response.status, response.headers.get("Levada-Time-In")]).toEqual([504, expected]);
 });
