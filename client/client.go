@@ -142,7 +142,7 @@ func New(options Options) (*Client, error) {
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryOverloaded: !options.NoRetry,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

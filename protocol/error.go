@@ -53,6 +53,8 @@ const (
 	Constraint Code = "constraint"
 	Mutator    Code = "mutator"
 	GaveUp     Code = "gave_up" // it failed or timed out again and again, while whatever ran it was up
+	// Restored is for a write whose Origin was settled before, under another client id. Its outcome there is not known.
+	Restored Code = "restored"
 )
 
 // Action is what a client does after an Error.

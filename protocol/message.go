@@ -96,6 +96,9 @@ type Write struct {
 	Bigints bool `json:"bigints,omitempty"`
 	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.
 	Barrier bool `json:"barrier,omitempty"`
+	// Origin identifies a write that has waited on the device, and so may come from a backup under another id. It is
+	// "RUN.NUMBER": a random name for the run of the app that made it, and a number that rises in that run.
+	Origin string `json:"origin,omitempty"`
 }
 
 // Op is a row operation. Exactly one of its first four fields names a table.

@@ -26,6 +26,8 @@ type Config struct {
 	RetryOverloaded bool
 	// EarlyHello lets Send have the hello together with Dial, so that it can travel in the upgrade request.
 	EarlyHello bool
+	// Stored says that the caller keeps what Save returns, so that it may come back from a backup.
+	Stored bool
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -108,6 +110,7 @@ func (c *Core) Take() Effects {
 		c.sendQueries()
 		c.sendWrites()
 	}
+	c.writes.takenRef = c.writes.lastRef
 	c.refreshAnswers()
 	out := c.out
 	out.Socket, out.Spare, c.out = c.socket, c.spare, Effects{}

@@ -101,7 +101,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
-	c.writes.forgotten = s.Forgot
+	c.writes.forgotten, c.writes.takenRef = s.Forgot, s.LastRef
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}

@@ -41,9 +41,10 @@ type writes struct {
 	pending  []pendingWrite
 	settled  uint64
 	lastRef  uint64
-	sentEver int // so many of pending may have reached a node
-	restored int // so many of pending came from storage, which may be a backup from before they were sent
-	sentHere int // so many were sent on the present socket
+	takenRef uint64 // lastRef at the last Take, so later writes have yet to be stored
+	sentEver int    // so many of pending may have reached a node
+	restored int    // so many of pending came from storage, which may be a backup from before they were sent
+	sentHere int    // so many were sent on the present socket
 
 	lastID  int64             // the last temporary id that a guess was given
 	madeIDs []madeID          // of settled writes, oldest first
@@ -64,6 +65,11 @@ type pendingWrite struct {
 	Temporary map[string][]string `json:"temporary,omitempty"`
 	// Doomed says that it uses the temporary id of a row that was not saved. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
+
+	// Origin is sent unless the write is prompt: it was marked as sent under the present id when it was first stored.
+	// A backup can have any other write without that mark, and would send it under its next id.
+	Origin string `json:"origin,omitempty"`
+	prompt bool
 }
 
 // Write shows row operations at once, and sends them as one transaction.
@@ -109,6 +115,9 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
+	if c.config.Stored { // the salt is drawn anew for each run
+		w.Origin = fmt.Sprintf("%x.%d", uint64(c.salt), w.Ref)
+	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
@@ -145,12 +154,18 @@ func (c *Core) replayWrites() {
 func (c *Core) sendWrites() {
 	ws := &c.writes
 	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites) && !ws.waits(ws.sentHere); ws.sentHere++ {
+		if w := &ws.pending[ws.sentHere]; w.Ref > ws.takenRef {
+			w.prompt = true
+		}
 		w := ws.pending[ws.sentHere]
+		if w.prompt {
+			w.Origin = ""
+		}
 		if w.Doomed {
-			w = pendingWrite{Barrier: true}
+			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
 		c.send(&protocol.Write{
-			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled,
+			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin,
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
@@ -183,12 +198,15 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 		outcome := Outcome{Ref: w.Ref, Client: c.client, ID: ws.settled, Err: unknown}
 		var result protocol.Result
 		var rejection *protocol.Error
-		if w.Doomed {
-			rejection = ErrMissingID
-		} else if ledger != nil {
+		if ledger != nil {
 			result, rejection = ledger.Outcome(ws.settled)
 		}
-		if rejection != nil {
+		switch {
+		case rejection != nil && rejection.Code == protocol.Restored:
+			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, rejection)
+		case w.Doomed:
+			outcome.Err = ErrMissingID
+		case rejection != nil:
 			outcome.Err = rejection
 		}
 		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
@@ -207,6 +225,9 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	if reason.Code == protocol.ClientExpired {
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 		c.replayWrites()
+	}
+	for i := range ws.pending {
+		ws.pending[i].prompt = false
 	}
 	c.client, ws.settled, ws.sentEver, c.tracker.recorded, c.out.Save = "", 0, 0, false, true
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -63,6 +64,7 @@ func Install(ctx context.Context, url string) error {
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
+		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
@@ -100,6 +102,7 @@ type ticket struct {
 	client      string
 	issued      time.Time
 	id, settled uint64
+	origin      string // empty, or as protocol.Write has it
 	applied     []byte // names the configuration by which the write is judged; nil for a mutator
 
 	owner    string // names the client's user
@@ -108,18 +111,28 @@ type ticket struct {
 
 // advanceSQL uses up no id under a configuration that levada apply has replaced.
 const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 THEN '` + verdictStale + `'
-	ELSE levada.advance($1, $2, $3, $4, $5, $7, $8) END`
+	ELSE levada.advance_from($9, $1, $2, $3, $4, $5, $7, $8) END`
+
+var (
+	wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
+
+	errRestored = protocol.Errorf(protocol.Restored, "it comes from a backup of the device, and was settled before")
+)
 
 // String is the form that levada.claim reads.
 func (t ticket) String() string {
-	return fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.id, t.settled, t.issued.Unix(), t.mostRows, t.owner, t.client)
+	whose := t.owner
+	if t.origin != "" {
+		whose += "/" + t.origin
+	}
+	return fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.id, t.settled, t.issued.Unix(), t.mostRows, whose, t.client)
 }
 
 func (t ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		[]byte(t.client), strconv.AppendUint(nil, t.id, 10), strconv.AppendUint(nil, t.settled, 10),
 		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection, t.applied,
-		[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10),
+		[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10), []byte(t.origin),
 	}
 }
 

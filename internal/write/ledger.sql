@@ -98,6 +98,49 @@ BEGIN
   END;
 END $$;
 
+-- A write that has waited on a device can come again under another client id, if the device's storage is restored.
+-- So it has an origin, "RUN.NUMBER": the run of the app that made it, and its place among that run's writes. This has the
+-- last that was settled of each run. A device's clock cannot be trusted, so rows go only by number, and never by age.
+-- Those of a client id's first writes go last, since nothing else says that a backup from before that id is out of date.
+CREATE TABLE IF NOT EXISTS levada.origin (
+  owner text, run text, last bigint NOT NULL, first boolean NOT NULL, began timestamptz NOT NULL DEFAULT now(),
+  PRIMARY KEY (owner, run));
+
+-- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
+CREATE OR REPLACE FUNCTION levada.advance_from(
+  origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  maker   CONSTANT text := split_part(origin, '.', 1);
+  number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');
+  reached bigint;
+  verdict text;
+BEGIN
+  IF number IS NOT NULL THEN
+    PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
+    PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
+    SELECT last INTO reached FROM levada.origin WHERE owner = whose AND run = maker;
+  END IF;
+  IF number <= reached AND rejection IS NULL THEN
+    RETURN 'restored';
+  ELSIF number <= reached THEN
+    rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
+  END IF;
+  verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
+  IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
+    INSERT INTO levada.origin (owner, run, last, first) VALUES (whose, maker, number, settled = 0)
+    ON CONFLICT (owner, run) DO UPDATE SET last = number;
+    IF reached IS NULL THEN
+      DELETE FROM levada.origin WHERE (owner, run) IN (
+        SELECT owner, run FROM levada.origin WHERE (owner, run) IN (
+          SELECT owner, run FROM levada.origin WHERE owner = whose AND run <> maker
+          ORDER BY first DESC, began DESC OFFSET greatest(most_rows - 1, 0))
+        FOR UPDATE SKIP LOCKED);
+    END IF;
+  END IF;
+  RETURN verdict;
+END $$;
+
 -- retire ends a client id whose settled writes Postgres has lost, so that the client can send its pending writes again under
 -- another: whoever still holds them under this one can no longer apply them. It returns what to tell the client.
 CREATE OR REPLACE FUNCTION levada.retire(who text, settled bigint, issued bigint, whose text, most_rows int)
@@ -223,10 +266,10 @@ BEGIN
   END IF;
 END $$;
 
--- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner and client.
+-- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(ticket, '^(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*):)?(.+)$');
+  parts CONSTANT text[] := regexp_match(ticket, '^(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -252,7 +295,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
-  IF levada.advance(parts[6], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int) <> 'ok' THEN
+  IF 'ok' <> levada.advance_from(
+    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
+  THEN
     RETURN false;
   END IF;
   PERFORM levada.limit_time();
@@ -264,7 +309,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
-  PERFORM levada.keep_result(parts[6], parts[1]::bigint, result);
+  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.retire, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;

@@ -54,6 +54,9 @@ func judge(statements []statement, r result) outcome {
 		if verdict == "" {
 			return outcome{retry: r.err} // the ledger's own trouble is never the write's fault
 		}
+		if verdict == string(protocol.Restored) {
+			return outcome{rejection: errRestored}
+		}
 		return outcome{ledger: verdict}
 	}
 	if why := passingVerdicts[verdict]; why != nil {

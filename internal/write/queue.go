@@ -86,7 +86,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write holds.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Mutator) + len(write.Args)
+	n := len(write.Origin) + len(write.Mutator) + len(write.Args)
 	for _, op := range write.Ops {
 		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Serial)
 		for name, value := range op.Row {
@@ -152,7 +152,9 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
 	history := q.writer.pool.history()
-	refusal := q.writer.settle(ctx, q.writer.ticket(q.socket, p.write.ID, p.write.Settled), p)
+	t := q.writer.ticket(q.socket, p.write.ID, p.write.Settled)
+	t.origin = wellFormedOrigin.FindString(p.write.Origin) // a damaged one must not stop the client for good
+	refusal := q.writer.settle(ctx, t, p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
 	}

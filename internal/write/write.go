@@ -232,7 +232,7 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 		return outcome{retry: r.err}
 	case r.verdict == verdictOK:
 		w.rejected.Add(1)
-		if why == unclaimed {
+		if why == unclaimed && t.origin == "" { // with an origin, the claim may have been refused
 			w.log.Error("the mutator backend must call levada.claim in its transaction, in the synced database")
 		}
 	case r.verdict == verdictRepeat && why == unclaimed:

@@ -98,7 +98,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed }: Submissi
   if (body.ops?.length === 0 && !body.barrier) {
     return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
   }
-  body = { ...body, uses: usesOf(group, body) };
+  body = { ...body, uses: usesOf(group, body), name: group.nameWrite() };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));

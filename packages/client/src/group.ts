@@ -81,6 +81,8 @@ export class Group {
   #choice: (TabMessage & { type: "offline" }) | undefined;
   /** The number of the last stored write. */
   #last = 0;
+  /** How many writes this tab has named. */
+  #named = 0;
   /** What was left on the device when it failed: its state, its last write, and whether it still has rows. */
   #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
@@ -112,6 +114,11 @@ export class Group {
   /** It has ended, and a new client of its user would not undo a logout that is still under way. */
   get replaceable(): boolean {
     return performance.now() >= this.#replaceableAt;
+  }
+
+  /** A name that no other write of the user has. Only a write that is stored needs one. */
+  nameWrite(): string | undefined {
+    return this.#config.driver && `${this.#tab}.${++this.#named}`;
   }
 
   write(write: PendingWrite): void {
@@ -252,6 +259,7 @@ export class Group {
     const durable = this.#storage === this.#device;
     added.forEach((write, i) => {
       write.number = last - added.length + 1 + i;
+      if (write.number <= state.sent) write.sentAs = state.client;
       write.promises?.queued(durable);
     });
     this.#last = last;
@@ -364,6 +372,7 @@ export class Group {
       queries,
       writes: {
         last: () => this.#last,
+        lastOnDevice: () => this.#left?.last ?? (this.#storage === this.#device ? this.#last : 0),
         pending: () => screen.pending,
       },
       offline: this.#offline,

@@ -34,6 +34,8 @@ export interface WriteBody {
   readonly tables?: readonly string[];
   /** The names of the blocks of other writes whose ids it uses. It is not sent unless their real ids are known. */
   readonly uses?: readonly number[];
+  /** Its `origin` in the protocol, should it need one. */
+  readonly name?: string;
 }
 
 /** A write as the app is shown it. */

@@ -18,6 +18,8 @@ export interface PendingWrite extends Guessable {
   readonly json: string | undefined;
   /** Unset until it is stored. */
   number?: number;
+  /** The client's id, if the write was marked as sent when it was first stored. */
+  sentAs?: string;
   /** Set if the page found it on the device when it loaded. */
   readonly inherited?: boolean;
   /** Set if this tab made the write. */

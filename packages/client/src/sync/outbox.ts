@@ -37,6 +37,8 @@ function readResult(text: string, body: WriteBody = {}): Settlement {
 /** The stored writes, as this tab last read them. */
 export interface StoredWrites {
   last(): number;
+  /** Later ones are only in memory. */
+  lastOnDevice(): number;
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
 }
@@ -86,12 +88,15 @@ export class Outbox {
     if (stored.client !== this.#state.client) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const { json = standIn(DAMAGED), body: { uses = [] } = {} } = this.#write(number) ?? {};
+      const { json = standIn(DAMAGED), body: { uses = [], name } = {}, sentAs } = this.#write(number) ?? {};
       if (this.#awaitsId(number, [...uses.map(namedBlock), ...idsIn(json).map(blockOf)])) break;
       const { ids } = this.#state;
       const body = uses.every((name) => ids?.[namedBlock(name)]) && withRealIds(json, ids);
+      // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
+      const waited = sentAs !== stored.client && number <= this.#writes.lastOnDevice();
+      const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
       messages.push(
-        `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${(body || standIn(LACKS_ID)).slice(1)}`,
+        `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
       );
       this.#sentHere = number;
     }
@@ -147,6 +152,7 @@ export class Outbox {
 
   #outcomeOf(number: number, entry: Problem): Settlement {
     if (entry.code === "saved") return readResult(entry.message, this.#write(number)?.body);
+    if (entry.code === "restored") return { status: "unknown", ...entry };
     return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
   }
 

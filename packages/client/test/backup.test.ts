@@ -1,0 +1,50 @@
+import { DatabaseSync } from "@photostructure/sqlite";
+import { expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { createClient } from "../src/index.ts";
+import { sqliteStorage } from "../src/sqlite.ts";
+import { startRig, tokenFor } from "./rig.ts";
+
+const id = { kind: "int", name: "int8", serial: true, default: true } as const;
+const schema = { note: { key: ["id"], columns: { id, body: { kind: "text", name: "text" } } } } as const;
+
+function copyOf(db: InstanceType<typeof DatabaseSync>) {
+  const copy = new DatabaseSync(":memory:");
+  for (const { name, sql } of db.prepare("SELECT name, sql FROM sqlite_master WHERE type = 'table'").all()) {
+    copy.exec(sql);
+    for (const row of db.prepare(`SELECT * FROM "${name}"`).all()) {
+      const values = Object.values<string>(row);
+      copy.prepare(`INSERT INTO "${name}" VALUES (${values.map(() => "?")})`).run(...values);
+    }
+  }
+  return copy;
+}
+
+test("a backup from before the first connection repeats no write, and holds up no new one", async () => {
+  const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const load = (db: InstanceType<typeof DatabaseSync>) =>
+    createClient({ ...options, schema, storage: sqliteStorage((sql, params) => db.prepare(sql).all(...params)) });
+  const db = new DatabaseSync(":memory:");
+  const first = load(db);
+  first.setOffline(true);
+  const made = first.insert("note", { body: "old" });
+  first.update("note", { id: made.id, body: "old, changed" });
+  await first.close();
+
+  const failures: string[][] = [];
+  for (const life of [0, 1]) {
+    const client = load(copyOf(db));
+    failures.push([]);
+    client.onFailedWrite(({ status, code }) => failures[life]!.push(`${status} ${code}`));
+    expect(await client.insert("note", { body: `new ${life}` }).outcome).toMatchObject({ status: "saved" });
+    await client.insert("note", { body: "once it has an id" }).outcome;
+    await client.close();
+  }
+  expect(failures).toEqual([[], ["unknown restored", "unknown restored"]]);
+  const saved = await rig.saved("SELECT body FROM note WHERE body NOT LIKE 'once%' ORDER BY id");
+  expect(saved).toEqual(["old, changed", "new 0", "new 1"]);
+  // A write that is sent at once needs no origin.
+  expect(await rig.saved("SELECT last FROM levada.origin ORDER BY began")).toEqual(["2", "1", "1"]);
+});
