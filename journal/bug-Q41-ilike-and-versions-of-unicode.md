@@ -1,9 +1,17 @@
-# Q41. `ilike` has the capitals of Unicode 15, whatever the database has (open)
+# Q41. `ilike` had the capitals of Unicode 15, whatever the database had
 
-**How it shows.** We compared Postgres's `lower` with ours for every character. They agree under ICU 72, and under the C library 2.36 in English, Swedish and German.
-ICU 60 lacks 129 of our capitals, among them Georgian's, and the builtin locales of Postgres 18 have 27 that we lack. So `ilike` with a Georgian letter finds its capital where such a Postgres does not.
+**How it showed.** ICU 60 lacks 129 of our capitals, among them Georgian's, and the builtin locales of Postgres 18 have 27 that we lack. So `ilike` with a Georgian letter found its capital where such a Postgres did not.
+A TypeScript client went by its own engine's Unicode, and so could disagree with its node too.
 
-**Cause.** Only `citext` learns the database's version of Unicode ([U14](bug-U14-capitals-that-postgres-does-not-know.md)).
+**Cause.** Only `citext` learned the database's version of Unicode ([U14](bug-U14-capitals-that-postgres-does-not-know.md)), and only if that was older than ours.
 
-**Why it is open.** The same remedy would have to lowercase a probe under each column's collation, and describing a table may read only the catalog's rows. It would add the list of capitals to every text column, and not help with a newer Unicode.
-Refusing the patterns that have such a letter would refuse every search in Georgian. We built neither. `TestIlikeKnowsTheCapitalsThatItsDatabaseKnows` shows the bug.
+**Fix.** `levada.capitals` lowercases a probe under each column's collation. For an older Unicode, the type's `lower` lists the capitals to leave alone. For a newer one, Postgres lists the pairs that it adds, and nodes and clients apply those.
+A TypeScript client never lets its engine lowercase the characters in those ranges. `citext` gets the newer pairs too. The index of trigrams does not know them, so a pattern's pieces end at such a letter.
+
+Describing a table otherwise reads only the catalog's rows. This asks a library, whose answer is the same in every snapshot. It asks by way of a collation in `pg_catalog` where there is one, since that needs no right and is not dropped.
+
+**Tests.** `TestEveryCharacterIsLowercasedAsItsCollationDoes`, `TestIlikeKnowsTheCapitalsThatItsDatabaseKnows` and `packages/client/test/capitals.test.ts`.
+
+**Cost.** Describing a text column that is not in the locale C takes one more statement. Where the library's Unicode is not 15, each such column's type is some hundred bytes longer, and `ilike` copies each text that is not ASCII.
+
+**The limit.** The ranges that are probed hold every capital up to Unicode 17. A later version that puts one elsewhere needs that range in `levada.capitals` and in `replica/equality.ts`.

@@ -12,4 +12,4 @@ A join no longer carries an `ilike` over to a column that lowercases otherwise. 
 
 **Cost.** Under `C` and ICU, a node scans each text once more, to see whether the simple mapping will do, and copies the texts for which it will not. We did not measure that.
 
-**Siblings.** [Q40](bug-Q40-patterns-in-a-database-without-an-encoding.md) is fixed, and [Q41](bug-Q41-ilike-and-versions-of-unicode.md) is open.
+**Siblings.** [Q40](bug-Q40-patterns-in-a-database-without-an-encoding.md) and [Q41](bug-Q41-ilike-and-versions-of-unicode.md) are fixed.

@@ -12,7 +12,8 @@ import (
 
 // Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
 // so which way applies depends on the database. If that has an older Unicode than ours, the name is followed by a space
-// and the capitals that it leaves as they are. For ilike, Postgres goes by the column's collation.
+// and the capitals that it leaves as they are. If it has a newer one, the name is followed by two spaces and each further
+// capital with its small letter. For ilike, Postgres goes by the column's collation.
 //
 // Two texts that Postgres tells apart must never fold alike, since they can be the keys of two rows.
 type Fold string
@@ -39,13 +40,45 @@ func (f Fold) AsOf(version string) Fold {
 	return f + Fold(kept)
 }
 
+// With returns the Fold as a later version of Unicode has it, which adds these pairs of a capital and its small letter.
+func (f Fold) With(pairs string) Fold {
+	if pairs == "" {
+		return f
+	}
+	return f + "  " + Fold(pairs)
+}
+
+// Added returns the letters, capital and small, that the Fold pairs and our own version of Unicode does not.
+func (f Fold) Added() string {
+	_, pairs, _ := strings.Cut(string(f), "  ")
+	return pairs
+}
+
+// small returns the letter that follows a capital among some pairs, or the character itself if it is no capital of theirs.
+func small(pairs string, r rune) rune {
+	for pairs != "" {
+		capital, n := utf8.DecodeRuneInString(pairs)
+		letter, m := utf8.DecodeRuneInString(pairs[n:])
+		if pairs = pairs[n+m:]; capital == r {
+			return letter
+		}
+	}
+	return r
+}
+
 // Apply returns text in lower case. It returns the same slice if there is plainly nothing to change.
-func (f Fold) Apply(text Cell) Cell {
+func (f Fold) Apply(text Cell) Cell { return f.apply(text, true) }
+
+// ForILike is Apply for text that is no key. Where the database could take a sigma for either small one, it goes by our Unicode.
+func (f Fold) ForILike(text Cell) Cell { return f.apply(text, false) }
+
+func (f Fold) apply(text Cell, isKey bool) Cell {
 	changeable := func(b byte) bool { return lowerASCII(b) != b || b >= utf8.RuneSelf && f != FoldASCII }
 	if f == "" || !slices.ContainsFunc(text, changeable) {
 		return text
 	}
 	way, kept, _ := strings.Cut(string(f), " ")
+	kept, added, _ := strings.Cut(kept, " ")
 	lower := make(Cell, 0, len(text))
 	for at, size := 0, 0; at < len(text); at += size {
 		var r rune
@@ -55,7 +88,13 @@ func (f Fold) Apply(text Cell) Cell {
 		case r == 'İ' && Fold(way) == FoldFull:
 			lower = append(lower, "i\u0307"...)
 		case r == 'Σ' && Fold(way) == FoldFull:
-			lower = utf8.AppendRune(lower, lowerSigma(text[:at], text[at+size:], kept != ""))
+			sigma, unsure := lowerSigma(text[:at], text[at+size:], kept != "")
+			if unsure && isKey {
+				sigma = r // which can equal neither of the small ones
+			}
+			lower = utf8.AppendRune(lower, sigma)
+		case added != "" && !unicode.IsGraphic(r): // which our Unicode lacks
+			lower = utf8.AppendRune(lower, small(added, r))
 		case unicode.ToLower(r) == r || strings.ContainsRune(kept, r):
 			lower = append(lower, text[at:at+size]...)
 		default:
@@ -74,10 +113,8 @@ func (f Fold) IsSimpleFor(text Cell) bool {
 }
 
 // lowerSigma follows ICU: a sigma is final if a cased letter comes before it and none after, with marks and the like
-// passed over. If that depends on a character which the database's Unicode may class otherwise than ours, the sigma
-// stays a capital, which can equal neither of the small ones.
-func lowerSigma(before, after []byte, older bool) rune {
-	unsure := false
+// passed over. It is unsure if that depends on a character which the database's Unicode may class otherwise than ours.
+func lowerSigma(before, after []byte, older bool) (_ rune, unsure bool) {
 	passes := func(r rune) bool {
 		unsure = unsure || classMayDiffer(r, older)
 		return caseIgnorable(r)
@@ -88,13 +125,10 @@ func lowerSigma(before, after []byte, older bool) rune {
 		next, _ := utf8.DecodeRune(bytes.TrimLeftFunc(after, passes))
 		final = !cased(next)
 	}
-	switch {
-	case unsure:
-		return 'Σ'
-	case final:
-		return 'ς'
+	if final {
+		return 'ς', unsure
 	}
-	return 'σ'
+	return 'σ', unsure
 }
 
 func cased(r rune) bool {

@@ -14,6 +14,7 @@ type locale struct {
 	Letters  string // and of the one that lowercases it
 	Rules    string // that change ICU's order
 	Encoding string // the database's
+	capitals
 }
 
 const providerLibc, providerICU, providerBuiltin = "c", "i", "b"

@@ -3,7 +3,9 @@ package upstream
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
@@ -119,5 +121,35 @@ func TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder(t *testing.T) {
 	}
 	if pairs := outOfOrder(t, texts); pairs != nil {
 		t.Errorf("Postgres has these the other way round: %q", pairs)
+	}
+}
+
+// Each library has its own version of Unicode, which may be older than ours or newer.
+func TestEveryCharacterIsLowercasedAsItsCollationDoes(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `create schema own; create collation own.english (provider = icu, locale = 'en')`), nil)
+	conn := pgtest.Connect(t, f.url)
+	rows, _ := conn.Query(f.ctx, `select oid::regcollation::text, levada.type_shape('text'::regtype) || levada.modifiers(-1, oid)
+		from pg_collation where collname in ('default', 'C.utf8', 'und-x-icu', 'english', 'pg_c_utf8', 'pg_unicode_fast')`)
+	collations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Name  string
+		Shape typeShape
+	}])
+	f.must(err)
+	var all []rune
+	for r := rune(1); r < 0x20000; r++ {
+		if utf8.ValidRune(r) {
+			all = append(all, r, '\n')
+		}
+	}
+	for _, c := range collations {
+		var want string
+		f.must(conn.QueryRow(f.ctx, "select lower($1 collate "+c.Name+")", string(all)).Scan(&want))
+		of := c.Shape.resolve()
+		got, wanted := strings.Split(string(of.IgnoringCase().Apply(row.Cell(string(all)))), "\n"), strings.Split(want, "\n")
+		for i := range got {
+			if got[i] != wanted[i] {
+				t.Errorf("%s gives %+q, and Levada %+q", c.Name, wanted[i], got[i])
+			}
+		}
 	}
 }

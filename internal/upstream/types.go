@@ -26,7 +26,7 @@ type typeShape struct {
 	Collated  bool
 	Locale    locale `json:",omitzero"`
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
-	Newer     string `json:",omitempty"` // and of newCapitals
+	capitals         // and which capitals that collation knows
 	Printed   string // for money, how the database prints -1234.5
 
 	// OwnOrder says that the configuration asks for Levada's order of this text, whatever Postgres's is.
@@ -35,6 +35,12 @@ type typeShape struct {
 
 // foldProbe has the letters on which Postgres's ways of lowercasing differ, those of Turkish and Lithuanian included.
 const foldProbe = "IÉİΑΣ Ì"
+
+// capitals is what the SQL function levada.capitals says of a collation's version of Unicode.
+type capitals struct {
+	Newer string `json:",omitempty"` // what it makes of newCapitals
+	Later string `json:",omitempty"` // each capital that it has from after Unicode 15, followed by its small letter
+}
 
 // newCapitals has a capital from each version of Unicode that brought any, with the version before that one.
 var newCapitals = []struct {
@@ -98,7 +104,10 @@ func (t typeShape) resolve() row.Type {
 		} else if resolved.Fold != cmp.Or(resolved.Lower, row.FoldSimple) {
 			resolved.Lower = row.FoldOther // its patterns go by the column's collation, and all else by the database's
 		}
-		resolved.Fold = asOldAs(resolved.Fold, t.Newer)
+		resolved.Fold = t.adjust(resolved.Fold)
+	}
+	if lower := t.Locale.adjust(resolved.IgnoringCase()); resolved.Fold == "" && lower != row.FoldSimple {
+		resolved.Lower = lower
 	}
 	return resolved
 }
@@ -113,12 +122,15 @@ func foldThatGives(lowered string) row.Fold {
 	return ""
 }
 
-// asOldAs returns a Fold as it is in the version of Unicode that makes this text of newCapitals.
-func asOldAs(fold row.Fold, newer string) row.Fold {
+// adjust returns a Fold as it is in the collation's version of Unicode.
+func (c capitals) adjust(fold row.Fold) row.Fold {
+	if fold != row.FoldSimple && fold != row.FoldFull {
+		return fold
+	}
 	for _, capital := range newCapitals {
-		if (fold == row.FoldSimple || fold == row.FoldFull) && strings.ContainsRune(newer, capital.letter) {
+		if strings.ContainsRune(c.Newer, capital.letter) {
 			return fold.AsOf(capital.before)
 		}
 	}
-	return fold
+	return fold.With(c.Later)
 }

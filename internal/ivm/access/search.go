@@ -1,7 +1,9 @@
 package access
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -77,7 +79,13 @@ func (l *searcher) candidates(test *query.Cond) (_ store.Cursor, rows int, ok bo
 func alternatives(t *row.Table, test *query.Cond, args *row.Split) (lists [][][]byte) {
 	needs, all := test.NeedsTokens()
 	if !needs {
-		return [][][]byte{fragments(test.Args(args).Cell(0))}
+		// The index knows no capital that is newer than our Unicode, so the text may have such a letter in its other case.
+		added := t.Type(test.Column).IgnoringCase().Added()
+		var pieces [][]byte
+		for _, fragment := range fragments(test.Args(args).Cell(0)) {
+			pieces = append(pieces, bytes.FieldsFunc(fragment, func(r rune) bool { return strings.ContainsRune(added, r) })...)
+		}
+		return [][][]byte{pieces}
 	}
 	for _, value := range appendCells(nil, test.Args(args)) {
 		if lists == nil || !all {

@@ -29,9 +29,9 @@ export interface ColumnType {
   readonly collated?: boolean;
   /** Names a locale whose order Levada cannot reproduce. A query cannot ask for the order of such a column. */
   readonly unmatched?: string;
-  /** How `ilike` lowercases the text, unless by Unicode's simple mapping. Only a node says this. It refuses `ilike` for `other`. */
-  readonly lower?: "ascii" | "bytes" | "full" | "other";
-  /** For citext: how its database lowercases values (`ascii`, `simple` or `full`), and after a space any capitals that it keeps. */
+  /** How `ilike` lowercases the text, as `fold` says it, unless by the simple mapping of Unicode 15. Only a node says this. It refuses `ilike` for `other`. */
+  readonly lower?: string;
+  /** For citext: how its database lowercases values (`ascii`, `simple` or `full`), and after a space how its version of Unicode differs. */
   readonly fold?: string;
   /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */
   readonly width?: number;

@@ -2,14 +2,26 @@
 import type { Subject, Test } from "../ast.ts";
 import type { ColumnType } from "../schema.ts";
 
-/** Lowercases text in one of Postgres's ways. JavaScript's is the full mapping, which differs from the simple one for two letters. */
+/** The places of capitals from after Unicode 15, which one browser knows and another does not. */
+const laterCapitals = "\u1c89-\u1c8f\ua7cb-\ua7cf\ua7d2\ua7d4\ua7da-\ua7f1\u{10d50}-\u{10d65}\u{16ea0}-\u{16eb8}";
+
+const lowerCases = new Map<string, (text: string) => string>();
+
+/**
+ * Lowercases text in one of Postgres's ways, which internal/row/fold.go explains. JavaScript's is the full mapping, which
+ * differs from the simple one for two letters.
+ */
 export function lowerCase(way: string | undefined, text: string): string {
-  if (way?.includes(" ")) {
-    const [plain, kept] = way.split(" ");
-    return text.replace(new RegExp(`[^${kept}]+`, "gu"), (part) => lowerCase(plain, part));
-  }
   if (way === "ascii" || way === "bytes") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
-  return way ? (way === "simple" ? text.replaceAll("İ", "i").replaceAll("Σ", "σ") : text).toLowerCase() : text;
+  if (way && !lowerCases.has(way)) {
+    const [plain, kept = "", pairs = ""] = way.split(" ");
+    const small = new Map(pairs.match(/../gu)?.map((pair) => [...pair] as [string, string]));
+    const parts = new RegExp(`([^${kept}${laterCapitals}]+)|.`, "gu");
+    const lower = (part: string) =>
+      (plain === "simple" ? part.replaceAll("İ", "i").replaceAll("Σ", "σ") : part).toLowerCase();
+    lowerCases.set(way, (text) => text.replace(parts, (c, part) => (part ? lower(part) : (small.get(c) ?? c))));
+  }
+  return way ? lowerCases.get(way)!(text) : text;
 }
 
 /** Lowercases citext as its database does, and leaves any other text alone. */

@@ -1,0 +1,25 @@
+import { execFileSync } from "node:child_process";
+import { expect, test, vi } from "vitest";
+import { root } from "../../testing/dev.ts";
+import { startWorld } from "./world.ts";
+
+// Postgres 18 has Unicode 16 of its own, and an ICU that is older than Georgian's capitals. JavaScript has yet another.
+test("ilike knows the capitals that its column's collation knows", async () => {
+  const bin = execFileSync(`${root}/scripts/postgres.sh`, ["18"], { encoding: "utf8" }).trim();
+  vi.stubEnv("LEVADA_PG_BIN", bin);
+  const { rig, q, connect } = await startWorld(
+    String.raw`CREATE TABLE word (id int PRIMARY KEY, older text COLLATE "und-x-icu", newer text COLLATE pg_c_utf8);
+      INSERT INTO word SELECT n, 'ab' || chr(n) || 'c', 'ab' || chr(n) || 'c'
+      FROM unnest('{201,233,612,4304,7312,42955,42958,42959,68944,68976}'::int[]) n;`,
+    ["word"],
+  );
+  const client = connect();
+  for (const { older: pattern } of await client.fetch(q.word)) {
+    for (const column of ["older", "newer"]) {
+      const ids = (await client.fetch(q.word.where(column, "ilike", pattern))).map(({ id }: any) => String(id));
+      expect(ids, `${column} ${pattern}`).toEqual(
+        await rig.sql(`SELECT id FROM word WHERE ${column} ILIKE '${pattern}' ORDER BY id`),
+      );
+    }
+  }
+});
