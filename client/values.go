@@ -17,7 +17,7 @@ import (
 // bytea, a time.Duration is a time of day, and floats may be NaN or infinite. Give a date as "2026-01-31".
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
-// as it is, and is otherwise SQL's NULL.
+// as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
 type Values map[string]any
 
 func (v Values) literals() (replica.Values, error) {
@@ -39,6 +39,10 @@ func JSONNull() json.RawMessage { return replica.JSONNull() }
 func (v Values) written() (literals replica.Values, unsure []string, err error) {
 	exact := make(Values, len(v))
 	for name, value := range v {
+		if list, _ := value.([]any); saysMore(list) {
+			exact[name] = spelledArray(list)
+			continue
+		}
 		exact[name] = spelled(value)
 		if raw, _ := value.(json.RawMessage); string(raw) == "null" && !replica.IsJSONNull(raw) {
 			unsure = append(unsure, name)
@@ -49,6 +53,42 @@ func (v Values) written() (literals replica.Values, unsure []string, err error) 
 	return literals, unsure, err
 }
 
+// saysMore reports whether a list says more than a plain literal would: its bounds, or the kind of a null.
+func saysMore(list []any) bool {
+	_, bounded := replica.LowerBound(list)
+	return bounded || slices.ContainsFunc(list, func(item any) bool {
+		raw, _ := item.(json.RawMessage)
+		inner, _ := item.([]any)
+		return item == nil || raw != nil || saysMore(inner)
+	})
+}
+
+// spelledArray puts a list in the form {"$array": LIST, "lower": BOUNDS}. The lists inside it are further dimensions if
+// they were read as such. Any others are elements to an array of JSON, and dimensions to any other array.
+func spelledArray(list []any) any {
+	var lower []int
+	dimensions := 1
+	for inner, isList := list, true; isList && len(inner) > 0; inner, isList = inner[0].([]any) {
+		bound, known := replica.LowerBound(inner)
+		if lower = append(lower, bound); known {
+			dimensions = len(lower)
+		}
+	}
+	return map[string]any{"$array": spelledItems(list, dimensions), "lower": lower[:dimensions]}
+}
+
+func spelledItems(value any, depth int) any {
+	list, _ := value.([]any)
+	if depth == 0 || list == nil {
+		return spelled(value)
+	}
+	items := make([]any, len(list))
+	for i, item := range list {
+		items[i] = spelledItems(item, depth-1)
+	}
+	return items
+}
+
 // spelled puts JSON in the form {"$json": TEXT} where it would otherwise be stored as something else.
 func spelled(value any) any {
 	sent, err := json.Marshal(literal(value))
@@ -57,7 +97,8 @@ func spelled(value any) any {
 	}
 	text := exactText(value)
 	raw, _ := value.(json.RawMessage)
-	if _, lookalike := row.SpelledJSON(sent); lookalike || replica.IsJSONNull(raw) || !bytes.Equal(text, sent) {
+	_, _, likeArray := row.SpelledArray(sent)
+	if _, likeJSON := row.SpelledJSON(sent); likeJSON || likeArray || replica.IsJSONNull(raw) || !bytes.Equal(text, sent) {
 		return map[string]string{"$json": string(text)}
 	}
 	return json.RawMessage(sent)

@@ -134,3 +134,38 @@ func TestANullOfUnknownKindKeepsOnlyItsOwnColumn(t *testing.T) {
 		t.Errorf("Postgres has %s, want %s", got, want)
 	}
 }
+
+func TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements(t *testing.T) {
+	t.Parallel()
+	w := start(t, oddValues, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	first := u.complete(`{"from": "doc"}`, nil).Result().Rows[0]
+	has := func(id, want string) {
+		t.Helper()
+		if got := w.value("(SELECT concat_ws(' ', bounded, grid, raws, meta) FROM doc WHERE id = " + id + ")"); got != want {
+			t.Errorf("Postgres has %s, want %s", got, want)
+		}
+	}
+	u.save(client.Insert("doc", client.Values{"id": 9, "bounded": first.Get("bounded"), "grid": first.Get("grid"),
+		"meta": first.Get("grid")}))
+	has("9", `[0:1]={1,2} {{1.0,"null"},{NULL,2}} [[1.0, null], [null, 2]]`)
+
+	raw := func(text string) json.RawMessage { return json.RawMessage(text) }
+	u.save(client.Update("doc", client.Values{"id": 9, "grid": append(first.Get("grid").([]any), []any{3, client.JSONNull()}),
+		"raws": []any{raw("1.0"), client.JSONNull()}, "bounded": []any{[]any{raw("1"), nil}}, "meta": nil}))
+	has("9", `{{1,NULL}} {{1.0,"null"},{NULL,2},{3,"null"}} {1.0,"null"}`)
+	u.save(client.Update("doc", client.Values{"id": 9, "grid": []any{[]any{1, nil}}, "raws": []any{raw("1.00"), nil}}))
+	has("9", `{{1,NULL}} {"[1, null]"} {1.00,NULL}`)
+	u.save(client.Update("doc", client.Values{"id": 9, "raws": raw("[1,null]"), "grid": nil,
+		"meta": raw(`{"$array":[],"lower":[]}`)}))
+	has("9", `{{1,NULL}} {1,NULL} {"lower": [], "$array": []}`)
+
+	u.refuse(protocol.BadWrite, "JSON null", client.Update("doc", client.Values{"id": 1, "grid": raw("[[1.0,null],[null,3]]")}))
+	for _, literal := range []string{`{"$array": [1, 2], "lower": [2147483647]}`, `{"$array": [{"$json": ""}], "lower": [1]}`} {
+		write, err := u.Write(client.RawOp(protocol.Op{Update: "doc", Row: map[string]json.RawMessage{"id": raw("9"), "bounded": raw(literal)}}))
+		if w.must(err); write.Wait(w.ctx()) == nil {
+			t.Errorf("%s was saved", literal)
+		}
+	}
+	has("9", `{{1,NULL}} {1,NULL} {"lower": [], "$array": []}`)
+}

@@ -11,4 +11,4 @@
 **Cost.** An app must give such a number as a string, which a float column takes.
 
 **What lost, and what remains.** A form like that of a `bigint` would carry them, but every backend would have to learn it. Inside the value of a JSON column, a row
-operation still writes them as `null`, which is [C51](bug-C51-nan-inside-json-is-saved-as-null.md).
+operation wrote them as `null` too, which was [C51](bug-C51-nan-inside-json-is-saved-as-null.md).

@@ -1,9 +1,15 @@
-# C51. NaN inside a JSON column's value is saved as null (open)
+# C51. NaN inside a JSON column's value was saved as null
 
-**How it shows.** In TypeScript, `client.update("doc", { id: 1, meta: { price: NaN } })` is reported saved, and Postgres has `{"price": null}`. So it is with an infinity.
+**How it showed.** In TypeScript, `client.update("doc", { id: 1, meta: { price: NaN } })` was reported saved, and Postgres had `{"price": null}`. So it was with an infinity, an invalid `Date`, and `undefined` or a function in a list.
+A `Map`, a `Set`, an `Error` or an `ArrayBuffer` was saved as `{}`, also through a mutator's arguments. A cycle overflowed the stack.
 
-**Cause.** JSON has no such numbers, and a row operation writes them as `JSON.stringify` does. The fix of [C50](bug-C50-nan-reached-a-mutator-as-null.md) covers only a mutator's arguments and result.
+**Cause.** Values were written as `JSON.stringify` writes them. The fix of [C50](bug-C50-nan-reached-a-mutator-as-null.md) covered only the numbers in a mutator's arguments and result.
 
-**What could mend it.** The write could be refused, as that of a mutator is. That has not been tried.
+**Fix.** One function, `checkJson`, throws a `TypeError` for a value that would become `null` or `{}`. Row operations use it, on the device and on the backend, and so do a mutator's arguments and result.
 
-**Test.** `packages/client/test/c51.known.ts`, which is expected to fail.
+Three things stay as they were. A field that is `undefined` is left out, as every app expects. `-0` is written as `0`, which is also what `jsonb` makes of it. In arguments and results, `undefined` in a list becomes `null`,
+since `return Promise.all([tx.update(…), …])` is an ordinary mutator. The Go client needed no change: `json.Marshal` refuses such a number inside a map or a struct, and one that stands alone or in a `[]any` is the string `"NaN"`.
+
+**Test.** `packages/client/test/not-json.test.ts`.
+
+**Cost.** An app that saved such a value now gets an exception, and a mutator that returns one is rejected.

@@ -33,5 +33,5 @@ Taking every `json.RawMessage` of `null` for JSON's changed the SQL NULLs of a r
 
 These add 0.1 KB to the bundle. Reading JSON that is full of numbers such as `1.0` takes about 0.5 s for each MB, where `JSON.parse` takes 0.02 s.
 
-**What is left.** [Copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md) and [arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md). A mutator's arguments are JSON, so they have no `-0`, and [refuse `NaN` and infinities](bug-C50-nan-reached-a-mutator-as-null.md). No digit is lost in any of these.
-Inside the value of a JSON column, a row operation [saves those as `null`](bug-C51-nan-inside-json-is-saved-as-null.md).
+**What is left.** Some [copies of rows](bug-Q50-a-copy-of-a-row-is-respelled.md). [Arrays of JSON](bug-Q51-arrays-of-json-are-respelled.md) were mended later. A mutator's arguments are JSON, so they have no `-0`, and [refuse `NaN` and infinities](bug-C50-nan-reached-a-mutator-as-null.md). No digit is lost in any of these.
+Inside the value of a JSON column, a row operation [refuses those too](bug-C51-nan-inside-json-is-saved-as-null.md).

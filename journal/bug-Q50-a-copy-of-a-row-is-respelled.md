@@ -1,9 +1,23 @@
-# Q50. A copy of a row is not quite that row (open)
+# Q50. A copy of a row was not quite that row (partly open)
 
-**How it shows.** An app inserts `{...row, id}`. The copy's arrays start at 1, and a `bpchar` without a length has no trailing spaces. In TypeScript, a column that held a JSON `null` is SQL's NULL, which a `NOT NULL` column refuses.
-A `json` column loses its white space, and `19.90` becomes `19.9` if it is the whole value or the row has been cloned. That also happens when a device changes JSON in a row that it does not know. No digit is lost.
+**How it showed.** An app inserted `{...row, id}`. The copy's arrays started at 1, and a `bpchar` without a length had no trailing spaces. In TypeScript, a column that held a JSON `null` was SQL's NULL, which a `NOT NULL` column refuses.
+A `json` column lost its white space, and `19.90` became `19.9` if it was the whole value.
 
 **Cause.** What the app reads says less than what Postgres stores. [An update](bug-Q3-saving-a-row-changed-its-json.md) takes the rest from the value that it replaces, but an insert replaces nothing.
 
-**Why it is open.** A `null` or a `19.9` in JavaScript cannot carry where it came from. Reading them as objects, like long numbers, would break every app that tests or adds them.
-Looking for a held row with equal values would be a guess, and would change an SQL NULL that the app meant. A mutator can copy a row exactly with `INSERT … SELECT`. `packages/client/test/q50.known.ts` shows the bug.
+**Fix.** What is read remembers what Postgres had (`replica/stored.ts`), on the device and on the backend. A list or an object does so in a `WeakMap`. A `null` or a number cannot, so its row gets a field whose name is a symbol, which `{...row}` copies.
+The symbol's description has the column and the text. Its value is `undefined`, so `toEqual` passes over it, as do `JSON.stringify` and `Object.keys`. Only the rows that need it have one.
+Bounds travel in [a new literal](bug-Q51-arrays-of-json-are-respelled.md), also from Go.
+
+**Tests.** "a copy that is made on the client", and on the backend, in `packages/server/test/round-trip.test.ts`, and `TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements`.
+
+**Cost.** A strict test of equality, such as `assert.deepStrictEqual`, sees the symbol. A value of a `json` column keeps its text in memory for as long as the app keeps the value.
+
+**What is open, and why.** In both cases the client gets the same input in two histories that should end differently, so it can neither store the right value nor refuse only the wrong one.
+
+- `insert("doc", structuredClone({...row, id: 2}))`, with a JSON `null` in `row.meta`, passes the very value that `insert("doc", {id: 2, meta: null})` does, which means SQL's NULL. So it is after `JSON.stringify`, in a mutator's arguments,
+  and for a `null` or a number that is taken out of its row, as in `{meta: row.meta}`. Looking for a held row with equal values would change an SQL NULL that the app meant.
+- A device is sent `'ab'` for a `bpchar` that holds `'ab'` or `'ab  '`, which Postgres holds equal, and which `::text` gives alike. Sending the spaces would give equal values different cells, and
+  [take groups and joins away](bug-Q24-a-bpchar-loses-its-trailing-spaces.md) from every such column, for spaces that no comparison can see. We did not build that.
+
+No digit is lost in either case, and a mutator can copy a row exactly with `INSERT … SELECT`. `packages/client/test/q50.known.ts` shows the second.

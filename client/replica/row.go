@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+	"weak"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -167,7 +170,26 @@ func list(elem *row.Type, dims []row.Dimension, elements *row.Row) []any {
 		c, *elements = elements.Next()
 		items[i] = value(elem, c)
 	}
+	if dims[0].Lower != 1 || elem.Kind == row.JSON {
+		first := weak.Make(&items[0])
+		lowerBounds.Store(first, dims[0].Lower)
+		runtime.AddCleanup(&items[0], lowerBounds.Delete, any(first))
+	}
 	return items
+}
+
+// lowerBounds has what a list cannot say of itself, by a weak pointer to its first item.
+var lowerBounds sync.Map
+
+// LowerBound returns the lower bound of a list that Row.Get has made of a dimension of an array. It knows only those that
+// do not start at 1, and those of an array of JSON, in which another list could be an element.
+func LowerBound(list []any) (lower int, known bool) {
+	if len(list) > 0 {
+		if lower, known := lowerBounds.Load(weak.Make(&list[0])); known {
+			return lower.(int), true
+		}
+	}
+	return 1, false
 }
 
 // MarshalJSON gives an object of the row's columns, as literals of the query language, followed by its related lists.

@@ -64,30 +64,6 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 	return nil, errLiteral
 }
 
-// SpelledJSON returns the text in a literal of the form {"$json": TEXT}. That form carries what a value within a message
-// cannot: white space, the digits that a client's parser would round, and a JSON null that is not SQL's NULL.
-func SpelledJSON(literal []byte) (text []byte, ok bool) {
-	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(literal), []byte("{"))
-	if !isObject || !bytes.HasPrefix(bytes.TrimSpace(rest), []byte(`"$json"`)) {
-		return nil, false
-	}
-	var fields map[string]any
-	if json.Unmarshal(literal, &fields) != nil || len(fields) != 1 {
-		return nil, false
-	}
-	s, ok := fields["$json"].(string)
-	return []byte(s), ok
-}
-
-// Written returns the literal that a write's value is for the type. A client that does not know a column's type may spell
-// out any literal, and only a JSON column takes that as more than the literal itself.
-func (t *Type) Written(value []byte) []byte {
-	if text, ok := SpelledJSON(value); ok && t.Kind != JSON && json.Valid(text) {
-		return text
-	}
-	return value
-}
-
 func isPlainString(raw []byte) bool {
 	return len(raw) >= 2 && raw[0] == '"' && raw[len(raw)-1] == '"' &&
 		!slices.ContainsFunc(raw[1:len(raw)-1], func(b byte) bool { return b < ' ' || b == '"' || b == '\\' })
@@ -199,8 +175,16 @@ const (
 
 func (t *Type) parseArray(raw []byte) (Cell, error) {
 	var dims []Dimension
-	level := []json.RawMessage{raw}
-	for len(dims) == 0 || len(level) > 0 && level[0][0] == '[' && t.Elem.Kind != JSON && len(dims) < maxDimensions {
+	list, lower, spelled := SpelledArray(raw)
+	if !spelled {
+		list = raw
+	}
+	most := maxDimensions
+	if t.Elem.Kind == JSON { // whose further lists are elements
+		most = min(len(lower), maxDimensions)
+	}
+	level := []json.RawMessage{list}
+	for len(dims) == 0 || len(level) > 0 && level[0][0] == '[' && len(dims) < most {
 		var next []json.RawMessage
 		length := -1
 		for _, text := range level {
@@ -210,10 +194,18 @@ func (t *Type) parseArray(raw []byte) (Cell, error) {
 			}
 			next, length = append(next, list...), len(list)
 		}
+		for i := range next {
+			if spelled && t.Elem.Kind != JSON {
+				next[i] = bytes.TrimSpace(t.Elem.Written(next[i]))
+			}
+		}
 		level, dims = next, append(dims, Dimension{Length: length, Lower: 1})
 	}
 	if len(level) == 0 {
 		dims = nil
+	}
+	for i := range min(len(dims), len(lower)) {
+		dims[i].Lower = int(lower[i])
 	}
 	var elements Row
 	for _, text := range level {

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
-// assigned is what an update stores in a given column. A stored value can have more to it than clients read or can
-// write: an array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without
-// a length. Such a value stays if it reads as the given one, so that saving a row back does not change it.
-// If the operation has the column under "keep", so does a JSON null, and a jsonb that is only spelled differently.
-// packages/server/src/change.ts has the same for mutators.
+// assigned is what an update stores in a given column. A stored value can have more to it than a plain literal says: an
+// array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without a length.
+// Such a value stays if it reads as the given one, so that saving a row back does not change it.
+// If the operation has the column under "keep", so does a JSON null, and JSON that is only spelled differently.
+// packages/server/src/change.ts has the like for mutators.
 func (b *opBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	var same string
@@ -29,14 +30,45 @@ func (b *opBuilder) assigned(column int) string {
 		if t.Elem.Name == "bpchar" {
 			same += " OR to_jsonb(" + stored + "::text[]) = to_jsonb(" + given + ")"
 		}
+	case !slices.Contains(b.listed, column):
+		return given
 	default:
-		same = "to_jsonb(" + stored + ") = to_jsonb(" + given + ")"
-		if t.Elem.Name != "jsonb" { // jsonb refuses some of what json takes
-			unfit := "concat(" + stored + ", " + given + ") ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'"
-			same = "CASE WHEN " + unfit + " THEN false ELSE " + same + " END"
-		}
+		same = b.listsTheSame(column)
 	}
 	return "CASE WHEN " + same + " THEN " + stored + " ELSE " + given + " END"
+}
+
+// listsTheSame returns the test of whether a stored array of JSON reads as the plain list that is given for it.
+func (b *opBuilder) listsTheSame(column int) string {
+	stored, given := b.row.column(column), b.value(column)
+	element := b.table.Type(column).Elem.Name
+	if !slices.Contains(b.keep, b.table.Columns[column].Name) {
+		return "to_" + element + "(" + stored + ")::text = to_" + element + "(" + given + ")::text"
+	}
+	same := "to_jsonb(" + stored + ") = to_jsonb(" + given + ")"
+	if element == "jsonb" {
+		return same
+	}
+	unfit := "concat(" + stored + ", " + given + ") ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'" // jsonb refuses some of what json takes
+	return "CASE WHEN " + unfit + " THEN false ELSE " + same + " END"
+}
+
+// refuseUnsure adds the arms of a CASE that refuse to change an array of JSON by a plain list, if a null in the list could
+// be one of the array's JSON nulls, or a list in it one of its dimensions. A user who may not read the array means neither.
+func (b *opBuilder) refuseUnsure() {
+	has := func(array, test string) string {
+		return "EXISTS (SELECT FROM unnest(" + array + ") e WHERE e" + test + ")"
+	}
+	for _, unsure := range b.unsure {
+		stored, given := b.row.column(unsure.column), b.value(unsure.column)
+		b.add(" WHEN (", has(given, " IS NULL"), " AND ", has(stored, "::text ~ '^[[:space:]]*null'"),
+			" OR array_ndims(", stored, ") > 1 AND ", has(given, "::text LIKE '[%'"), ")",
+			" AND (", b.listsTheSame(unsure.column), ") IS NOT TRUE AND ")
+		b.cond(unsure.readable, b.row)
+		b.add(" THEN ", b.refusal(rejectOp(b.number, protocol.BadWrite, "column %q has a JSON null or several dimensions, "+
+			"which the given list does not show: read the row on this device, and change the array that you have read",
+			b.table.Columns[unsure.column].Name)))
+	}
 }
 
 // writtenAs returns the type that a given value is parsed as. A bpchar without a length stores the trailing spaces that

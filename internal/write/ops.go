@@ -48,6 +48,8 @@ type operation struct {
 	columns []int    // those given, ascending
 	values  [][]byte // for each of columns
 	keep    []string // as in protocol.Op
+	listed  []int    // the given arrays of JSON that are plain lists, which say neither their dimensions nor their JSON nulls
+	unsure  []unsureArray
 
 	generated  *generatedID // of an insert; its column is not among those given
 	references []int        // the given columns whose values are temporary ids of earlier operations
@@ -62,6 +64,12 @@ type operation struct {
 	changed  []int           // the given columns that an update sets
 	fixed    []int           // those outside the key that it may not change, which must be given as they are
 	unwanted *protocol.Error // why the given columns do not suit an insert, if they do not
+}
+
+// unsureArray is a listed column that an update sets, and whether the user may read it.
+type unsureArray struct {
+	column   int
+	readable *query.Cond
 }
 
 // compile returns the statements of a write's transaction, or why it is rejected whatever the database holds.
@@ -127,6 +135,11 @@ func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		cell, err := writtenAs(&column.Type).ParseJSON(raw)
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
+		}
+		if t := &column.Type; t.Kind == row.Array && t.Elem.Kind == row.JSON {
+			if _, _, spelled := row.SpelledArray(raw); !spelled {
+				o.listed = append(o.listed, i)
+			}
 		}
 		text := cellText(&column.Type, cell)
 		size.add(&column.Type, unwrapped(&column.Type, raw, cell), text)
@@ -366,9 +379,11 @@ func (b *opBuilder) checkStored() {
 
 // checkChange adds the verdict on the new values, for a row that the user may change.
 func (b *opBuilder) checkChange() {
-	if len(b.fixed) > 0 {
+	mayRefuse := len(b.fixed)+len(b.unsure) > 0
+	if mayRefuse {
 		b.add("CASE")
 		b.refuseFixed()
+		b.refuseUnsure()
 		b.add(" ELSE ")
 	}
 	after := b.stored.After
@@ -379,7 +394,7 @@ func (b *opBuilder) checkChange() {
 	} else {
 		b.add(sqlOK)
 	}
-	if len(b.fixed) > 0 {
+	if mayRefuse {
 		b.add(" END")
 	}
 }
@@ -387,6 +402,9 @@ func (b *opBuilder) checkChange() {
 // refuseFixed adds the arms of a CASE that refuse a new value for a column that may not be changed. Only a user who
 // may read those columns of the row learns whether the value is new; any other is refused for naming them at all.
 func (b *opBuilder) refuseFixed() {
+	if len(b.fixed) == 0 {
+		return
+	}
 	b.add(" WHEN ")
 	b.cond(b.readFixed, b.row)
 	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(query.Update, b.fixed[0])))

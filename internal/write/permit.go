@@ -48,6 +48,11 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 	if len(o.fixed) > 0 {
 		o.readFixed = p.rules.ReadColumns(o.table, o.fixed, claims)
 	}
+	for _, column := range o.listed {
+		if slices.Contains(o.changed, column) {
+			o.unsure = append(o.unsure, unsureArray{column, p.rules.ReadColumns(o.table, []int{column}, claims)})
+		}
+	}
 	return nil
 }
 

@@ -72,7 +72,7 @@ func unwrapped(t *row.Type, literal []byte, cell row.Cell) []byte {
 // add counts a value, given as JSON and as the text that Postgres gets.
 func (e *expansion) add(t *row.Type, sent, text []byte) {
 	if t.ElemWidth > 0 { // one char(n) cannot be much over the bound, but an array of them can be gigabytes
-		e.padded += t.ElemWidth * countStrings(sent)
+		e.padded += t.ElemWidth * max(countStrings(sent), countStrings(text)) // a spelled list is one string
 	}
 	if t.Kind == row.Array {
 		t = t.Elem

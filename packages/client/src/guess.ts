@@ -4,10 +4,12 @@ import { mapValues, own, toLiteral } from "./ast.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
-import { cell, splitCells, toText } from "./replica/bytes.ts";
+import { cell, splitCells } from "./replica/bytes.ts";
+import { storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
+import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
 import type { ColumnSchema, Json, Schema } from "./schema.ts";
 import { Plan } from "./view/plan.ts";
@@ -70,15 +72,15 @@ export interface Scene {
   readonly report: Report;
 }
 
-/** The text of a JSON column as the device last had it, in the row that has the same key as the given one. */
-function textBefore(replica: Replica, name: string, row: object, column: string): string | undefined {
+/** A column of JSON as the device last had it, in the row that has the same key as the given one. */
+function storedBefore(replica: Replica, name: string, row: object, column: string): Stored | undefined {
   try {
     const table = replica.table(name);
     const key = table.layout.key.map((at) =>
       cell(parseLiteral(table.types[at]!, toLiteral(own(row as Op["row"], table.layout.columns[at]!.name)))),
     );
-    const bytes = table.lastKnown(table.idOfKey(key.join("")), table.column(column));
-    return bytes ? toText(bytes) : undefined;
+    const at = table.column(column);
+    return storedIn(table.types[at]!, table.lastKnown(table.idOfKey(key.join("")), at));
   } catch {
     return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
   }
@@ -110,9 +112,9 @@ export function rowWriter<Returns>(
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
           const type = own(columns, column);
-          if (type?.kind !== "json") return [column, writtenLiteral(type, value)];
-          const before = textBefore(replica, table, row, column);
-          if (!before && name !== "insert") (keep ??= []).push(column);
+          const json = holdsJson(type);
+          const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
+          if (json && !before && name !== "insert") (keep ??= []).push(column);
           return [column, writtenLiteral(type, value, before)];
         }),
       );

@@ -1,5 +1,6 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
 import type { AnyQuery } from "./query.ts";
+import { checkJson } from "./replica/json.ts";
 import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "./schema.ts";
 
 /** The claims of the user's token. An integer that a double cannot hold is a string. */
@@ -61,13 +62,13 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
 
 /**
  * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a field
- * of the app's own that is named so gets a further `$`. It throws for `NaN` or an infinity, which would become `null`.
+ * of the app's own that is named so gets a further `$`. It throws for what JSON would lose, such as `NaN` or a `Map`.
  */
 export function encodeArgs(args: unknown): Json {
-  const encode = (_: string, v: unknown) => {
-    if (typeof v === "number" && !Number.isFinite(v)) throw new TypeError(`${v} is not JSON: give it as a string`);
+  function encode(this: Record<string, unknown>, field: string, v: unknown) {
+    [this[field], v].forEach(checkJson); // before its `toJSON`, and after
     return typeof v === "bigint" ? { $bigint: String(v) } : escaping(v, (name) => `$${name}`);
-  };
+  }
   return JSON.parse(JSON.stringify(args ?? null, encode));
 }
 

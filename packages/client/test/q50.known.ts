@@ -5,6 +5,7 @@ const sql = `
   CREATE TABLE doc (id int PRIMARY KEY, nothing jsonb, price jsonb, raw json, code bpchar, bounded int[]);
   INSERT INTO doc VALUES (1, 'null', '19.90', '{"a":  1}', 'ab  ', '[0:1]={1,2}');`;
 
+// Only the bpchar differs: a device is never sent its trailing spaces.
 test("a copy of a row has the values of that row", async () => {
   const { rig, q, connect } = await startWorld(sql, ["doc"]);
   const client = connect();

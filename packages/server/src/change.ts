@@ -1,9 +1,10 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
 import type { ColumnType, Schema } from "@levada/client";
-import { jsonText, serialColumn, writtenLiteral } from "@levada/client/internal";
+import { holdsJson, originOf, serialColumn, writtenLiteral, type Stored } from "@levada/client/internal";
+import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { toText } from "./values.ts";
+import { storedIn, toText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
 
@@ -22,13 +23,10 @@ const ownRow = `CASE WHEN age(xmin) <= 0
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
   if (type.name === "bpchar" && !type.width) return `to_jsonb(${stored}::text) = to_jsonb(${given})`;
-  if (!type.elem) return undefined;
+  if (!type.elem || holdsJson(type)) return undefined;
   const butForBounds = `${stored}::text = array_dims(${stored}) || '=' || ${given}::text`;
   if (type.elem.name === "bpchar") return `${butForBounds} OR to_jsonb(${stored}::text[]) = to_jsonb(${given})`;
-  if (type.elem.kind !== "json") return butForBounds;
-  const unfit = `concat(${stored}, ${given}) ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'`; // jsonb refuses some of what json takes
-  const same = `to_jsonb(${stored}) = to_jsonb(${given})`;
-  return type.elem.name === "jsonb" ? same : `CASE WHEN ${unfit} THEN false ELSE ${same} END`;
+  return butForBounds;
 }
 
 /** A `bpchar` without a length stores the trailing spaces that reads and tests leave out. `char(n)` pads anew. */
@@ -49,10 +47,11 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
 
   const columns = [...given.keys()];
   const others = columns.filter((column) => !key.includes(column));
-  const json = others.filter((column) => target.type(column).kind === "json");
-  const texts = new Map(
-    columns.map((c) => [c, toText(writtenAs(target.type(c)), writtenLiteral(target.type(c), given.get(c)))]),
-  );
+  const origins = new Map(columns.map((column) => [column, originOf(row, column)]));
+  const json = others.filter((column) => holdsJson(target.type(column)) && !origins.get(column));
+  const textOf = (column: string, before: Stored | undefined) =>
+    toText(writtenAs(target.type(column)), writtenLiteral(target.type(column), given.get(column), before));
+  const texts = new Map(columns.map((column) => [column, textOf(column, origins.get(column))]));
   const findable = key.every((column) => given.has(column) && !/json|array/.test(target.type(column).kind));
 
   let parameters = new Parameters();
@@ -94,14 +93,14 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
 
   /** Returns the row's place. The parts of its JSON that are read the same will stay as they are stored. */
   async function find(run: Run): Promise<string | undefined> {
-    const read = ["ctid::text AS place", ...json.map((column, i) => `${quote(column)}::text AS json${i}`)];
+    const read = ["ctid::text AS place", ...json.map((column, i) => `${readable(target, column)}::text AS json${i}`)];
     const lock = others.length > 0 ? "FOR NO KEY UPDATE" : ""; // which a role may take only if it may update
     const { rows } = await run(statement(`SELECT ${read.join(", ")} FROM ${target} ${where()} ${lock}`));
     for (const [i, column] of json.entries()) {
-      const [type, now, before] = [target.type(column), given.get(column), rows[0]?.[`json${i}`]];
+      const before =
+        rows[0] && storedIn(target.type(column), JSON.parse((rows[0][`json${i}`] as string | null) ?? "null"));
       // A mutator that does not await its change may have edited the value since.
-      if (typeof before === "string" && jsonText(type, now) === texts.get(column))
-        texts.set(column, jsonText(type, now, before));
+      if (before && textOf(column, undefined) === texts.get(column)) texts.set(column, textOf(column, before));
     }
     return rows[0]?.place as string | undefined;
   }

@@ -6,6 +6,7 @@ import {
   checkTest,
   checkUse,
   claimLiterals,
+  fieldsOf,
   foldCase,
   nullsFirst,
   reference,
@@ -16,7 +17,7 @@ import {
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { arrayText, fromJson, readingCast, toText } from "./values.ts";
+import { arrayText, fromJson, readCell, readingCast, toText } from "./values.ts";
 
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
 export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
@@ -39,7 +40,10 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
   const related = Object.entries(query.related ?? {});
   const rows = (answer as Json[][]).map((cells) =>
     Object.fromEntries([
-      ...columns.map((name, i) => [name, fromJson(schema[query.from]!.columns[name]!, cells[i]!)]),
+      ...columns.flatMap((name, i) => {
+        const type = schema[query.from]!.columns[name]!;
+        return fieldsOf(name, type, ...readCell(type, cells[i]!));
+      }),
       ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
     ]),
   );
@@ -63,10 +67,11 @@ function readAggregate(schema: Schema, { from, aggregate, group }: QueryAst, ans
   }));
 }
 
-/** A column in the form that `fromJson` reads. */
-function readable(rows: Source, column: string): string {
+/** A column in the form that `readCell` reads. An array comes after its bounds. */
+export function readable(rows: Source, column: string): string {
   const type = rows.type(column);
-  return `to_json(${type.kind === "other" ? rows.printed(column) : rows.column(column) + readingCast(type)})`;
+  const value = `to_json(${type.kind === "other" ? rows.printed(column) : rows.column(column) + readingCast(type)})`;
+  return type.elem ? `json_build_array(array_dims(${rows.column(column)}), ${value})` : value;
 }
 
 class Compiler {

@@ -1,6 +1,6 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
 import type { ColumnType, Json } from "@levada/client";
-import { literalText, parseJson } from "@levada/client/internal";
+import { literalText, parseJson, spelledArray, type Stored } from "@levada/client/internal";
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {
@@ -12,8 +12,10 @@ export function toText(type: ColumnType, literal: Json): string | null {
 
 function plainText(type: ColumnType, literal: Json): string | undefined {
   switch (type.kind) {
-    case "array":
-      return Array.isArray(literal) ? arrayText(type.elem!, literal) : undefined;
+    case "array": {
+      const [list, lower] = spelledArray(literal);
+      return Array.isArray(list) ? boundsText(list, lower) + arrayText(type.elem!, list, lower.length) : undefined;
+    }
     case "bool":
       return typeof literal === "boolean" ? String(literal) : undefined;
     case "int":
@@ -26,9 +28,19 @@ function plainText(type: ColumnType, literal: Json): string | undefined {
   return type.name === "bpchar" ? literal.replace(/(?<! ) +$/, "") : literal;
 }
 
-export function arrayText(element: ColumnType, literals: readonly Json[]): string {
+/** The like of `[0:1]=`, or nothing for an array that starts at 1. */
+function boundsText(list: Json, lower: readonly number[]): string {
+  let text = "";
+  for (let i = 0; Array.isArray(list) && list.length > 0 && i < lower.length; list = list[0], i++)
+    text += `[${Number(lower[i])}:${Number(lower[i]) + list.length - 1}]`;
+  return text && lower.some((bound) => bound !== 1) ? `${text}=` : "";
+}
+
+/** In an array of JSON, the lists below its `dimensions` are elements. */
+export function arrayText(element: ColumnType, literals: readonly Json[], dimensions = 1): string {
   const texts = literals.map((literal) => {
-    if (Array.isArray(literal) && element.kind !== "json") return arrayText(element, literal);
+    if (Array.isArray(literal) && (element.kind !== "json" || dimensions > 1))
+      return arrayText(element, literal, dimensions - 1);
     const text = toText(element, literal);
     return text === null ? "NULL" : `"${text.replace(/["\\]/g, "\\$&")}"`;
   });
@@ -82,6 +94,18 @@ export function readingCast(type: ColumnType): string {
     default:
       return "";
   }
+}
+
+/** What `readable` gives for a column: the value that the client would show, and what Postgres has besides. */
+export function readCell(type: ColumnType, cell: Json): [value: unknown, stored?: Stored] {
+  return [fromJson(type, type.elem ? (cell as Json[])[1]! : cell), storedIn(type, cell)];
+}
+
+export function storedIn(type: ColumnType, cell: Json): Stored | undefined {
+  if (!type.elem) return type.kind === "json" ? ((cell as string | null) ?? undefined) : undefined;
+  const [bounds, list] = cell as [string | null, (string | null)[] | null];
+  const lower = bounds?.match(/-?\d+(?=:)/g)?.map(Number) ?? [];
+  return list ? { lower, texts: type.elem.kind === "json" ? list.flat(lower.length) : [] } : undefined;
 }
 
 /** Turns what `to_json` made of a value into what the client would show. */

@@ -24,6 +24,22 @@ const sql = String.raw`
   UPDATE doc SET ratio = '-0', ratios = '{-0,NaN}', bounded = '[0:1]={1,2}', padded = 'a  ', paddings = '{"b "}',
     grid = '{{1.0,"null"},{NULL,12345678901234567890}}', raws = ARRAY['{"b": 1,  "1": 2}'::json, 'null'] WHERE id = 1;`;
 
+/** A column, what it holds, how an app changes that, and what it must hold then. A change with no result must be refused. */
+const arrayChanges: Record<string, [string, string, (list: any[]) => unknown[], string?]> = {
+  append: ["grid", '{"null",NULL,19.90}', (list) => [...list, 3, null], '{"null",NULL,19.90,3,NULL}'],
+  prepend: ["grid", '{"null",NULL,19.90}', (list) => [3, ...list], '{3,"null",NULL,19.90}'],
+  remove: ["grid", '{1,"null",NULL,19.90}', (list) => list.slice(1), '{"null",NULL,19.90}'],
+  replace: ["grid", '{"null",NULL,19.90}', (list) => [list[0], 2, list[2]], '{"null",2,19.90}'],
+  reverse: ["grid", '{"null",2,19.90}', (list) => list.toReversed(), '{19.90,2,"null"}'],
+  unclear: ["grid", '{"null",NULL}', (list) => list.slice(1)],
+  cell: ["grid", '{{"null",1.0},{NULL,2}}', (rows) => [rows[0], [null, 3]], '{{"null",1.0},{NULL,3}}'],
+  line: ["grid", '{{"null",1.0}}', (rows) => [...rows, [3, 4]], '{{"null",1.0},{3,4}}'],
+  lists: ["grid", '{"[1, 2]"}', (list) => [...list, [3, 4]], '{"[1, 2]","[3, 4]"}'],
+  keys: ["raws", String.raw`{"{\"a\":1,\"b\":2}"}`, () => [{ b: 2, a: 1 }], String.raw`{"{\"b\":2,\"a\":1}"}`],
+  spaces: ["raws", '{"[1,  2]"," null"}', (list) => [0, ...list], '{0,"[1,  2]"," null"}'],
+  empty: ["grid", '[0:0]={"null"}', () => [], "{}"],
+};
+
 async function start() {
   const port = await freePort();
   const world = await startWorld(sql, ["doc"], { mutators: { url: `http://127.0.0.1:${port}`, secret } });
@@ -32,6 +48,11 @@ async function start() {
   const mutators = {
     save: (tx: any, { verb, row }: any) => tx[verb]("doc", row),
     retitle: async (tx: any, { verb, id }: any) => tx[verb]("doc", { ...(await tx.read(doc(id))), title: "new" }),
+    copy: async (tx: any, { id }: any) => tx.insert("doc", { ...(await tx.read(doc(id))), id: id + 10 }),
+    async changeArray(tx: any, { name }: any) {
+      const [column, , change] = arrayChanges[name]!;
+      await tx.update("doc", { id: 3, [column]: change((await tx.read(doc(3)))[column]) });
+    },
     edit: async (tx: any) => tx.update("doc", edited(await tx.read(doc(1)))),
   };
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
@@ -193,4 +214,63 @@ test("a bpchar without a length is saved with the trailing spaces that it is giv
   const [first, second] = await stored("concat(padded, paddings)");
   expect(JSON.stringify(first)).toMatch(/a \{\W+b  \W+\}/);
   expect(second).toEqual(first);
+});
+
+test.for(["client", "backend"])("a copy that is made on the %s has the values of its row", async (where) => {
+  const { rig, q, client, stored, all } = await start();
+  await rig.sql(`UPDATE doc SET meta = '19.90', raw = '"\\u00e9" ', bounded = '[-3:-3][2:3]={{1,2}}',
+    grid = '[0:1]={"null",NULL}' WHERE id = 3`);
+  await rig.caughtUp();
+  for (const row of await client.fetch(q.doc)) {
+    const copy = () => client.insert("doc", { ...row, id: row.id + 10, title: "copy" });
+    await saved(where === "client" ? copy() : client.mutate.copy({ id: row.id }));
+  }
+  const rows = await stored(
+    all.replace("format('%s|', padded)", "padded::text").replace("paddings", "paddings::text[]"),
+  );
+  expect(rows.slice(5)).toEqual(rows.slice(0, 5));
+});
+
+test.for(["client", "backend", "arguments"])("a change of an array of JSON by way of the %s is exact", async (way) => {
+  const { rig, client, doc } = await start();
+  client.watch(doc(3)).subscribe(() => {});
+  for (const [name, [column, before, change, after]] of Object.entries(arrayChanges)) {
+    await rig.sql(`UPDATE doc SET ${column} = '${before}' WHERE id = 3`);
+    await rig.caughtUp();
+    await client.catchUp();
+    const row = { id: 3, [column]: change((await client.fetch(doc(3)))[column]) };
+    const write = async () => {
+      if (way === "client") return client.update("doc", row).outcome;
+      return (way === "backend" ? client.mutate.changeArray({ name }) : client.mutate.save({ verb: "update", row }))
+        .outcome;
+    };
+    const { status } = await write().catch(() => ({ status: "rejected" }));
+    expect([status, await rig.saved(`SELECT ${column}::text FROM doc WHERE id = 3`)], name).toEqual([
+      after ? "saved" : "rejected",
+      [after ?? before],
+    ]);
+  }
+});
+
+test("a device that does not know an array of JSON cannot turn its JSON nulls into SQL's", async () => {
+  const { rig, client } = await start();
+  await rig.sql(`UPDATE doc SET grid = '{"null",1.0}' WHERE id = 3`);
+  await saved(client.update("doc", { id: 3, grid: [null, 1] }));
+  expect(await client.update("doc", { id: 3, grid: [null, 1, 2] }).outcome).toMatchObject({ status: "rejected" });
+  expect(await rig.saved("SELECT grid::text FROM doc WHERE id = 3")).toEqual(['{"null",1.0}']);
+  await saved(client.update("doc", { id: 3, grid: [2] }));
+  await saved(client.update("doc", { id: 3, grid: [2, null] }));
+});
+
+test("an object that only looks like the literal of an array stays an object", async () => {
+  const { rig, client } = await start();
+  const meta = { $array: [1], lower: [0] };
+  await saved(client.insert("doc", { id: 6, meta, grid: [meta] }));
+  await saved(client.mutate.save({ verb: "insert", row: { id: 7, meta, grid: [meta] } }));
+  expect(await rig.saved("SELECT DISTINCT concat(meta, grid[1]) FROM doc WHERE id > 5")).toEqual([
+    '{"lower": [0], "$array": [1]}'.repeat(2),
+  ]);
+  expect(await client.mutate.save({ verb: "update", row: { id: 6, bounded: meta } }).outcome).toMatchObject({
+    status: "rejected",
+  });
 });

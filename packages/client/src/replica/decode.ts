@@ -1,9 +1,10 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
 import type { ColumnType } from "../schema.ts";
-import { Reader, fromArray, fromText, toArray, toText, type Bytes } from "./bytes.ts";
+import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collationKey } from "./collate.ts";
 import { foldCase } from "./equality.ts";
 import { parseJson } from "./json.ts";
+import type { Stored } from "./stored.ts";
 import { formatTime, intervalMicros } from "./time.ts";
 
 /** A cell in a form for which `===` and `compare` agree with Postgres, among cells of one kind. */
@@ -86,6 +87,18 @@ function readArray(element: ColumnType, bytes: Bytes): unknown[] {
       depth + 1 < lengths.length ? list(depth + 1) : appValue(element, reader.cell()),
     );
   return list(0);
+}
+
+/** What a cell of JSON or an array has that the app's value of it may lack. */
+export function storedIn(type: ColumnType, bytes: Bytes | null | undefined): Stored | undefined {
+  if (!bytes || !type.elem) return bytes && type.kind === "json" ? toText(bytes) : undefined;
+  const reader = new Reader(bytes);
+  const lower = Array.from({ length: reader.varint() }, () => {
+    const zigzag = (reader.varint(), reader.varint());
+    return zigzag % 2 ? -(zigzag + 1) / 2 : zigzag / 2;
+  });
+  const cells = type.elem.kind === "json" ? splitCells(bytes.slice(reader.at)) : [];
+  return { lower, texts: cells.map((text) => text && toText(text)) };
 }
 
 export function appValue(type: ColumnType, bytes: Bytes | null): unknown {

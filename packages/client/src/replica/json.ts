@@ -75,18 +75,40 @@ export function parseJson(text: string): Json {
 const inside = (tagged: Json | undefined, name: string) =>
   own<Json>(Object(tagged), Array.isArray(tagged) ? name : `s${name}`);
 
-/** Is `JSON.stringify`, but for long numbers, and for what is as in `tagged`, which keeps that spelling. */
-function spell(given: unknown, tagged: Json | undefined): string | undefined {
+/** Throws for a value that `JSON.stringify` would turn into `null` or `{}`. It does not look inside the value. */
+export function checkJson(value: unknown): void {
+  const kind = {}.toString.call(value).slice(8, -1);
+  if (/^(Number|Date)$/.test(kind) && !Number.isFinite(Number(value)))
+    throw new TypeError(`${value} is not JSON: give it as a string`);
+  const hollow =
+    typeof value === "object" && value && !("toJSON" in value) && !/Object|Array$|Number|String|Boolean/.test(kind);
+  if (hollow && Object.keys(value).length === 0) throw new TypeError(`a ${kind} is not JSON`);
+}
+
+/**
+ * Is `JSON.stringify`, but for long numbers, and for what is as in `tagged`, which keeps that spelling. It throws where
+ * that would lose a value. `around` has the lists and objects that the value is in.
+ */
+function spell(given: unknown, tagged: Json | undefined, around = new Set<unknown>()): string | undefined {
   if (typeof given === "bigint") return String(given);
+  checkJson(given);
   const { toJSON } = Object(given);
   const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : given;
+  if (value !== given) checkJson(value);
   if (!value || typeof value !== "object") {
     const before = typeof tagged === "string" && tagged[0] === "n" ? tagged.slice(1) : "";
     return before && Object.is(Number(before), value) && fitsDouble(before) ? before : JSON.stringify(value);
   }
   const was = spellings.get(value) ?? tagged;
-  if (Array.isArray(value))
-    return `[${Array.from(value, (part, i) => spell(part, inside(was, String(i))) ?? "null").join()}]`;
+  const spellPart = (name: string) => {
+    if (around.has(given)) throw new TypeError("a value that contains itself is not JSON");
+    const part = own(value as Record<string, unknown>, name);
+    const text = spell(part, inside(was, name), around.add(given));
+    around.delete(given);
+    if (text === undefined && Array.isArray(value)) throw new TypeError(`${typeof part} in a list is not JSON`);
+    return text;
+  };
+  if (Array.isArray(value)) return `[${Array.from(value, (_, i) => spellPart(String(i))).join()}]`;
   const digits = longNumber(value);
   if (digits) {
     // Postgres writes an exponent out, so a few bytes of a mutator's arguments could otherwise become gigabytes.
@@ -94,11 +116,11 @@ function spell(given: unknown, tagged: Json | undefined): string | undefined {
     throw new TypeError(`write ${digits} without an exponent`);
   }
   const names = Object.keys(value);
-  if (names.length === 0) return JSON.stringify(value); // it may be a boxed value, or a date that is not valid
+  if (names.length === 0) return JSON.stringify(value); // it may be a boxed value
   // JavaScript puts the names that are whole numbers first, so then the order is not the app's choice.
   const before = /^\d+$/.test(names[0]!) ? Object.keys(Object(was)).map((name) => name.slice(1)) : [];
   const fields = [...new Set([...before, ...names])].flatMap((name) => {
-    const text = spell(own(value as Record<string, unknown>, name), inside(was, name));
+    const text = spellPart(name);
     return text === undefined ? [] : `${JSON.stringify(name)}:${text}`;
   });
   return `{${fields.join()}}`;
@@ -127,18 +149,27 @@ function spelledText(literal: Json): string | undefined {
   return typeof text === "string" && Object.keys(literal!).length === 1 ? text : undefined;
 }
 
+/** The list and the lower bounds in a literal of the form `{ $array: LIST, lower: BOUNDS }`. Any other literal has no bounds. */
+export function spelledArray(literal: Json): [list: Json, lower: readonly number[]] {
+  const { $array: list, lower } = Object(literal);
+  return Array.isArray(list) && lower !== undefined && Object.keys(literal!).length === 2
+    ? [list, lower]
+    : [literal, []];
+}
+
 /** The text that a literal of the protocol stands for. */
 export const literalText = (literal: Json): string => spelledText(literal) ?? JSON.stringify(literal);
 
 /** A literal as the app may write it again, with JSON values in the place of their texts. */
 export function plainLiteral(literal: Json): Json {
   const text = spelledText(literal);
-  return text ? parseJson(text) : Array.isArray(literal) ? literal.map(plainLiteral) : literal;
+  const [list] = spelledArray(literal);
+  return text ? parseJson(text) : Array.isArray(list) ? list.map(plainLiteral) : literal;
 }
 
 /** The literal for a text: the value itself where that says all, and otherwise `{ $json: TEXT }`. */
 export function textLiteral(text: string | null): Json {
   if (text === null) return null;
   const value: Json = JSON.parse(text);
-  return value !== null && literalText(value) === text ? value : { $json: text };
+  return value !== null && literalText(spelledArray(value)[0]) === text ? value : { $json: text };
 }

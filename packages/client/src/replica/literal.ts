@@ -3,7 +3,8 @@ import { findClaim, toLiteral } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
-import { jsonText, literalText, textLiteral } from "./json.ts";
+import { jsonText, literalText, spelledArray, textLiteral } from "./json.ts";
+import { jsonArrayLiteral, type Stored } from "./stored.ts";
 import { parseTime } from "./time.ts";
 
 const notFinite = /^(NaN|-?Infinity)$/;
@@ -35,17 +36,20 @@ function hexBytes(digits: string): Bytes | undefined {
   return digits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16)));
 }
 
-function arrayBytes(element: ColumnType, list: readonly Json[]): Bytes | undefined {
+function arrayBytes(element: ColumnType, literal: Json): Bytes | undefined {
+  const [given, lower] = spelledArray(literal);
+  if (!Array.isArray(given)) return undefined;
+  let list: readonly Json[] = given;
   const lengths = [list.length];
-  while (element.kind !== "json" && Array.isArray(list[0])) {
+  while ((element.kind !== "json" || lengths.length < lower.length) && Array.isArray(list[0])) {
     const length = list[0].length;
     if (!list.every((inner) => Array.isArray(inner) && inner.length === length)) return undefined;
     lengths.push(length);
     list = (list as Json[][]).flat();
   }
   if (list.length === 0) return varint(0);
-  const lowerBound = varint(2); // 1, in zigzag
-  const dimensions = lengths.map((length) => varint(length) + lowerBound);
+  const zigzag = (bound = 1) => (bound < 0 ? -2 * bound - 1 : 2 * bound);
+  const dimensions = lengths.map((length, i) => varint(length) + varint(zigzag(lower[i])));
   return (
     varint(lengths.length) + dimensions.join("") + list.map((value) => cell(parseLiteral(element, value))).join("")
   );
@@ -85,7 +89,7 @@ function literalBytes(type: ColumnType, literal: Json): Bytes | undefined {
     case "json":
       return fromText(literalText(literal));
     case "array":
-      return Array.isArray(literal) ? arrayBytes(type.elem!, literal) : undefined;
+      return arrayBytes(type.elem!, literal);
     case "bool":
       return typeof literal === "boolean" ? String.fromCharCode(Number(literal)) : undefined;
     case "int":
@@ -103,12 +107,20 @@ export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
   return bytes;
 }
 
-/** The literal that writes a value to a column. `before` is the text of the JSON that it replaces, if that is known. */
-export function writtenLiteral(type: ColumnType | undefined, value: unknown, before?: string): Json {
-  if (type?.kind === "json") return textLiteral(jsonText(type, value, before));
+/** The literal that writes a value to a column. `before` is what the value was read from, or replaces, if that is known. */
+export function writtenLiteral(type: ColumnType | undefined, value: unknown, before?: Stored): Json {
+  const [text, array] = typeof before === "string" ? [before] : [undefined, before];
+  if (type?.kind === "json") return textLiteral(jsonText(type, value, text));
+  if (!type && typeof value === "object") jsonText({ kind: "json", name: "json" }, value); // it may be JSON, so check it
   const element = type?.elem;
-  if (element && Array.isArray(value))
-    return value.map((part) => writtenLiteral(element.kind !== "json" && Array.isArray(part) ? type : element, part));
+  if (element && Array.isArray(value)) {
+    if (array && element.kind === "json") return jsonArrayLiteral(element, value, array);
+    const list = Array.from(value, (part) =>
+      writtenLiteral(element.kind !== "json" && Array.isArray(part) ? type : element, part),
+    );
+    return array ? { $array: list, lower: [...array.lower] } : list;
+  }
+  if (element && spelledArray(value as Json)[0] !== value) throw new TypeError(`an object is not a valid ${type.name}`);
   return type?.kind === "float" && Object.is(value, -0) ? "-0" : toLiteral(value);
 }
 

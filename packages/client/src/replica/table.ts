@@ -6,8 +6,9 @@
  */
 import type { ColumnType } from "../schema.ts";
 import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
-import { appValue, sortable, type Sortable } from "./decode.ts";
+import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
+import { fieldsOf, holdsJson } from "./stored.ts";
 
 /** A row never changes; an update makes another. */
 export interface Row {
@@ -79,7 +80,7 @@ export class Table {
     this.families = layout.columns.reduce((all, { family }) => (family ? all | (1 << family) | 1 : all), 0);
     this.layout = this.families ? { ...layout, key: layout.key.slice(0, -1) } : layout;
     this.types = layout.columns.map((column) => column.type);
-    this.#jsonFamilies = new Set(this.types.flatMap(({ kind }, i) => (kind === "json" ? this.familyOf(i) : [])));
+    this.#jsonFamilies = new Set(this.types.flatMap((type, i) => (holdsJson(type) ? this.familyOf(i) : [])));
   }
 
   /** The set that has only a column's family, or none if the table is not divided. */
@@ -138,7 +139,8 @@ export class Table {
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
         const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
-        return shown ? [[name, appValue(this.types[i]!, bytes)]] : [];
+        const type = this.types[i]!;
+        return shown ? fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes)) : [];
       }),
     );
   }

@@ -1,0 +1,65 @@
+package row
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// SpelledJSON returns the text in a literal of the form {"$json": TEXT}. That form carries what a value within a message
+// cannot: white space, the digits that a client's parser would round, and a JSON null that is not SQL's NULL.
+func SpelledJSON(literal []byte) (text []byte, ok bool) {
+	if !startsWithField(literal, `"$json"`) {
+		return nil, false
+	}
+	var fields map[string]any
+	if json.Unmarshal(literal, &fields) != nil || len(fields) != 1 {
+		return nil, false
+	}
+	s, ok := fields["$json"].(string)
+	return []byte(s), ok
+}
+
+// SpelledArray returns the parts of a literal of the form {"$array": LIST, "lower": [BOUND, ...]}. That form carries what
+// a list cannot: the lower bound of each dimension, and so how many of the nested lists of an array of JSON are dimensions.
+func SpelledArray(literal []byte) (list []byte, lower []int32, ok bool) {
+	var fields map[string]json.RawMessage
+	if !startsWithField(literal, `"$array"`) || json.Unmarshal(literal, &fields) != nil || len(fields) != 2 {
+		return nil, nil, false
+	}
+	list = fields["$array"]
+	ok = list[0] == '[' && json.Unmarshal(fields["lower"], &lower) == nil
+	return list, lower, ok
+}
+
+func startsWithField(literal []byte, quotedName string) bool {
+	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(literal), []byte("{"))
+	return isObject && bytes.HasPrefix(bytes.TrimSpace(rest), []byte(quotedName))
+}
+
+// Written returns the literal that a write's value is for the type. A client that does not know a column's type may spell
+// out any literal. Only a JSON column takes a spelled text as more than the literal itself, and only an array has bounds.
+func (t *Type) Written(value []byte) []byte {
+	if text, ok := SpelledJSON(value); ok && t.Kind != JSON && json.Valid(text) {
+		return text
+	} else if list, lower, ok := SpelledArray(value); ok && t.Kind == JSON && len(lower) <= maxDimensions {
+		text, _ := json.Marshal(string(listText(list, len(lower)))) // a string always marshals
+		return fmt.Appendf(nil, `{"$json":%s}`, text)
+	}
+	return value
+}
+
+// listText returns the JSON text that a literal stands for, if its lists to some depth hold further literals.
+func listText(literal []byte, depth int) []byte {
+	var items []json.RawMessage
+	if text, ok := SpelledJSON(literal); ok {
+		return text
+	} else if depth == 0 || literal[0] != '[' || json.Unmarshal(literal, &items) != nil {
+		return literal
+	}
+	texts := make([][]byte, len(items))
+	for i, item := range items {
+		texts[i] = listText(item, depth-1)
+	}
+	return fmt.Appendf(nil, "[%s]", bytes.Join(texts, []byte(",")))
+}

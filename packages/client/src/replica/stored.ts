@@ -1,0 +1,110 @@
+/**
+ * What the app reads says less than Postgres stores. This remembers the rest with the values and the rows that were read,
+ * so that a write of them, also to another row, can store the same again.
+ */
+import type { ColumnType, Json } from "../schema.ts";
+import { jsonText, parseJson, textLiteral } from "./json.ts";
+
+export interface StoredArray {
+  /** The lower bound of each dimension. */
+  readonly lower: readonly number[];
+  /** The elements of an array of JSON, as one list, with null for SQL's NULL. It is empty for any other array. */
+  readonly texts: readonly (string | null)[];
+}
+
+/** The text of a JSON value, or what an array has besides its elements' values. */
+export type Stored = string | StoredArray;
+
+export const holdsJson = (type: ColumnType | undefined) => (type?.elem ?? type)?.kind === "json";
+
+const origins = new WeakMap<object, Stored>();
+
+const MARK = "levada.stored ";
+
+/**
+ * The fields of a row for one column that has been read. A `null` or a number cannot remember anything, so its row gets a
+ * mark if it needs one: a symbol, which `{...row}` copies. All is in the symbol's description, and its value is
+ * `undefined`, which most tests of equality pass over.
+ */
+export function fieldsOf(column: string, type: ColumnType, value: unknown, stored?: Stored): [PropertyKey, unknown][] {
+  const fields: [PropertyKey, unknown][] = [[column, value]];
+  const remember = (part: unknown, origin: Stored | null) => part === Object(part) && origins.set(part!, origin!);
+  let marked = false;
+  if (typeof stored === "object") {
+    const { lower, texts } = stored;
+    if (texts.length > 0) (value as unknown[]).flat(lower.length - 1).forEach((part, i) => remember(part, texts[i]!));
+    if (texts.length > 0 || lower.some((bound) => bound !== 1)) remember(value, stored);
+    marked = texts.some((text) => text?.trim() === "null");
+  } else if (stored && value === Object(value)) {
+    if (type.name === "json") remember(value, stored); // for its white space
+  } else if (stored) marked = value === null || JSON.stringify(value) !== stored;
+  if (marked) fields.push([Symbol(MARK + JSON.stringify([column, stored])), undefined]);
+  return fields;
+}
+
+/** What Postgres had where the app read a value of a row that it now writes, if the value or the row remembers that. */
+export function originOf(row: object, column: string): Stored | undefined {
+  const marks = Object.getOwnPropertySymbols(row).flatMap(({ description }): [string, Stored][] =>
+    description?.startsWith(MARK) ? [JSON.parse(description.slice(MARK.length))] : [],
+  );
+  return origins.get((row as Record<string, object>)[column]!) ?? new Map(marks).get(column);
+}
+
+/** Is equal for two elements that the app cannot tell apart. */
+function reading(text: string | null): string {
+  try {
+    return JSON.stringify(parseJson(text ?? "null"));
+  } catch {
+    return text!; // it is nested too deeply, and must still be possible to replace
+  }
+}
+
+/** Whether leaving out some elements of one list gives the other. */
+function onlyGrewOrShrank(a: readonly string[], b: readonly string[]): boolean {
+  if (a.length > b.length) return onlyGrewOrShrank(b, a);
+  return b.reduce((found, element) => found + Number(element === a[found]), 0) === a.length;
+}
+
+/** The texts to store for the elements of an array of JSON. One that reads as a stored element is stored as that was. */
+function elementTexts(type: ColumnType, values: readonly unknown[], stored: StoredArray["texts"]): (string | null)[] {
+  const [was, now] = [stored.map(reading), values.map((value) => reading(jsonText(type, value)))];
+  const [inPlace, inOrder] = [was.length === now.length, onlyGrewOrShrank(was, now)];
+  const alike = new Map(now.map((key) => [key, { texts: [] as (string | null)[], given: 0, taken: 0 }]));
+  was.forEach((key, i) => alike.get(key)?.texts.push(stored[i] as string | null));
+  for (const key of now) alike.get(key)!.given++;
+  const appended = was.every((key, i) => key === now[i]);
+  return values.map((value, i) => {
+    const group = alike.get(now[i]!)!;
+    const [{ texts, given }, nth] = [group, group.taken++];
+    const against = (text: string | null | undefined) => jsonText(type, value, text ?? undefined);
+    const origin = origins.get(value as object);
+    if (typeof origin === "string") return against(origin);
+    if (appended || (inPlace && (was[i] === now[i] || (texts.length === 0 && value !== null))))
+      return against(stored[i]);
+    if ((inOrder && given === texts.length) || texts.every((text) => against(text) === against(texts[0])))
+      return against(texts[nth]);
+    throw new TypeError(
+      `the array has ${now[i]!.slice(0, 60)} in several forms, and it is not clear which are meant: use SQL`,
+    );
+  });
+}
+
+/** The literal for an array of JSON, which replaces the stored one or comes from it. It keeps all dimensions that it can. */
+export function jsonArrayLiteral(type: ColumnType, list: readonly unknown[], stored: StoredArray): Json {
+  const lengths = [list.length];
+  let values = Array.from(list);
+  while (lengths.length < stored.lower.length) {
+    const length = Array.isArray(values[0]) && values[0].length;
+    if (!length || !values.every((inner) => Array.isArray(inner) && inner.length === length)) break;
+    lengths.push(length);
+    values = values.flatMap((inner) => Array.from(inner as unknown[]));
+  }
+  const texts = elementTexts(type, values, stored.texts);
+  const same = JSON.stringify([lengths.length, texts]) === JSON.stringify([stored.lower.length, stored.texts]);
+  let next = 0;
+  const nest = (depth: number): Json =>
+    depth < lengths.length
+      ? Array.from({ length: lengths[depth]! }, () => nest(depth + 1))
+      : textLiteral(texts[next++]!);
+  return { $array: nest(0), lower: same ? [...stored.lower] : lengths.map(() => 1) };
+}
