@@ -10,28 +10,6 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// Promise 6, without its exception.
-func TestAVersionDoesNotFallWithinAnEpochAfterARestore(t *testing.T) {
-	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
-	var online atomic.Bool
-	u := w.connectWhile(1, &online)
-	notes := u.complete(teamNotes, u.team())
-	restore := w.snapshotDisks(w.Nodes[0])
-	w.skipWAL(2)
-	w.exec("UPDATE note SET body = 'lost' WHERE id = 1")
-	u.agree(notes, notesOfTeam, 1)
-	online.Store(false)
-	restore()
-	w.restart(w.Nodes[0])
-	before := u.Snapshot().Position
-	online.Store(true)
-	u.agree(notes, notesOfTeam, 1)
-	if after := u.Snapshot().Position; after.Epoch == before.Epoch && after.Version < before.Version {
-		t.Errorf("within one epoch, the version fell from %d to %d", before.Version, after.Version)
-	}
-}
-
 // Promise 12, without its exception. The client may have one query open, and never has more.
 func TestAClosedQueryKeepsItsGracePeriodOnAFullBudget(t *testing.T) {
 	t.Parallel()

@@ -61,6 +61,8 @@ type Held struct {
 	Digest uint32 `json:"digest"`
 	Gained Items  `json:"gained,omitempty"`
 	Lost   Items  `json:"lost,omitempty"`
+	// Rows is the digest of the replica's rows. A client that gives it can answer a Verify by keys.
+	Rows *uint32 `json:"rows,omitempty"`
 }
 
 // Query is one opening of a query.
@@ -124,7 +126,7 @@ type Welcome struct {
 	Client   string          `json:"client"`
 	Epoch    string          `json:"epoch"`
 	History  string          `json:"history"`
-	Rewound  bool            `json:"rewound,omitempty"` // Postgres has lost the hello's version, so the first patch may go back
+	Rewound  bool            `json:"rewound,omitempty"` // Postgres has lost the hello's version, so Epoch is a new name
 	SchemaID string          `json:"schema_id"`
 	Schema   json.RawMessage `json:"schema,omitempty"`
 	BeatMS   int64           `json:"beat_ms"` // the longest that the socket is ever silent
@@ -164,11 +166,13 @@ type Schema struct {
 // NeedContent asks a resuming client for the Content of its replica, because its Held is of no use.
 type NeedContent struct{}
 
-// Verify comes before the first patch of a client whose Content was brief. The node holds that patch back until the
-// client has answered Verified. A client that finds a row mistaken connects again, and gives its content in full.
+// Verify comes before a first patch that keeps rows of which the node cannot be sure. The node holds that patch back until
+// the client has answered Verified. A client that finds a row mistaken connects again, and gives its content in full.
 type Verify struct {
-	Kept Bitmap `json:"kept"` // as in the patch
-	Sum  []byte `json:"sum"`  // the exclusive or of the fingerprints of the rows that the node means, big-endian
+	Kept Bitmap `json:"kept"`          // as in the patch
+	Sum  []byte `json:"sum,omitempty"` // the exclusive or of the fingerprints of the rows that the node means, big-endian
+	// Digest is that of those rows, in place of Sum, if the client gave Held. Kept is then in the order of tables and keys.
+	Digest *uint32 `json:"digest,omitempty"`
 }
 
 // Verified answers Verify.

@@ -55,8 +55,9 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	if !c.tracker.recorded {
 		return nil, content
 	}
-	held, lost := new(protocol.Held), maps.Clone(c.tracker.moved)
-	for item := range c.Confirmed() {
+	held, lost := &protocol.Held{Rows: new(uint32)}, maps.Clone(c.tracker.moved)
+	for item, data := range c.Confirmed() {
+		*held.Rows += protocol.Hash(item.Table, data)
 		held.Digest += protocol.Hash(item.Table, []byte(item.Key))
 		if _, moved := lost[item]; moved {
 			held.Gained = held.Gained.Append(item.Table, []byte(item.Key))
@@ -70,6 +71,21 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 		return nil, content
 	}
 	return held, nil
+}
+
+// holds reports whether the rows that a node is about to keep are the ones that it means.
+func (c *Core) holds(v *protocol.Verify) bool {
+	if v.Digest == nil {
+		return v.Holds(c.fingerprints())
+	}
+	place, digest := 0, uint32(0)
+	for item, data := range c.Confirmed() {
+		if v.Kept.Has(place) {
+			digest += protocol.Hash(item.Table, data)
+		}
+		place++
+	}
+	return digest == *v.Digest
 }
 
 func compareItems(a, b replica.Item) int {

@@ -57,9 +57,10 @@ func (c *Core) receiveMessage(frame []byte) error {
 	case *protocol.NeedContent:
 		c.send(&protocol.Have{Content: c.content(c.link.Brief(true))})
 	case *protocol.Verify:
-		if m.Holds(c.fingerprints()) {
+		if c.holds(m) {
 			c.send(&protocol.Verified{})
 		} else {
+			c.tracker = tracker{since: c.position.Step} // so that the next hello gives the content
 			c.link.Mistaken(c.now)
 		}
 	case *protocol.Stored:

@@ -135,8 +135,13 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 	cfg := &c.server.cfg
 	began := time.Now()
 	deadline := began.Add(cfg.patience.version)
+	var rewinds uint64
+	at.Epoch, rewinds = cutRewinds(at.Epoch)
 	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
 		node := &standing{State: cfg.Engine.State(), history: cfg.History()}
+		if at.Epoch == node.Epoch.ID {
+			node.rewinds = rewinds
+		}
 		switch {
 		case node.Renewing: // each refusal would double the client's back-off
 		case !node.Ready && at.Epoch != "" && time.Since(began) < cfg.patience.line && cfg.NoneReady != nil && cfg.NoneReady():
@@ -155,6 +160,7 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 			// A version beyond the end of the WAL was lost in a restore that Levada's own disks went back with.
 			end, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
 			if node.rewound = err == nil && node.Version <= end && end < at.Version; node.rewound {
+				node.rewinds++
 				return node, nil
 			}
 			return nil, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
@@ -168,7 +174,7 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
 	w := &protocol.Welcome{
-		Client: c.client, Epoch: state.Epoch.ID, History: node.historyName(), Rewound: node.rewound,
+		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
 		QuickBeatMS: plan.quickMS(),
 	}
@@ -207,7 +213,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		c.socket.releaseHello = c.reader.share.handOver()
 	}
 	at := hello.Position
-	if node.rewound {
+	if at.Epoch, _ = cutRewinds(at.Epoch); node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
 	c.socket.unsent.ofUser = &c.reader.meter.user.unsent

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/internal/follow"
@@ -15,6 +16,24 @@ type standing struct {
 	State
 	history follow.History
 	rewound bool // the client's version is one that Postgres has lost
+	// rewinds counts how often that has been so in this epoch. Each time the epoch ends for that client, which is given a
+	// new name for it. It cannot end for all on a client's word, and Postgres cannot tell such a restore from a restart.
+	rewinds uint64
+}
+
+// cutRewinds takes the count off a client's name for an epoch.
+func cutRewinds(name string) (epoch string, rewinds uint64) {
+	epoch, count, _ := strings.Cut(name, "+")
+	rewinds, _ = strconv.ParseUint(count, 10, 32)
+	return epoch, rewinds
+}
+
+// epochName returns what a welcome and a position call the epoch.
+func (s *standing) epochName() string {
+	if s.rewinds == 0 {
+		return s.Epoch.ID
+	}
+	return s.Epoch.ID + "+" + strconv.FormatUint(s.rewinds, 10)
 }
 
 // historyName returns what a welcome and a position call the history.
@@ -23,7 +42,7 @@ func (s *standing) historyName() string { return strconv.FormatUint(s.history.ID
 // knowsChangesSince reports whether the copy can tell which rows have changed since a position. The position must be in
 // the copy's own line of commits, and not older than the copy.
 func (s *standing) knowsChangesSince(at protocol.Position) bool {
-	return at.Epoch == s.Epoch.ID && at.History == s.historyName() && at.Version >= s.history.Loaded && !s.rewound
+	return at.Epoch == s.epochName() && at.History == s.historyName() && at.Version >= s.history.Loaded
 }
 
 // resumption is what was learned of an arriving client's replica.
@@ -49,7 +68,7 @@ func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()
 	case hello.Held == nil:
 		counters.resets.Add(1)
 		return r, nil
-	case node.knowsChangesSince(hello.Position) && c.readRecord(hello, &r):
+	case node.knowsChangesSince(hello.Position) && c.readRecord(hello, node.Epoch.ID, &r):
 		counters.fromRecord.Add(1)
 		return r, nil
 	default:
@@ -70,13 +89,13 @@ func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()
 }
 
 // readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
-func (c *arrival) readRecord(hello *protocol.Hello, r *resumption) bool {
+func (c *arrival) readRecord(hello *protocol.Hello, epoch string, r *resumption) bool {
 	records, held := c.records(), hello.Held
 	if records == nil || hello.Client == "" {
 		return false
 	}
 	stored, fence := records.Get(c.socket.ctx, c.client)
-	if r.fence = fence; stored == nil || stored.Position.Epoch != hello.Position.Epoch {
+	if r.fence = fence; stored == nil || stored.Position.Epoch != epoch {
 		return false
 	}
 	keys, digest := record.Amend(stored.Keys, held), uint32(0)
@@ -88,7 +107,12 @@ func (c *arrival) readRecord(hello *protocol.Hello, r *resumption) bool {
 		return false
 	}
 	lost, _ := held.Lost.Count()
-	r.held, r.churn = resume.ByKeys(keys, hello.Position.Version), gained+lost
+	if r.churn = gained + lost; held.Rows == nil {
+		r.held = resume.ByKeys(keys, hello.Position.Version)
+		return true
+	}
+	verifiable := resume.ByKeysAndDigest(keys, hello.Position.Version, *held.Rows)
+	r.held, c.verification = verifiable, newVerification(c.socket, verifiable, c.server.cfg.patience.message)
 	return true
 }
 

@@ -9,32 +9,35 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// verification stands between the engine and the socket of a client that has given a brief content. By that, the engine
-// may have mistaken a row for another, and no client is ever to be sent a wrong patch. So the first patch waits here
-// until the client has agreed that the rows which it keeps are the ones that the node means.
+// verification stands between the engine and the socket of a client that has given its keys or a brief content. By those,
+// the engine may have mistaken a row for another, and no client is ever to be sent a wrong patch. So the first patch waits
+// here until the client has agreed that the rows which it keeps are the ones that the node means.
 type verification struct {
 	*socket
 	patience time.Duration
-	held     *resume.Content // until the first patch has been made; only the group's task uses it
+	held     resume.Verifiable // until the first patch has been made; only the group's task uses it
 
 	waiting  atomic.Bool // the first patch is held back, and the engine makes no other
 	verified chan struct{}
 }
 
-func newVerification(s *socket, held *resume.Content, patience time.Duration) *verification {
+func newVerification(s *socket, held resume.Verifiable, patience time.Duration) *verification {
 	return &verification{socket: s, held: held, patience: patience, verified: make(chan struct{}, 1)}
 }
 
 func (v *verification) Busy() bool { return v.waiting.Load() || v.socket.Busy() }
 
 func (v *verification) SendPatch(frame []byte, burst bool) {
-	if v.held == nil {
+	var question *protocol.Verify
+	if v.held != nil {
+		question, v.held = v.held.Verify(), nil
+	}
+	if question == nil {
 		v.socket.SendPatch(frame, burst)
 		return
 	}
 	v.waiting.Store(true)
-	v.socket.Send(v.held.Verify())
-	v.held = nil
+	v.socket.Send(question)
 	v.unsent.ofUser.Add(int64(len(frame)))
 	go v.sendOnceVerified(slices.Clone(frame))
 }

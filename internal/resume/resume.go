@@ -4,6 +4,7 @@
 // group shows each needed row to that Held, and sends only those that the replica lacks. There are two ways to know:
 //
 //   - ByKeys takes the replica's keys and its version. It is right only if that version is in the node's own history.
+//     A resumed snapshot of a machine makes that seem so when it is not, which only the digest of the rows can show.
 //   - ByContent takes a fingerprint of each row. It is right whatever has happened to the database.
 //
 // Both are only what the client claims. A lie can cost that client rows, but never brings it a row that it may not read,
@@ -13,7 +14,10 @@
 package resume
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -34,7 +38,9 @@ type Held interface {
 
 // ByKeys describes a replica that holds these keys at a version of the node's own history. Such a replica holds each
 // row as of that version, so it lacks only the rows that have changed since.
-func ByKeys(keys protocol.Items, version uint64) Held {
+func ByKeys(keys protocol.Items, version uint64) Held { return newByKeys(keys, version) }
+
+func newByKeys(keys protocol.Items, version uint64) *byKeys {
 	held := &byKeys{version: version}
 	held.keys.AddAll(keys)
 	held.keys.Sort()
@@ -64,6 +70,59 @@ func (h *byKeys) Finish(p *protocol.Patch) int {
 	return h.gained + p.DeleteCount
 }
 
+// Verifiable is a Held that may take one row for another.
+type Verifiable interface {
+	Held
+	// Verify returns, after Finish, the message by which the client can tell whether it has. It is nil if it has not.
+	Verify() *protocol.Verify
+}
+
+// ByKeysAndDigest is ByKeys for a replica whose rows have this digest.
+func ByKeysAndDigest(keys protocol.Items, version uint64, digest uint32) Verifiable {
+	return &byDigest{byKeys: newByKeys(keys, version), offered: keys, digest: digest}
+}
+
+type byDigest struct {
+	*byKeys
+	offered protocol.Items
+	digest  uint32
+	kept    KeySet
+	sum     uint32 // the digest of the rows that are kept, as the node has them
+}
+
+func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64) bool {
+	has := h.byKeys.Has(t, r, changed)
+	if has {
+		h.kept.Add(t.ID, h.key)
+		h.sum += protocol.Hash(t.ID, r)
+	}
+	return has
+}
+
+// Verify must ask if any row is replaced or deleted, since only the client knows what that row adds to its digest.
+func (h *byDigest) Verify() *protocol.Verify {
+	if h.sum == h.digest || h.kept.Len() == 0 {
+		return nil
+	}
+	type item struct {
+		table uint32
+		key   []byte
+	}
+	var items []item
+	for table, key := range h.offered.All() {
+		items = append(items, item{table, key})
+	}
+	slices.SortFunc(items, func(a, b item) int { return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.key, b.key)) })
+	v := &protocol.Verify{Kept: protocol.NewBitmap(len(items)), Digest: new(h.sum)}
+	h.kept.Sort()
+	for place, i := range items {
+		if h.kept.Claim(i.table, i.key) {
+			v.Kept.Set(place)
+		}
+	}
+	return v
+}
+
 // ByContent describes a replica by the fingerprints of its rows, and reports whether those are well formed.
 func ByContent(content protocol.Content) (*Content, bool) {
 	index, ok := content.Index()
@@ -84,7 +143,7 @@ type Content struct {
 // NeedsVerifying reports whether the client must agree to Verify's message before it may be sent the patch.
 func (h *Content) NeedsVerifying() bool { return h.index.Brief() }
 
-// Verify returns, after Finish, the message by which the client can tell whether any row was mistaken for another.
+// Verify implements Verifiable.
 func (h *Content) Verify() *protocol.Verify {
 	return &protocol.Verify{Kept: h.kept, Sum: binary.BigEndian.AppendUint64(nil, h.sum)}
 }

@@ -168,3 +168,26 @@ test("a client that sees its epoch end is resumed by a brief content", async () 
   expect(verify).toHaveLastReturnedWith(true);
   verify.mockRestore();
 });
+
+test("a resume by keys is verified", async () => {
+  const { client, seen, watch } = connect();
+  const recorded = vi.spyOn(Held.prototype, "recordStored");
+  const [people, issues] = [watch(q.person), watch(q.issue.select("id", "title"))];
+  await expect.poll(() => [people.current.status, issues.current.status]).toEqual(["complete", "complete"]);
+  const verify = vi.spyOn(Held.prototype, "verify");
+  onTestFinished(() => void vi.restoreAllMocks());
+  for (const agrees of [true, false]) {
+    await expect.poll(() => recorded.mock.calls.length).toBeGreaterThan(0);
+    client.setOffline(true);
+    await rig.sql(`UPDATE person SET name = '${agrees}' WHERE id = 1`);
+    const probe = connect().watch(q.person);
+    await expect.poll(() => probe.current.data[0]?.name).toBe(`${agrees}`);
+    verify.mockClear();
+    if (!agrees) verify.mockReturnValueOnce(false); // as if Postgres had lost a commit
+    client.setOffline(false);
+    await expect.poll(() => people.current.data[0]?.name).toBe(`${agrees}`);
+    expect(verify).toHaveBeenNthCalledWith(1, expect.any(String), expect.any(Number));
+    expect(verify).toHaveNthReturnedWith(1, agrees);
+    expect(seen.resets).toBe(1);
+  }
+});

@@ -120,8 +120,14 @@ export class Held {
     return btoa(this.#content(brief, 4).bytes);
   }
 
-  /** Whether the rows that a node has matched to a brief content are the replica's own. */
-  verify(kept: Bytes, sum: Bytes): boolean {
+  /** Whether the rows that a node keeps are the replica's own. By keys it gives their digest, and else their sum. */
+  verify(kept: Bytes, sum: Bytes | number): boolean {
+    if (typeof sum === "number") {
+      const rows: [table: number, key: Bytes, row: Bytes][] = [];
+      for (const [key, row] of this.#rows) forEachItem(key, (table, cells) => rows.push([table, cells, row]));
+      rows.sort((a, b) => a[0] - b[0] || (a[1] < b[1] ? -1 : 1));
+      return !rows.reduce((rest, [table, , row], at) => (hasBit(kept, at) ? (rest - hash(table, row)) | 0 : rest), sum);
+    }
     const rest = new DataView(Uint8Array.from(sum, (byte) => byte.charCodeAt(0)).buffer);
     let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
     this.#content(true).rows.forEach(({ print }, place) => {
@@ -157,7 +163,7 @@ export class Held {
     let digest = 0;
     for (const key of this.#rows.keys())
       forEachItem(key, (table, cells) => (digest = (digest + hash(table, cells)) >>> 0));
-    return { held: { digest, gained: btoa(gained), lost: btoa(lost) } };
+    return { held: { digest, rows: this.#digest >>> 0, gained: btoa(gained), lost: btoa(lost) } };
   }
 
   snapshot(): Change {

@@ -68,7 +68,7 @@ type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
   | { type: "need_content" }
-  | { type: "verify"; kept: string; sum: string }
+  | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number; idle?: boolean }
   | { type: "large"; bytes: number }
@@ -324,7 +324,9 @@ export class Session {
       case "need_content":
         return this.#send({ type: "have", content: this.#held?.content(this.#link.brief(true)) });
       case "verify":
-        if (this.#held?.verify(atob(message.kept), atob(message.sum))) return this.#send({ type: "verified" });
+        if (this.#held?.verify(atob(message.kept), message.digest ?? atob(message.sum!)))
+          return this.#send({ type: "verified" });
+        this.#held?.forgetRecord(this.#state.position.step);
         return this.#link.mistaken();
       case "stored":
         return message.step <= this.#state.position.step ? this.#held?.recordStored(message.step) : undefined;
