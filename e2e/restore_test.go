@@ -112,7 +112,8 @@ func TestClientsAreResumedCorrectlyAfterEverythingIsRestored(t *testing.T) {
 				t.Errorf("Postgres has %q; the writer's sockets ended with %s", got, writer.closed())
 			}
 			after := reader.Snapshot().Position
-			if after.Epoch != before.Epoch || (after.Version > before.Version) != (segmentsSince > 0) {
+			if ahead := segmentsSince > 0; after.Epoch != before.Epoch+map[bool]string{false: "+1"}[ahead] ||
+				(after.Version > before.Version) != ahead {
 				t.Errorf("the test missed its case: the reader went from %+v to %+v", before, after)
 			}
 		})
