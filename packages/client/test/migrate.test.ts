@@ -177,7 +177,7 @@ test("a resume by keys is verified", async () => {
   const verify = vi.spyOn(Held.prototype, "verify");
   onTestFinished(() => void vi.restoreAllMocks());
   for (const agrees of [true, false]) {
-    await expect.poll(() => recorded.mock.calls.length).toBeGreaterThan(0);
+    await expect.poll(() => (recorded.mock.contexts[0] as Held | undefined)?.offer(false).held).toBeDefined();
     client.setOffline(true);
     await rig.sql(`UPDATE person SET name = '${agrees}' WHERE id = 1`);
     const probe = connect().watch(q.person);
