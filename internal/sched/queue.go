@@ -14,7 +14,8 @@
 // A user who always has work waiting is backlogged. However many such users there are, they have only a tenth of a core as
 // their own, so they run into debt even on a node that has less left over than their shares add up to.
 //
-// A task that takes long runs in slices of half a millisecond, and queues again between them.
+// A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
+// for seconds pool some of their turns, so that they end one after another (leaders.go).
 //
 // The package has no clock or lock. Its owner holds one lock around every call but Run.Slice, which is how tasks run on
 // many cores at once.
@@ -86,6 +87,8 @@ type Queue struct {
 	Now time.Duration
 	// Recover has a step that panics finish with a *Panic. Without it, the panic goes on in the caller of Slice.
 	Recover bool
+	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
+	Deadline time.Duration
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
 
@@ -93,6 +96,7 @@ type Queue struct {
 	classes    [classCount]backlog
 	paused     int // tasks
 	backlogged int // accounts, among those that have a task waiting
+	leaders    leaders
 	spare      []*Run
 }
 
@@ -197,6 +201,11 @@ func (q *Queue) Next() *Run {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
 		t := q.accounts[0].value.clients.heap[0].value.next()
+		if leader := q.leaders.turn(t, q.Now, q.Deadline); leader != t {
+			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
+			q.reorder(t.payer)
+			t = leader
+		}
 		t.payer.charge(q.Now, TaskPrice, false, q.backlogged)
 		q.unlist(t)
 		if t.state = running; t.run != nil {
@@ -259,6 +268,7 @@ func (q *Queue) finish(r *Run) {
 // release makes a task idle, or queues it again if that was asked for meanwhile.
 func (q *Queue) release(r *Run) {
 	t := r.task
+	q.leaders.remove(r)
 	q.recycle(r)
 	if t.state, t.run = idle, nil; t.again {
 		t.again = false

@@ -38,6 +38,9 @@ type Run struct {
 	slice    time.Duration // the cost at which it pauses
 	err      error
 
+	leadsUntil time.Duration // it is among the leaders until ran reaches this
+	gaveTurn   bool          // its last turn went to a leader
+
 	bulk      bool // the task began in the class Bulk
 	finished  bool // the step's Run has returned
 	cancelled bool // guarded by the owner's lock
