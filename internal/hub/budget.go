@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a user's bytes are the sum of the bytes and weights of its groups, and its weight that of their weights.
 type usage struct {
-	bytes   int // of the group's rows, as of its last patch
+	bytes   int // of the group's rows, as of its last audit
 	weight  int // of its queries
 	counted int // the sum of its subscriptions' bytes, which an audit makes its bytes if the user has room
 	// redone is the work that its last audit spent on rows that had changed since the one before, if that audit was spent.
@@ -23,6 +23,7 @@ type usage struct {
 	overSince time.Duration
 	// countsUnanswered says that some of the counted bytes may be those of queries that have not been answered.
 	countsUnanswered bool
+	uncounted        bool // some query has become ready since the last audit
 	waived           bool // its bytes and weight stay 0
 	// hadLargeView says that one of its views has had over half of the rows that a query may have.
 	hadLargeView bool
@@ -35,6 +36,10 @@ func (g *Group) waiveCharges() {
 	g.user.addWeight(g, -g.usage.weight)
 	g.usage.waived = true
 }
+
+// holdsMuch reports whether the views of the group's user take more memory than its rows may. That depends on hidden rows, so it
+// decides only when an audit is made, and not what that finds.
+func (g *Group) holdsMuch() bool { return g.user.Memory > g.hub.config.Limits.UserBytes }
 
 // rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
 const rowOverhead = 64
@@ -56,6 +61,26 @@ func (a *audit) spend(checks int) {
 }
 
 func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime+a.group.usage.redone }
+
+// passes ends queries until the group is within the budgets, at the tick that cut returns for those that are left. It reports
+// false if there is no such tick, or if the audit is spent or postponed. The group is then woken when it can go on.
+func (a audit) passes(cut func() (registry.Stamp, bool)) (at registry.Stamp, ok bool) {
+	g := a.group
+	for at, ok = cut(); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = cut() {
+		if a.postponed {
+			g.arrival.endLoading() // or it would keep other users' clients from their turn
+			g.patcher.awaitSocket()
+			return at, false
+		}
+		if a.spend(len(g.queries.all) + len(g.patcher.slots.ids)); a.isSpent() {
+			g.usage.redone = a.redone
+			g.enqueue(g.patcher.sendClass())
+			return at, false
+		}
+	}
+	g.usage.redone, g.usage.uncounted = 0, g.usage.uncounted && !ok
+	return at, ok
+}
 
 // size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
 // because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
@@ -232,8 +257,7 @@ func (u *user) takeFromLargest(g *Group, measure func(*Group) int, more int, rea
 	if measure(other) <= 2*(measure(g)+more) || len(other.queries.all) == 0 {
 		return false
 	}
-	sent := other.patcher.slots.bytes()
-	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return a.weight + sent[ownerOf(a)] - b.weight - sent[ownerOf(b)] })
+	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return a.weight + a.bytes - b.weight - b.bytes })
 	if u.forgetRows(largest); largest.expires != 0 {
 		largest.drop()
 	} else {
@@ -251,7 +275,7 @@ func (u *user) dropOldest(g *Group) {
 // forgetRows frees the bytes of a subscription that is about to end, without waiting for the group's next patch.
 func (u *user) forgetRows(ending *subscription) {
 	g := ending.group
-	u.setBytes(g, max(g.usage.bytes-g.patcher.slots.bytes()[ownerOf(ending)], 0))
+	u.setBytes(g, min(g.usage.bytes, g.usage.counted-ending.bytes))
 }
 
 // mayWeigh reports whether the user's queries, apart from their rows, weigh no more than a limit, or can be made to. Grace periods

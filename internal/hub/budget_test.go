@@ -133,6 +133,68 @@ func TestAUserWhoseQueriesAreNeverAnsweredCannotFillTheNode(t *testing.T) {
 	atMost(t, "the most bytes held", most, 6<<20)
 }
 
+// The node has memory to spare. Each of the user's clients asks for many times its budget, and gets no patch for now.
+func TestQueriesCountAgainstTheirUserAsTheyBecomeReady(t *testing.T) {
+	const limit = 1 << 20
+	for _, clients := range []int{1, 20} {
+		for _, connected := range []bool{false, true} {
+			n := newNode(t, func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = limit, 1<<40 })
+			n.notices(1000)
+			var devices []*device
+			for range clients {
+				d := n.connect(1)
+				if devices = append(devices, d); connected {
+					n.wait(time.Second)
+				}
+				d.busy = true
+			}
+			for i := range 200 {
+				devices[i%clients].open(firstNotices, -1-i)
+			}
+			most := 0
+			for n.step() {
+				most = max(most, n.Memory())
+			}
+			n.wait(time.Minute)
+			complete := 0
+			for _, d := range devices {
+				d.busy = false
+				n.wait(5 * time.Second)
+				complete += d.complete()
+			}
+			atMost(t, "the most bytes held", most, 4*limit)
+			n.expect("it has what fits, and the rest is over budget",
+				[]any{complete >= 10, n.Stats.OverBudget}, []any{true, 200 - complete})
+		}
+	}
+}
+
+// No audit counts these rows, since the client does not read. The node's memory as a whole does not grow meanwhile.
+func TestAUsersMemoryIsBoundedThoughOthersLeave(t *testing.T) {
+	const limit = 1 << 20
+	n := newNodeOf(t, openRules, trackerTables(), func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = limit, 32*limit })
+	n.notices(1000)
+	var others []*device
+	for person := range 90 {
+		others = append(others, n.connect(1+person))
+		others[person].open(firstNotices, -1-person)
+		others[person].open(firstNotices, -1000-person)
+	}
+	d := n.connect(0)
+	for i := range 200 {
+		d.open(`{"from": "task", "where": ["id", ">", {"param": "p"}]}`, -1-i)
+	}
+	n.wait(time.Second)
+	d.busy = true
+	for i, other := range others {
+		other.group.Leave()
+		n.insert("task", 10, func(j int) []int { return []int{10*i + j, 0, 0} })
+		if held := d.report().Memory; held > 5*limit {
+			t.Fatalf("the user holds %d bytes", held)
+		}
+	}
+}
+
 func TestWhatAQueryCostsBesidesRowsIsCharged(t *testing.T) {
 	n := newNode(t)
 	n.notices(5000)

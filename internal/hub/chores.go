@@ -36,6 +36,9 @@ func (g *Group) doChores() {
 	if after(g.schema.Ends) {
 		g.hub.migrator.moveSoon(g)
 	}
+	if last := g.patcher.last; last != nil && g.schema.mustMove && after(last.until) {
+		g.enqueue(sched.Bulk)
+	}
 	if g.arrival != nil && g.arrival.loaded != nil {
 		g.planChores(now + loadingReview)
 		g.reviewTurn()

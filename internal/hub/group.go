@@ -214,7 +214,11 @@ func (g *Group) RowsChanged(view registry.ID, news registry.News) {
 // StateChanged implements registry.Subscriber.
 func (g *Group) StateChanged() {
 	g.unreviewed = true
-	g.enqueue(g.bindingClass())
+	if g.state != rehearsing && g.holdsMuch() {
+		g.enqueue(sched.Upkeep) // its audit must not wait behind all the hydrations that it has asked for
+	} else {
+		g.enqueue(g.bindingClass())
+	}
 }
 
 func (g *Group) enqueue(class sched.Class) {

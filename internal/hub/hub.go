@@ -61,8 +61,12 @@ type Limits struct {
 func (l Limits) mostWeight() int { return max(l.UserBytes/16, 4<<20) }
 
 // userMemory bounds the memory of one user's views. UserBytes alone would not, since it may count only what a client is
-// sent: not a view whose query has yet to be answered, nor any hidden row that a view has to remember.
-func (l Limits) userMemory() int { return max(4*l.UserBytes, l.NodeBytes/8) }
+// sent: not a view that is part way through or waits for a patch, nor any hidden row that a view has to remember.
+// A small UserBytes gets more room for those, if the node has it.
+func (l Limits) userMemory() int {
+	const ample = 256 << 20
+	return max(4*l.UserBytes, min(l.NodeBytes/8, ample))
+}
 
 // Hub is every group and view of one node.
 type Hub struct {
@@ -87,7 +91,7 @@ type Hub struct {
 	patchAlarms, choreAlarms sched.Alarms[*Group]
 
 	version    uint64 // the latest that is whole
-	searchAt   int    // the Memory at which freeMemory next looks for a user who holds too much
+	searchAt   int64  // the registry's Stats.Charged at which freeMemory next looks for a user who holds too much
 	outOfTurn  int    // groups that are loading without a turn, and whose users are not far in debt
 	damage     error
 	patchSteps []*patchStep // spare ones
@@ -121,7 +125,7 @@ type Arrival struct {
 // New starts at a whole version, and takes over the tick's snapshot. The Hub is to be shut down and closed.
 func New(config Config, first store.Tick) *Hub {
 	h := &Hub{config: config, groups: map[string]*Group{}, version: first.Version}
-	h.queue.Recover, h.migrator.hub, h.waits.hub = config.Recover, h, h
+	h.queue.Recover, h.queue.Deadline, h.migrator.hub, h.waits.hub = config.Recover, config.Limits.Wait, h, h
 	h.views = registry.New(config.Views, &h.queue, first)
 	h.schemas = rollover.New(config.Epoch.Schema, config.Compiler)
 	return h
@@ -191,7 +195,7 @@ func (h *Hub) End(r *sched.Run) {
 // Advance takes over a tick and its snapshot. It only finds out which views and groups have work, and queues that.
 func (h *Hub) Advance(t store.Tick) {
 	for i := 0; t.Schema != nil && i < len(h.all); i++ {
-		h.all[i].patcher.putNewsAside()
+		h.all[i].patcher.noteMigration()
 	}
 	last, before := h.views.Latest()
 	t, migrated, err := h.schemas.Translate(h.now(), t, last+1, before)

@@ -1,15 +1,21 @@
 package hub
 
 import (
+	"time"
+
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/registry"
 )
 
-// lastNews is the rows that a group had yet to be sent when a migration came, because its socket was busy or its patch was
-// being held. The migration may hold the group for long, and ends its views, so those rows are put aside.
+// lastNews is the rows that a group had yet to be sent when a migration came. The migration may hold the group for long, and
+// ends its views, so those rows are put aside: at once as far as its views have come, and again just before it moves.
 type lastNews struct {
-	at   registry.Stamp
+	since  int64          // the first tick under the schema that the client has
+	before registry.Stamp // the last commit before the migration
+	until  time.Duration  // for how long the move waits for the group's views to reach that
+
+	at   registry.Stamp // of the sets; zero if there are none to send
 	sets []lastSet
 }
 
@@ -20,32 +26,84 @@ type lastSet struct {
 	rows  *rows.Set
 }
 
-// putNewsAside comes just before the tick of a migration. It passes over news that is not a plain change of rows under the
-// client's schema, or that an audit might refuse.
-func (p *patcher) putNewsAside() {
+// noteMigration comes just before the tick of a migration. No audit is made here, since all groups wait meanwhile. So news
+// that one might refuse is left for finishOldSchema.
+func (p *patcher) noteMigration() {
+	// A view that takes longer is late for reasons of its own, and the group's other views keep their results no longer.
+	const longestWait = time.Second
 	g, h := p.group, p.hub
-	if p.timer.due == 0 || g.state != live || g.unreviewed || g.queries.count.rebinding > 0 || p.news.claims ||
-		g.schema.mustMove || g.schema.checked != g.schema.Client || p.replica.told != g.schema.Client {
+	if g.state != live || g.schema.mustMove || g.schema.checked != g.schema.Client || p.replica.told != g.schema.Client ||
+		p.timer.due == 0 && len(p.news.ledger) == 0 && len(p.slots.stale(h.views, nil)) == 0 {
 		return
 	}
-	span := h.views.Span(max(p.since+1, g.schema.Since))
-	p.slots.narrow(h.views, &span)
-	at, ok := h.views.Whole(span)
+	if p.last == nil {
+		p.last = new(lastNews)
+	}
+	p.last.before, _ = h.views.Whole(h.views.Span(0))
+	p.last.since, p.last.until = g.schema.Since, h.now()+longestWait
+	at, ok := p.lastCut()
 	if !ok || g.usage.hadLargeView || p.slots.anyStale(h.views, at.Tick, h.hasOverHalf) {
 		return
 	}
-	last, growth := &lastNews{at: at}, 0
-	for _, i := range p.slots.stale(h.views, nil) {
-		var set *rows.Set
-		if v := h.views.View(p.slots.ids[i]); v != nil {
-			set, _ = v.Rows(at.Tick)
-		}
-		last.sets, growth = append(last.sets, lastSet{i, p.slots.owners[i], set}), growth+set.Bytes()+rowOverhead*set.Len()
-	}
-	if g.user.bytes+growth <= h.config.Limits.UserBytes {
-		p.last = last
+	if sets, growth := p.setsAt(at); g.user.bytes+growth <= h.config.Limits.UserBytes {
+		p.last.at, p.last.sets = at, sets
 	}
 }
+
+// finishOldSchema comes just before a group moves, and lets go of its views. It reports false if the move must wait for those
+// to take in the commits from before the migration. The group is then woken.
+func (p *patcher) finishOldSchema() bool {
+	g, h := p.group, p.hub
+	if p.last == nil {
+		return true
+	}
+	if span := p.lastSpan(); span.Slowest != nil && span.From <= p.last.before.Tick && h.now() < p.last.until {
+		p.await(span.Slowest)
+		g.planChores(p.last.until)
+		return false
+	}
+	if at, ok := (audit{group: g}).passes(p.lastCut); ok {
+		p.last.at = at
+		p.last.sets, _ = p.setsAt(at)
+	}
+	p.last.before, p.last.until = registry.Stamp{}, 0
+	return true
+}
+
+// lastSpan returns the ticks before the migration at which the group has news. There are none if its queries need other views.
+func (p *patcher) lastSpan() registry.Span {
+	g := p.group
+	if g.unreviewed || g.queries.count.rebinding > 0 || p.news.claims {
+		return registry.Span{From: 1}
+	}
+	span := registry.Span{From: max(p.since+1, p.last.since), To: p.last.before.Tick}
+	p.slots.narrow(p.hub.views, &span)
+	return span
+}
+
+// lastCut returns the latest whole tick of those.
+func (p *patcher) lastCut() (registry.Stamp, bool) {
+	span := p.lastSpan()
+	if span.Slowest == nil { // the registry may have forgotten that tick
+		return p.last.before, span.From <= span.To
+	}
+	return p.hub.views.Whole(span)
+}
+
+// setsAt returns the rows at a tick of the views that may have changed, and for how much all of those would count.
+func (p *patcher) setsAt(at registry.Stamp) (sets []lastSet, bytes int) {
+	for _, i := range p.slots.stale(p.hub.views, nil) {
+		var set *rows.Set
+		if v := p.hub.views.View(p.slots.ids[i]); v != nil {
+			set, _ = v.Rows(at.Tick)
+		}
+		sets, bytes = append(sets, lastSet{i, p.slots.owners[i], set}), bytes+set.Bytes()+rowOverhead*set.Len()
+	}
+	return sets, bytes
+}
+
+// hasRows reports whether some rows have been put aside, and not sent.
+func (n *lastNews) hasRows() bool { return n != nil && n.at.Tick != 0 }
 
 // take gives the slots those rows, but for the queries that have ended since.
 func (n *lastNews) take(ss *slots, sets *group.Sets) {
@@ -54,4 +112,5 @@ func (n *lastNews) take(ss *slots, sets *group.Sets) {
 			ss.replace(s.place, s.rows, sets)
 		}
 	}
+	n.at, n.sets = registry.Stamp{}, nil
 }

@@ -135,7 +135,7 @@ func (m *migrator) followSchema(g *Group) (moved bool) {
 	case !g.schema.mustMove:
 	case g.schema.Version == h.schemas.Latest:
 		g.patcher.await(nil) // the migration's transaction has not ended
-	default:
+	case g.patcher.finishOldSchema():
 		m.move(g)
 		return true
 	}

@@ -151,40 +151,34 @@ func (p *patcher) addLedger(e ledgerEntry) {
 func (p *patcher) startPatch() sched.Step {
 	g := p.group
 	if !p.mayPatch() {
+		p.auditAhead()
 		return g.recorder.start(g)
 	}
 	g.charge(sched.Upkeep, time.Duration(len(p.slots.ids))*sched.CheckPrice)
-	at, ok := p.cut()
-	for a := (audit{group: g}); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = p.cut() {
-		if a.postponed {
-			g.arrival.endLoading() // or it would keep other users' clients from their turn
-			p.awaitSocket()
-			return nil
-		}
-		if a.spend(len(g.queries.all) + len(p.slots.ids)); a.isSpent() {
-			g.usage.redone = a.redone
-			g.enqueue(p.sendClass())
-			return nil
-		}
-	}
-	switch g.usage.redone = 0; {
+	switch at, ok := (audit{group: g}).passes(p.cut); {
 	case ok && !p.awaitsOtherSockets():
 		g.usage.countsUnanswered = false // the patch answers them
 		defer p.refusePassedOver()
 		return p.patchAt(at)
-	case g.state == live && len(p.news.endings) > 0, !ok && p.last != nil:
+	case g.state == live && len(p.news.endings) > 0, !ok && p.last.hasRows():
 		return p.patchInPlace()
 	}
 	return g.recorder.start(g)
 }
 
-// cut returns the latest whole tick at which the group can be sent a patch. If that is none, or one of its views is still
-// behind, the group is woken when that changes. Queries that have become ready are answered at that tick if they can be.
-func (p *patcher) cut() (at registry.Stamp, ok bool) {
-	g, h := p.group, p.hub
-	if g.schema.mustMove || g.queries.count.rebinding > 0 || g.state == loading && g.queries.count.unready > 0 {
-		return at, false // the last of those to become ready wakes the group
+// auditAhead is for a group that cannot be sent a patch yet. Once its user holds much, its queries are counted as they become
+// ready. Otherwise a client that asks for much, and never reads or never finishes loading, would have the node hold all of it.
+func (p *patcher) auditAhead() {
+	g := p.group
+	if g.usage.uncounted && g.holdsMuch() && !g.schema.mustMove && g.queries.count.rebinding == 0 {
+		audit{group: g}.passes(func() (registry.Stamp, bool) { return p.hub.views.Whole(p.span(false)) })
 	}
+}
+
+// span returns the ticks at which the group's complete queries have results. It narrows those for the queries that have
+// become ready: for all of them, or else for each that leaves a whole tick.
+func (p *patcher) span(all bool) registry.Span {
+	g, h := p.group, p.hub
 	span := h.views.Span(max(p.since, g.schema.Since))
 	// Most often the latest tick will do, and then no view has to be read.
 	if !h.views.LatestIsWhole() || !p.slots.areCurrent(h.views) {
@@ -196,11 +190,22 @@ func (p *patcher) cut() (at registry.Stamp, ok bool) {
 			if s.views(with.Narrow); with.To < span.To {
 				p.slots.narrow(p.hub.views, &with)
 			}
-			if _, ok := h.views.Whole(with); ok || g.state == loading {
+			if _, ok := h.views.Whole(with); ok || all {
 				span = with
 			}
 		}
 	}
+	return span
+}
+
+// cut returns the latest whole tick at which the group can be sent a patch. If that is none, or one of its views is still
+// behind, the group is woken when that changes. Queries that have become ready are answered at that tick if they can be.
+func (p *patcher) cut() (at registry.Stamp, ok bool) {
+	g, h := p.group, p.hub
+	if g.schema.mustMove || g.queries.count.rebinding > 0 || g.state == loading && g.queries.count.unready > 0 {
+		return at, false // the last of those to become ready wakes the group
+	}
+	span := p.span(g.state == loading)
 	if at, ok = h.views.Whole(span); !ok {
 		p.await(span.Slowest)
 	} else if from := p.replica.position; from.Epoch == h.config.Epoch.ID && from.Version > at.Version {
@@ -300,11 +305,11 @@ func (p *patcher) awaitNews(after registry.Stamp) {
 // period ends on time even while the group cannot advance. It does bring the rows that a migration has had put aside.
 func (p *patcher) patchInPlace() sched.Step {
 	step := p.newPatchStep(p.replica.told, max(p.replica.position.Version, p.replica.silentlyAt))
-	if last := p.last; last != nil {
+	if last := p.last; last.hasRows() {
 		p.hub.Stats.LastNews++
-		last.take(&p.slots, &step.sets)
 		step.patch.Version, step.ledger = last.at.Version, p.news.takeLedger(last.at.Tick)
-		p.since, p.last = max(p.since, last.at.Tick), nil
+		p.since = max(p.since, last.at.Tick)
+		last.take(&p.slots, &step.sets)
 	}
 	p.slots.takeInPlace(&step.sets)
 	p.hub.Stats.PatchesInPlace++

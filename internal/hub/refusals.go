@@ -34,8 +34,8 @@ func queriesWeighTooMuch(limit int) error {
 }
 
 func userHoldsTooMuch(limit int) error {
-	return fmt.Errorf("%w: this user's open queries together need over %d bytes; close some, give them smaller limits, "+
-		"or raise budget.user_mib", ivm.ErrOverBudget, limit)
+	return fmt.Errorf("%w: this user's open queries together need over %d bytes, with those that have no answer yet; "+
+		"close some, give them smaller limits, or raise budget.user_mib", ivm.ErrOverBudget, limit)
 }
 
 func (g *Group) waitedTooLong() error {

@@ -196,12 +196,3 @@ func (ss *slots) anyStale(views *registry.Registry, tick int64, f func(*rows.Set
 	}
 	return false
 }
-
-// bytes returns for how much the rows that were sent for each subscription count against a user's limit.
-func (ss *slots) bytes() map[owner]int {
-	bytes := map[owner]int{}
-	for i, of := range ss.owners {
-		bytes[of] += ss.sent[i].Bytes() + rowOverhead*ss.sent[i].Len()
-	}
-	return bytes
-}

@@ -210,6 +210,7 @@ const gatherTime = 25 * time.Millisecond
 func (s *subscription) becomeReady() {
 	g := s.group
 	s.become(ready)
+	g.usage.uncounted = true
 	switch {
 	case s.complete:
 		g.patcher.rebind(s)

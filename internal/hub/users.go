@@ -63,11 +63,9 @@ func (h *Hub) Memory() int { return int(h.views.Stats.Memory) + h.users.weight }
 // freeMemory keeps the node and each user within their limits. It takes only from the user who holds most, so whoever
 // fills the node loses nothing but their own queries.
 func (h *Hub) freeMemory() {
-	// Finding that user takes a pass over all groups, so it is done only when the memory has grown by so much.
-	limits := &h.config.Limits
-	growth := limits.userMemory() / 4
-	h.searchAt = min(h.searchAt, h.Memory()+growth)
-	for h.Memory() > min(limits.NodeBytes, h.searchAt) && len(h.all) > 0 {
+	// Finding that user takes a pass over all groups, so it is done only when users have been charged for so much more.
+	limits, charged := &h.config.Limits, &h.views.Stats.Charged
+	for (h.Memory() > limits.NodeBytes || *charged > h.searchAt) && len(h.all) > 0 {
 		u := slices.MaxFunc(h.all, func(a, b *Group) int { return cmp.Compare(a.user.Memory, b.user.Memory) }).user
 		switch {
 		case h.Memory() > limits.NodeBytes:
@@ -77,7 +75,7 @@ func (h *Hub) freeMemory() {
 		case u.Memory > limits.userMemory():
 			u.shed(u.Memory/4, (*registry.View).Size, errUserMemory)
 		default:
-			h.searchAt = h.Memory() + growth
+			h.searchAt = *charged + int64(limits.userMemory()/16)
 			return
 		}
 	}

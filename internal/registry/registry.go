@@ -67,6 +67,7 @@ type Registry struct {
 type Stats struct {
 	Views, Polled, Hydrating int64 // now
 	Rows, Memory             int64 // that all views hold now, as if no two shared a row
+	Charged                  int64 // the sum of every rise in some user's memory
 
 	Hydrations, HydrationWork int64
 	Rehydrations              int64 // of the hydrations: those of a view that had fallen behind

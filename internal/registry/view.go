@@ -224,11 +224,15 @@ func (v *View) setSize(size int) {
 			v.registry.Stats.Memory += int64(bytes)
 		}
 	}
-	charge(-v.size)
+	before, holder := v.size, v.holder
+	charge(-before)
 	if v.size, v.holder = size, nil; v.state != ended {
 		v.holder = v.subscribers[0].Payer(sched.Opening).Account
 	}
-	charge(size)
+	if charge(size); v.holder != holder {
+		before = 0
+	}
+	v.registry.Stats.Charged += int64(max(size-before, 0))
 }
 
 // account returns who pays for the view's next task: the subscriber that paid last, until that is in debt.

@@ -1,17 +1,15 @@
-//go:build knownbugs
-
 package e2e
 
 import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// One user opens 300 ranges of a paged list, each of 40,000 short rows, and reads nothing from its socket.
+// One user opens 300 ranges of a paged list, each of 40,000 short rows, and reads nothing from its socket. Each core
+// reads one range at a time, so the node has the same number of cores on every machine.
 func TestUnansweredQueriesAreChargedToTheirUser(t *testing.T) {
 	const queries, mostMiB = 300, 4 * 128 // four times the default of budget.user_mib
 	const feed = `{"from": "post", "order": [["id", "asc"]], "limit": 50, "paged": true}`
@@ -19,7 +17,7 @@ func TestUnansweredQueriesAreChargedToTheirUser(t *testing.T) {
 		ddl: `CREATE TABLE post (id int PRIMARY KEY, body text);
 			INSERT INTO post SELECT n, repeat('x', 200) FROM generate_series(1, 200000) n`,
 		config: `{"tables": {"post": {}}, "rules": {"post": {"read": true}}, "queries": {"feed": ` + feed + `}}`,
-	}, devcluster.Options{})
+	}, devcluster.Options{Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=2") }})
 	var all []string
 	for i := range queries { // as the earlier pages of usePages are written
 		all = append(all, fmt.Sprintf(`{"id": %d, "query": {"from": "post", "order": [["id", "asc"]],
@@ -27,9 +25,12 @@ func TestUnansweredQueriesAreChargedToTheirUser(t *testing.T) {
 	}
 	before, peak := w.nodeStatusMiB("RssAnon"), 0
 	w.dial().send(hello(attackerID, `, "queries": [`+strings.Join(all, ",")+`]`))
-	for i := 0; i < 250 && peak-before < 4*mostMiB; i++ {
-		time.Sleep(100 * time.Millisecond)
-		peak = max(peak, w.nodeStatusMiB("RssAnon"))
+	for answered := int64(-1); w.stat("patches") == 0 && peak-before <= mostMiB; {
+		w.until("the node has read more of the ranges", func() bool {
+			peak = max(peak, w.nodeStatusMiB("RssAnon"))
+			return w.stat("hydrations")+w.stat("patches") > answered
+		})
+		answered = w.stat("hydrations")
 	}
 	t.Logf("the node had %d MiB before, and %d at most", before, peak)
 	if peak-before > mostMiB {
