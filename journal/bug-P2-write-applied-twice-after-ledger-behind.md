@@ -7,7 +7,7 @@
 **Fix.** `levada.retire` marks the old id under the client's lock, making a row if there is none, and `levada.advance` then refuses it. If the ledger is not behind after all, the client keeps its id and tries again.
 The client is told only once the mark has come back through the log, so that a second failover cannot take it away. A state that comes with a retired id and has lost nothing is an old backup, and is told `client_expired`.
 
-A node also writes only to the run of Postgres that its copy follows. So an old queue cannot apply a write that was rejected in the lost history either. A request that a mutator's backend already holds still can, until its client returns.
+A node also writes only to the run of Postgres that its copy follows. So an old queue cannot apply a write that was rejected in the lost history either. Nor can a request that a mutator's backend already holds ([W80](bug-W80-a-request-held-across-a-restore.md)).
 
 **Test.** `TestAWriteCannotBeAppliedUnderAnIDThatItsClientHasLeft`, `TestARetiredIDTakesNoMoreWrites`, `TestANodeWritesOnlyInTheHistoryThatItFollows`.
 

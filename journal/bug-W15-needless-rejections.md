@@ -12,7 +12,7 @@
 
 **Tests.** `TestWritesBesideGeneratedColumns`, `TestAnOperationThatATriggerSkipsIsSavedOnlyIfItsRowShowsIt` and `TestAWriteThatMeetsAnotherIsJudgedByTheRowThatThisLeaves`.
 
-**Cost.** In case 3, a constraint that fails is reported as `forbidden`, since the rule has not yet been tested then.
+**Cost.** In case 3, a constraint that fails was reported as `forbidden`, until [K9](bug-K9-a-constraint-was-told-as-forbidden.md) was mended.
 
 **In mutators.** `tx.upsert` on the backend had case 1 too, and failed on a row that exists unless it was given every `NOT NULL` column. `tx.update` had case 2, and threw "no such row".
 The upsert now looks for its row first, and is an `UPDATE` if that is there. The test is packages/server/test/row-operations.test.ts.

@@ -1,12 +1,22 @@
-# W40. A ban, or an update of a shared row, does not stop a write that is under way
+# W40. A ban, or an update of a shared row, did not stop a write that was under way
 
-**This is open.** It is what the fix of [W17](bug-W17-a-write-outlived-its-right.md) leaves.
+**How it showed.** A post had passed its rule, and its commit was slow. Meanwhile its author was banned, or its board was closed. The post was saved after that had committed.
 
-**How it shows.** A post has passed its rule, and its commit is slow. Meanwhile its author is banned, or its board is closed. The post is saved after that has committed.
+**Cause.** The fix of [W17](bug-W17-a-write-outlived-its-right.md) relied on locks alone. A `not exists` has no row to lock, and a row that many users rely on can be locked only against deletion.
 
-**Cause.** A `not exists` has no row to lock. A row that many users rely on is locked only against its deletion, since a shared lock makes writes deadlock whose triggers update it.
-A rule that needs a default or a generated value is tested only in `RETURNING`, where a lock would pass over rows that the statement has changed.
+**Fix.** Each operation notes the columns by which a rule with a subquery has held (`levada.rely`). The write then ends in three steps (internal/write/granted.go).
 
-**What could mend it.** An exclusive lock on shared rows would make all writes under one parent take turns. For `not exists`, the app's own inserts would have to take a lock as well, which needs a trigger on that table.
+1. It judges those rules again, and takes W17's locks.
+2. It runs its deferred triggers and constraints. If an operation changes what some write rule's subquery reads, the write then takes one advisory lock, so of two that ban each other the later sees the earlier.
+3. It judges the rules once more, with a new snapshot, and commits.
 
-**Test.** `TestABanOrAClosedBoardStopsAWriteUnderWay`, which is expected to fail.
+A write that takes away its own right fails that as well: it leaves a team, or its trigger fills a quota that the rule reads. No snapshot shows others' commits without the write's own changes.
+So a write that fails runs again at once, firmly. A real revocation then fails the first check. Otherwise each operation locks all that an `exists` finds against any change, and only each `not exists` is judged again, over others' rows.
+
+**Tests.** e2e/lapsed_test.go. The tests of W17 and W70 are unchanged.
+
+**Cost.** A write under such a rule has three more statements, in the same round trip, and two of them run the rule. One that takes away its own right runs twice. Writes that change what a rule's subquery reads commit one at a time.
+The deferred triggers of such a write now count as one statement, which may take 15 s.
+
+**What was not done.** A revocation by the app can still commit in the microseconds between the last snapshot and the write's commit record. The result is that of the write coming first. Closing that
+needs a lock which the revocation waits for. `FOR SHARE` on a busy board lets overlapping writes put off its update for ever, and a lock on the table of bans stops all writes behind any open transaction or vacuum there.

@@ -1,29 +1,185 @@
 package write
 
 import (
+	"bytes"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
-// whenGranted adds the arm of a CASE for a rule that holds. In an operation's check it also locks the rows that the
-// rule's subqueries have found, so that whoever takes them away waits for the write. If one was taken away meanwhile,
-// the write runs again, since another may have come in its place.
+// A rule with a subquery can stop holding while its write is under way. So each operation notes the rows for which such
+// a rule has held, and the write ends by judging those again, after all else that can take time.
 //
-// No later statement locks, because Postgres passes over a row that the same statement has changed.
+// That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
+// again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
+
+// manner is what an attempt at row operations does differently, because of how earlier ones ended.
+type manner struct {
+	patient  bool // it has failed before
+	firm     bool // a rule did not hold to its end
+	defaults bool // an operation failed before its rule could be tested; see defaults.go
+}
+
+// verdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
+const verdictLapsed = "lapsed"
+
+// grants is what one attempt at a write relies on.
+type grants struct {
+	manner
+	relied  []reliance
+	revokes bool // one of its operations may take away another write's right
+}
+
+// reliance is a condition with a subquery, which must hold to the end for each row that has been noted in a setting.
+type reliance struct {
+	key   string // the same for conditions that are alike
+	rule  *query.Cond
+	table *row.Table
+	op    int // the first that relies on it
+}
+
+func hasSubquery(c *query.Cond) bool { return len(appendTablesRead(nil, c)) > 0 }
+
+// whenGranted adds the arm of a CASE for a rule that holds, and sees to it that the rule holds to the end of the write.
 func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
-	locks := b.checking && len(appendTablesRead(nil, rule)) > 0
 	b.add(" WHEN ")
-	b.locking = locks
-	b.cond(rule, s)
-	b.locking = false
+	switch {
+	case !hasSubquery(rule):
+		b.cond(rule, s)
+	case !b.grants.firm:
+		b.relyOn(rule, s, func() { b.cond(rule, s) })
+	default:
+		b.lockingCond(rule, s)
+		if b.checking { // a row was taken away meanwhile, but another may have come in its place
+			b.add(" THEN ")
+			then()
+			b.add(" WHEN ")
+			then = func() { b.add("'", verdictRaced, "'") }
+		} else { // a lock passes over a row that the same statement has changed
+			b.add(" OR ")
+		}
+		b.cond(rule, s)
+	}
 	b.add(" THEN ")
 	then()
-	if locks {
-		b.add(" WHEN ")
-		b.cond(rule, s)
-		b.add(" THEN '", verdictRaced, "'")
+}
+
+func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
+	b.locking = true
+	b.cond(rule, s)
+	b.locking = false
+}
+
+// relyOn adds the test of a rule, and notes the row if that holds.
+func (b *sqlBuilder) relyOn(rule *query.Cond, s subject, test func()) {
+	var alone sqlBuilder
+	alone.cond(rule, subject{table: s.table, alias: "r"})
+	key := s.table.Name + "\x00" + string(alone.text) + string(bytes.Join(alone.args, []byte{0}))
+	place := slices.IndexFunc(b.grants.relied, func(r reliance) bool { return r.key == key })
+	if place < 0 {
+		place, b.grants.relied = len(b.grants.relied), append(b.grants.relied, reliance{key, rule, s.table, b.op})
 	}
+	b.add("CASE WHEN ")
+	test()
+	b.add(" THEN levada.rely(", b.arg([]byte(strconv.Itoa(place))), ", ", b.packed(s, columnsRead(rule, s.table)), ") END")
+}
+
+func columnsRead(rule *query.Cond, t *row.Table) (columns []int) {
+	for column := range t.Columns {
+		if needs(rule, func(read int) bool { return read == column }) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// packed returns the SQL of a jsonb object with the texts of some of a row's columns.
+func (b *sqlBuilder) packed(s subject, columns []int) string {
+	var pairs []string
+	for _, column := range columns {
+		pairs = append(pairs, b.arg([]byte(s.table.Columns[column].Name))+"::text", s.column(column)+"::text")
+	}
+	return "pg_catalog.jsonb_object(ARRAY[" + strings.Join(pairs, ", ") + "]::text[])"
+}
+
+// fromPacked adds a FROM whose rows are those that a function returns in packed form. The columns that are not among
+// them stay NULL, even in a domain that forbids it.
+func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
+	s, record := subject{table: t, alias: "r", values: make([]string, len(t.Columns))}, "p.packed"
+	for i, c := range t.Columns {
+		if c.Type.Kind == row.JSON { // the record would take its text for a string
+			name := "E'" + strings.NewReplacer(`\`, `\\`, "'", "''").Replace(c.Name) + "'"
+			s.values[i], record = "(p.packed ->> "+name+")::"+c.Type.Name, record+" - "+name
+		}
+	}
+	name := tableName(t)
+	b.add(" FROM ", function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
+	return s
+}
+
+// appendEnd adds the statements that judge the rules again.
+//
+// The rows that grant the write are locked only now, so that a write which waits for its own row holds no other.
+// The deferred triggers and constraints come next, and a revocation of a locked row waits for those. After them
+// nothing is left that takes time, and a last look sees the revocations that no lock keeps out.
+func (g *grants) appendEnd(statements []statement) []statement {
+	if len(g.relied) == 0 {
+		return statements
+	}
+	for place := range g.relied {
+		if !g.firm {
+			statements = append(statements, g.judge(place, true))
+		}
+	}
+	statements = append(statements, statement{
+		sql: "SELECT" + mark + "levada.finish($1)", args: [][]byte{strconv.AppendBool(nil, g.revokes)},
+	})
+	for place := range g.relied {
+		statements = append(statements, g.judge(place, false))
+	}
+	return statements
+}
+
+// judge returns the statement that tests a rule again for each row that was noted.
+func (g *grants) judge(place int, locking bool) statement {
+	r, b := g.relied[place], sqlBuilder{grants: g, locking: locking, othersOnly: g.firm}
+	b.add("SELECT", mark, "levada.expect(CASE")
+	if locking && !g.patient { // whoever has that row may be waiting for one of this write's
+		b.add(" WHEN pg_catalog.set_config('lock_timeout', '50ms', true) IS NULL THEN NULL")
+	}
+	b.add(" WHEN EXISTS (SELECT")
+	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
+	b.add(" WHERE ")
+	b.cond(r.rule, s)
+	b.add(" IS NOT TRUE) THEN '", verdictLapsed, "' ELSE ", sqlOK, " END)")
+	return statement{sql: string(b.text), args: b.args, op: r.op}
+}
+
+// notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.
+func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
+	test := func() {
+		b.add("NOT EXISTS (")
+		b.subquery("", c.Query, s)
+		b.add(")")
+	}
+	switch {
+	case b.locking && b.grants.firm:
+		b.relyOn(c, s, test)
+	case b.othersOnly && s.alias != "r": // under another not exists, where the write's own deletes would count
+		b.add("false")
+	default:
+		test()
+	}
+}
+
+// revokes reports whether an operation may make another write's rule fail, in a way that no lock of that write's prevents.
+func (p *policy) revokes(o *operation) bool {
+	return p.lookups.Absent[o.table.ID] || slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
+		return slices.Contains(o.changed, column) || o.regenerates(column)
+	})
 }
 
 // lockingSubquery adds a SELECT that locks the rows which meet a subquery. Postgres cannot turn a subquery that locks into
@@ -31,22 +187,22 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 func (b *sqlBuilder) lockingSubquery(q *query.Query, parent subject) {
 	if len(appendTablesRead(nil, q.Where)) == 0 {
 		b.subquery("", q, parent)
-		b.add(grantLock(q.Where))
+		b.add(b.grantLock(q.Where))
 		return
 	}
 	b.add("SELECT FROM (")
 	found := b.subquery(" *", q, parent)
-	b.add(" OFFSET 0", grantLock(q.Where), ") ", found.alias, " WHERE ") // the offset keeps the steps apart
+	b.add(" OFFSET 0", b.grantLock(q.Where), ") ", found.alias, " WHERE ") // the offset keeps the steps apart
 	b.cond(q.Where, found)
 }
 
 // grantLock returns the lock for a row that meets a subquery's condition. A row that names the user, as a membership
-// does, is kept from any change. Many users may rely on any other, which is only kept from being deleted.
+// does, is kept from any change. Many users may rely on any other, which only a firm write keeps from more than deletion.
 //
 // FOR SHARE would do for neither. Writes whose triggers count in that row would deadlock, and a user's overlapping
 // writes could keep a revocation waiting for ever.
-func grantLock(where *query.Cond) string {
-	if namesUser(where) {
+func (b *sqlBuilder) grantLock(where *query.Cond) string {
+	if b.grants.firm || namesUser(where) {
 		return " FOR NO KEY UPDATE"
 	}
 	return " FOR KEY SHARE"

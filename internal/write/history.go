@@ -19,7 +19,7 @@ import (
 // repeating or stranding a write:
 //
 //   - A node writes only in the history that its copy follows. If delivered commits were lost, it gets there only with
-//     a new copy, and has then closed its sockets and dropped their writes.
+//     a new copy, and has then closed its sockets and dropped their writes. A mutator's ticket names that history.
 //   - A write that was committed and lost before it was delivered is asked of its client again.
 //   - A client whose settled writes were lost goes on under a new id only once the old id is retired.
 

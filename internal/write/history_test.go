@@ -2,6 +2,8 @@ package write
 
 import (
 	"errors"
+	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,5 +74,27 @@ func TestOnlyASocketWhoseWriteWasLostIsClosed(t *testing.T) {
 	}
 	if queues, _ := w.finished.outside(real); len(queues) > 0 {
 		t.Error("Postgres would be asked again")
+	}
+}
+
+// The backend's request stands for one from before a restore, whose write may have been rejected in the history that was lost.
+func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
+	f := newFixture(t)
+	now, err := strconv.ParseUint(f.value("SELECT "+upstream.HistorySQL), 10, 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var history atomic.Uint64
+	history.Store(now - 1)
+	var requests atomic.Int64
+	w := f.backendOf(Config{History: history.Load}, 0, func(http.ResponseWriter, mutatorRequest) bool {
+		history.Store(now) // the node follows while the backend holds the request
+		requests.Add(1)
+		return false
+	})
+	f.settle(w, "c", time.Now(), &protocol.Write{ID: 1, Mutator: "sql"})
+	f.want(ledgered, "1 []")
+	if requests.Load() < 2 {
+		t.Error("the write was saved by a request from another history")
 	}
 }

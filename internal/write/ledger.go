@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -66,6 +67,7 @@ func Install(ctx context.Context, url string) error {
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
 		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
+		"{{history}}", upstream.HistorySQL,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
@@ -104,6 +106,8 @@ type ticket struct {
 	id, settled uint64
 	origin      string // empty, or as protocol.Write has it
 	applied     []byte // names the configuration by which the write is judged; nil for a mutator
+	manner             // in which its row operations are judged
+	history     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
 
 	owner    string // names the client's user
 	mostRows int    // that the owner may have in the ledger
@@ -125,7 +129,11 @@ func (t ticket) String() string {
 	if t.origin != "" {
 		whose += "/" + t.origin
 	}
-	return fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.id, t.settled, t.issued.Unix(), t.mostRows, whose, t.client)
+	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.id, t.settled, t.issued.Unix(), t.mostRows, whose, t.client)
+	if t.history == 0 {
+		return text
+	}
+	return fmt.Sprintf("%d@%s", t.history, text)
 }
 
 func (t ticket) arguments(rejection []byte) [][]byte {

@@ -241,6 +241,78 @@ BEGIN
           levada.expect(CASE WHEN bytes > {{most_written}} THEN 'too_large' ELSE 'ok' END);
 END $$;
 
+-- rely notes, until the transaction ends, a row for which the write's nth rule has held. relied returns those rows.
+CREATE OR REPLACE FUNCTION levada.rely(n text, packed jsonb) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  noted CONSTANT text := coalesce(current_setting('levada.relied_' || n, true), '');
+  line  CONSTANT text := E'\n' || packed::text;
+BEGIN
+  IF strpos(noted, line) = 0 THEN
+    PERFORM set_config('levada.relied_' || n, noted || line, true);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION levada.relied(n text) RETURNS SETOF jsonb
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT line::jsonb FROM string_to_table(current_setting('levada.relied_' || n, true), E'\n') line WHERE line <> '';
+END $$;
+
+-- finish does now what the commit would do. Writes that may take away each other's rights then commit one at a time, so
+-- that the later one sees the earlier. The key spells "levafin". It keeps its caller's search path, for the triggers.
+CREATE OR REPLACE FUNCTION levada.finish(revokes boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL lock_timeout TO DEFAULT;
+  SET CONSTRAINTS ALL IMMEDIATE;
+  IF revokes THEN
+    PERFORM pg_catalog.pg_advisory_xact_lock(x'6c65766166696e'::bigint);
+  END IF;
+END $$;
+
+-- own says whether this transaction wrote a row that it can see. Only then can that row's writer still be in progress.
+CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
+  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) = 'in progress' ELSE false END;
+
+-- with_defaults adds to the texts of a new row's given columns those that Postgres would make for the wanted ones.
+-- It returns no row if one of those fails, or if a trigger may make others.
+CREATE OR REPLACE FUNCTION levada.with_defaults(
+  target regclass, packed jsonb, wanted text[], despite_triggers boolean, apps_path text)
+RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  missing record;
+  known   text;
+  made    text;
+BEGIN
+  IF NOT despite_triggers AND EXISTS (
+    SELECT FROM pg_catalog.pg_trigger WHERE tgtype & 7 = 7 AND tgenabled <> 'D' -- BEFORE INSERT FOR EACH ROW
+      AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))))
+  THEN
+    RETURN;
+  END IF;
+  FOR missing IN
+    SELECT attname, format_type(atttypid, atttypmod) AS type, coalesce(
+      pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0),
+      CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(target::text, attname)) END, 'NULL') AS source
+    FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+      LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid = target AND attname = ANY(wanted) AND NOT packed ? attname ORDER BY attgenerated <> ''
+  LOOP
+    SELECT string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s AS %1$I', attname, format_type(atttypid, atttypmod)), ', ') INTO known
+    FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY(wanted) AND packed ? attname;
+    PERFORM set_config('search_path', 'pg_catalog, ' || coalesce(nullif(apps_path, ''), 'pg_temp'), true);
+    EXECUTE pg_catalog.format('SELECT (%s)::%s::text FROM (SELECT %s) known', missing.source, missing.type, known)
+    INTO made USING packed;
+    SET LOCAL search_path = pg_catalog, pg_temp;
+    packed := packed || jsonb_build_object(missing.attname, made);
+  END LOOP;
+  RETURN NEXT packed;
+EXCEPTION WHEN OTHERS THEN
+  RETURN;
+END $$;
+
 -- note_id keeps, until the transaction ends, the id that Postgres made in place of a temporary one.
 CREATE OR REPLACE FUNCTION levada.note_id(temporary text, id bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -269,7 +341,7 @@ END $$;
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(ticket, '^(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
+  parts CONSTANT text[] := regexp_match(ticket, '^(?:\d+@)?(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -295,6 +367,10 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
+  -- A request that was held across a restart may be of a write whose outcome a restore has taken back.
+  IF substring(ticket FROM '^(\d+)@')::bigint <> {{history}} THEN
+    RETURN false;
+  END IF;
   IF 'ok' <> levada.advance_from(
     parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
   THEN

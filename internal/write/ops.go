@@ -60,6 +60,9 @@ type operation struct {
 	bounds *deleteBounds // of a delete that has no rule of its own
 	// readFixed is read, and that the user may read the fixed columns, which a rule of their own may hide.
 	readFixed *query.Cond
+	relies    *grants // of the whole write
+	// givable says that the client could itself have given each column that it left out and that fresh reads.
+	givable bool
 
 	changed  []int           // the given columns that an update sets
 	fixed    []int           // those outside the key that it may not change, which must be given as they are
@@ -82,6 +85,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	var size expansion
 	var ids temporaryIDs
 	var last *operation
+	grants := &grants{manner: t.manner}
 	for i, op := range ops {
 		o, rejection := p.parse(i+1, op, &size)
 		if rejection == nil {
@@ -93,6 +97,8 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 		if rejection != nil {
 			return nil, rejection
 		}
+		o.givable = t.defaults && p.givable(o)
+		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
 		if last == nil || last.table != o.table || last.verb != o.verb {
 			statements = append(statements, o.enter())
 		}
@@ -101,7 +107,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))
 	}
-	return statements, nil
+	return grants.appendEnd(statements), nil
 }
 
 func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation, *protocol.Error) {
@@ -218,7 +224,7 @@ type opBuilder struct {
 
 func (o *operation) newBuilder() *opBuilder {
 	return &opBuilder{
-		sqlBuilder: sqlBuilder{text: make([]byte, 0, 1024), args: make([][]byte, 0, len(o.columns)+4)},
+		sqlBuilder: sqlBuilder{text: make([]byte, 0, 1024), args: make([][]byte, 0, len(o.columns)+4), grants: o.relies, op: o.number},
 		operation:  o, name: tableName(o.table), row: subject{table: o.table, alias: "r"},
 		given: make([]string, len(o.table.Columns)),
 	}
@@ -339,7 +345,7 @@ func (b *opBuilder) checkFresh(unwanted *protocol.Error) {
 	case unwanted != nil:
 		b.add("'forbidden'")
 	default:
-		b.add("'unchecked'")
+		b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, b.givable)
 	}
 }
 
@@ -388,7 +394,7 @@ func (b *opBuilder) checkChange() {
 	}
 	after := b.stored.After
 	if needs(after, b.regenerates) {
-		b.add("'unchecked'")
+		b.checkOnceMade(after, b.changed, func(column int) bool { return !b.regenerates(column) }, true)
 	} else if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
 		b.verdict(after, b.proposed(after, b.changed), sqlOK)
 	} else {

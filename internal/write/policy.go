@@ -15,6 +15,7 @@ import (
 type policy struct {
 	of, schema *row.Schema
 	rules      *query.Rules
+	lookups    query.Lookups
 	deletable  []byte // as in deleteBounds
 }
 
@@ -27,7 +28,7 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 	}
 	p := &policy{of: schema, schema: schema.Backfilled()}
 	p.rules, _ = query.RulesOf(p.schema) // the engine tells the operator of any that do not fit
-	p.deletable = deletableTables(p.schema, p.rules)
+	p.deletable, p.lookups = deletableTables(p.schema, p.rules), p.rules.Writes.Lookups()
 	w.policy.Store(p)
 	return p, nil
 }

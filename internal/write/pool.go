@@ -60,6 +60,7 @@ type attempt struct {
 	schema     *row.Schema  // that they were made for, if they name the app's tables
 	patient    bool         // it has failed before, or nobody waits for it
 	user       string       // whose it is, if it is a client's
+	history    uint64       // if set, the only run of Postgres in which it means anything
 	silences   int          // how often it has been cut off as silent
 	admit      func() error // if set, may turn it away when it has its turn
 }
@@ -154,6 +155,9 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 		return result{err: err, failed: -1}
 	}
 	defer p.give(c)
+	if a.history != 0 && a.history != c.history {
+		return result{err: errOtherHistory, failed: -1}
+	}
 	r := p.fly(c, a)
 	if refused, ok := errors.AsType[*pgconn.PgError](r.err); r.err != nil && (!ok || spoilsConnection(refused)) {
 		c.close()

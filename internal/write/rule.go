@@ -15,7 +15,12 @@ type sqlBuilder struct {
 	text    []byte
 	args    [][]byte
 	aliases int
-	locking bool // the subqueries lock the rows that they find; see granted.go
+
+	// These are for granted.go.
+	grants     *grants
+	op         int  // the operation's number
+	locking    bool // the subqueries lock the rows that they find
+	othersOnly bool // the subqueries pass over the rows that this transaction has written
 }
 
 // subject is the row that a condition tests: a stored row, new values, or the one overlaid with the other.
@@ -127,7 +132,7 @@ var operators = map[query.Op]string{
 	query.NotEqual: " <> ", query.Less: " < ", query.LessEqual: " <= ", query.Greater: " > ", query.GreaterEqual: " >= ",
 	query.Like: " LIKE ", query.NotLike: " NOT LIKE ", query.ILike: " ILIKE ", query.NotILike: " NOT ILIKE ",
 	query.IsNull: " IS NULL", query.NotNull: " IS NOT NULL", query.And: " AND ", query.Or: " OR ",
-	query.Exists: "EXISTS", query.NotExists: "NOT EXISTS", query.True: "true", query.False: "false",
+	query.True: "true", query.False: "false",
 }
 
 // cond adds a condition that is true when c holds, and otherwise false or NULL. So it must never be negated.
@@ -143,9 +148,11 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 			}
 			b.cond(part, s)
 		}
-	case query.Exists, query.NotExists:
-		b.add(operators[c.Op], " (")
-		if b.locking && c.Op == query.Exists {
+	case query.NotExists:
+		b.notExists(c, s)
+	case query.Exists:
+		b.add("EXISTS (")
+		if b.locking {
 			b.lockingSubquery(c.Query, s)
 		} else {
 			b.subquery("", c.Query, s)
@@ -203,6 +210,9 @@ func (b *sqlBuilder) subquery(columns string, q *query.Query, parent subject) su
 			return "(SELECT " + parent.column(join.Parent) + ` COLLATE "default")` // yields to the child's collation
 		})
 		b.add(" AND ")
+	}
+	if b.othersOnly {
+		b.add("NOT levada.own(", child.alias, ".xmin) AND ")
 	}
 	b.cond(q.Where, child)
 	return child

@@ -118,6 +118,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if schema != nil && p.write.Mutator == "" {
 			t.applied = []byte(schema.Applied)
 		}
+		if p.write.Mutator != "" {
+			t.history = w.pool.history()
+		}
 		o := outcome{rejection: failed.verdict}
 		if o.rejection == nil {
 			o = w.try(ctx, t, p, schema, patient)
@@ -199,15 +202,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	if err != nil {
 		return outcome{retry: err}
 	}
-	statements, rejection := policy.compile(t, p.write, p.claims)
-	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
-	if rejection == nil {
-		r := w.runPaced(ctx, t, attempt{
-			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
-		})
-		o = judge(statements, r)
-		misfit = o.rejection != nil && misfits(r.err)
-	}
+	o, misfit := w.runOps(ctx, t, p, policy, patient)
 	if misfit {
 		if err := w.confirm(ctx, p, policy); err != nil {
 			return outcome{retry: err}
@@ -216,12 +211,33 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	return o
 }
 
+// runOps runs a write's row operations, and again at once if another manner would tell more.
+func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
+	for t.patient = patient; ; {
+		statements, rejection := policy.compile(t, p.write, p.claims)
+		if rejection != nil {
+			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
+		}
+		r := w.runPaced(ctx, t, attempt{
+			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
+		})
+		switch o = judge(statements, r); {
+		case o.retry == errLapsed && !t.firm:
+			t.firm = true
+		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
+			t.defaults = true
+		default:
+			return o, o.rejection != nil && misfits(r.err)
+		}
+	}
+}
+
 // reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
 func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
 	if err := w.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
 	}
-	a.statements = []statement{t.reject(why)}
+	a.statements, a.history = []statement{t.reject(why)}, t.history
 	r := w.pool.run(ctx, a)
 	if untranslatable(r.err) {
 		a.statements = []statement{t.reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message)))}

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -12,6 +10,7 @@ import (
 
 // Another transaction has changed a post, and goes on to count that in the post's board, as a trigger would.
 func TestAWriteThatWaitsForItsRowKeepsNobodyFromItsParent(t *testing.T) {
+	t.Parallel()
 	w := start(t, app{`
 		CREATE TABLE board (id int PRIMARY KEY, owner int, edits int); INSERT INTO board VALUES (1, 1, 0);
 		CREATE TABLE post (id int PRIMARY KEY, board int, n int); INSERT INTO post VALUES (1, 1, 0)`,

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	unbanned  = `{"not": {"exists": {"from": "ban", "on": {}, "where": ["person", "=", {"auth": "sub"}]}}}`
+	openBoard = `{"exists": {"from": "board", "on": {"id": "board"}, "where": {"and": [["open", "=", true], ["posts", "<", 3]]}}}`
+)
+
+// While the advisory lock 1 is taken, every commit of a post or of a client's ban waits. A post with the text 'count' counts
+// itself on its board, which takes three.
+var boards = app{`
+	CREATE TABLE board (id int PRIMARY KEY, open bool, posts int DEFAULT 0);
+	INSERT INTO board SELECT n, true FROM generate_series(1, 50) n;
+	CREATE DOMAIN needed AS text NOT NULL;
+	CREATE TABLE ban (person int PRIMARY KEY);
+	CREATE TABLE post (id int PRIMARY KEY, board int DEFAULT 1, text needed DEFAULT '', tags text[], meta jsonb);
+	CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS
+		$$ BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END $$;
+	CREATE CONSTRAINT TRIGGER gate AFTER INSERT OR UPDATE OR DELETE ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION gate();
+	CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON ban INITIALLY DEFERRED FOR EACH ROW
+		WHEN (current_setting('application_name') = 'levada-write') EXECUTE FUNCTION gate();
+	CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS
+		$$ BEGIN UPDATE board SET posts = posts + 1 WHERE id = NEW.board; RETURN NULL; END $$;
+	CREATE TRIGGER tally AFTER INSERT ON post FOR EACH ROW WHEN (NEW.text = 'count') EXECUTE FUNCTION tally()`,
+	`{"tables": {"board": {}, "ban": {}, "post": {}}, "rules": {
+		"ban": {"write": ` + unbanned + `, "insert": {"columns": "all"}, "update": false},
+		"post": {"insert": {"columns": "all"}, "update": {"columns": "all"}, "delete": {"and": [` + openBoard + `, ` + unbanned + `]},
+			"write": {"and": [` + openBoard + `, ` + unbanned + `,
+				{"or": [["tags", "is", null], ["tags", "contains", ["a b"]]]}, {"or": [["meta", "is", null], ["meta", "contains", [1]]]}]}}}}`,
+}
+
+// atGate runs during once the commits of so many writes wait, and then lets them go on.
+func (w *world) atGate(writes string, begin, during func()) {
+	gate := pgtest.Connect(w, w.Upstream)
+	defer gate.Close(w.ctx())
+	_, err := gate.Exec(w.ctx(), "SELECT pg_advisory_lock(1)")
+	w.must(err)
+	begin()
+	w.until("the commits wait", func() bool {
+		return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") == writes
+	})
+	during()
+}
+
+func TestABanOrAClosedBoardStopsAWriteUnderWay(t *testing.T) {
+	t.Parallel()
+	w := start(t, boards, devcluster.Options{})
+	w.exec("INSERT INTO post VALUES (1, 1)")
+	u := w.connect(1, client.Options{})
+	for _, revoke := range []string{"INSERT INTO ban VALUES (1)", "UPDATE board SET open = false WHERE id = 1"} {
+		for _, op := range []client.Op{
+			client.Insert("post", client.Values{"id": 2, "board": 1, "tags": []string{"a b"}, "meta": []int{1}}),
+			client.Insert("post", client.Values{"id": 2}),
+			client.Upsert("post", client.Values{"id": 1, "text": "new"}),
+			client.Update("post", client.Values{"id": 1, "board": 2}),
+			client.Delete("post", client.Values{"id": 1}),
+		} {
+			var write *client.Write
+			w.atGate("1", func() { write = u.write(op) }, func() { w.exec(revoke) })
+			if err := write.Wait(w.ctx()); err == nil || codeOf(err) != protocol.Forbidden && codeOf(err) != protocol.NotFound {
+				t.Fatalf("after %s had committed, %+v gave %v", revoke, op, err)
+			}
+			w.exec("DELETE FROM ban; UPDATE board SET open = true")
+		}
+	}
+	u.save(client.Insert("post", client.Values{"id": 2, "tags": []string{"a b"}, "meta": []int{1}}))
+}
+
+func TestAWriteMayTakeAwayItsOwnRightButOthersStillStopIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, boards, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	counted := func(id int) client.Op { return client.Insert("post", client.Values{"id": id, "text": "count"}) }
+	u.save(counted(1), counted(2), counted(3))
+	u.refuse(protocol.Forbidden, "", counted(4))
+
+	w.exec("UPDATE board SET posts = 2")
+	var write *client.Write
+	w.atGate("1", func() { write = u.write(counted(4)) }, func() { w.exec("INSERT INTO ban VALUES (1)") })
+	if err := write.Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+		t.Errorf("a board's last post gave %v after a ban", err)
+	}
+}
+
+func TestOfTwoUsersWhoBanEachOtherOneSucceeds(t *testing.T) {
+	t.Parallel()
+	w := start(t, boards, devcluster.Options{})
+	one, two := w.connect(1, client.Options{}), w.connect(2, client.Options{})
+	for range 40 {
+		var a, b *client.Write
+		w.atGate("2", func() {
+			a, b = one.write(client.Insert("ban", client.Values{"person": 2})), two.write(client.Insert("ban", client.Values{"person": 1}))
+		}, func() {})
+		if a, b := a.Wait(w.ctx()), b.Wait(w.ctx()); (a == nil) == (b == nil) {
+			t.Fatalf("the two bans gave %v and %v", a, b)
+		}
+		w.exec("DELETE FROM ban")
+	}
+}
