@@ -16,5 +16,5 @@ that nobody awaited, or if such a helper threw an error of its own. Only JavaScr
 The handler now marks the promises that a mutator makes (`trace.ts`), and an unhandled rejection of one of them rejects the write. Any other is left to the app's listeners, or handed back to Node.
 That costs an async hook in the backend's process, which adds about 2 µs to each `await` while any mutator runs or hangs.
 
-**What is left.** A helper that is waiting for a timer or another service when the mutator returns is not waited for, since a mutator may also start work that is meant to outlive it. If it uses `tx` later, that throws. That is the open bug W62.
+**A helper that is still waiting** for a timer or another service is [W62](bug-W62-a-helper-was-left-out-of-its-write.md).
 Following a mutator needs Node's hooks ([W60](bug-W60-handler-needs-node.md)), and was mended in [W61](bug-W61-watching-disturbs-the-apps-rejections.md).

@@ -9,6 +9,13 @@ export class RetryLater extends Error {
 /** The mutator ran out of time. */
 export class TookTooLong extends RetryLater {}
 
+/** A helper that the mutator did not await has outlasted the wait for it, and may yet have used `tx`. */
+export class LeftRunning extends TypeError {
+  constructor() {
+    super("the mutator left work running: await it, or begin it with setTimeout(work).unref() if it does not use tx");
+  }
+}
+
 interface PostgresError extends Error {
   readonly code: string;
   readonly severity: string;
@@ -24,6 +31,8 @@ function isPostgresError(error: unknown): error is PostgresError {
 export function isConflict(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
+
+export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 
 /**
  * Postgres may end a statement or a transaction just before the handler's own timer rings. Prisma has a timer too, for

@@ -1,8 +1,8 @@
 /** The backend's half of the contract in docs/writes.md. */
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
-import { explain, explainClaim, isConflict, isRefusal, isTimeout } from "./failure.ts";
-import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
+import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
+import { LeftRunning, RetryLater, statusOf, TookTooLong } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
@@ -25,8 +25,9 @@ type Verdict = { outcome: "done" } | { outcome: "rejected"; message: string; err
 
 const defaultIsolation = "repeatable read";
 
-/** Beyond these the node tries again, which frees the connection meanwhile. */
-const mostAttempts = 5;
+/** A mutator that has lost so many conflicts, or has lost them for so long, locks its tables. */
+const mostConflicts = 5;
+const longestConflictsMs = 2000;
 
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
@@ -111,43 +112,89 @@ async function inSession<T>(
   }
 }
 
+/** How one run of a mutator differs from the usual. */
+interface Plan {
+  /** It only finds out which tables the mutator changes or locks rows of, and is rolled back. No conflict stops it. */
+  readonly rehearsal?: boolean;
+  /** These are locked before the snapshot is taken, so that nobody can change them after it. */
+  readonly tables?: string | undefined;
+}
+
+/** A conflict that is left at the end goes to the node, which tries again and frees the connection meanwhile. */
 async function decide<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
   restartClock: () => void,
 ): Promise<Verdict> {
-  for (let attempts = 1; ; attempts++) {
+  let plan: Plan = {};
+  let began: number | undefined;
+  let leftRunning = false;
+  for (let conflicts = 0; ;) {
     try {
-      const encoding = await claim(options, call, session);
+      const encoding = await claim(options, call, session, plan);
       if (encoding === undefined) return { outcome: "done" };
-      if (attempts === 1) restartClock();
-      return await attempt(options, call, session, encoding);
+      restartClock();
+      began ??= Date.now();
+      if (plan.rehearsal) {
+        plan = { tables: await rehearse(options, call, session) };
+        continue;
+      }
+      const verdict = await attempt(options, call, session, encoding);
+      // A loop that the app begins at its first use is not begun again.
+      if (leftRunning || verdict.outcome === "done" || !(verdict.error instanceof LeftRunning)) return verdict;
+      leftRunning = true;
     } catch (error) {
-      if (!isConflict(error) || attempts === mostAttempts) throw error;
+      if (!isConflict(error) || "tables" in plan || plan.rehearsal) throw error;
       await session.query("ROLLBACK");
       session.trouble = undefined;
+      const losesAlways = ++conflicts === mostConflicts || Date.now() - (began ?? Infinity) > longestConflictsMs;
+      if (losesAlways && (isDeadlock(error) || options.isolation === "read committed")) throw error;
+      plan = { rehearsal: losesAlways };
     }
   }
 }
 
+const touchedTables = `SELECT string_agg(DISTINCT 'ONLY ' || relation::regclass::text, ', ') AS tables
+  FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class c ON c.oid = relation
+  WHERE pid = pg_backend_pid() AND mode IN ('RowShareLock', 'RowExclusiveLock') AND relkind = 'r' AND relpersistence <> 't'
+    AND relnamespace NOT IN ('levada'::regnamespace, 'pg_catalog'::regnamespace)
+    AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(relation, 'UPDATE, DELETE, TRUNCATE')`;
+
+/** Returns the list of tables to lock. A failure at this weaker isolation says nothing of the write. */
+async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+  await runMutator(options, call, session).catch(() => {});
+  if (session.trouble) throw session.trouble;
+  const found = session.lastError ? undefined : await session.query(touchedTables);
+  await session.query("ROLLBACK");
+  return (found?.rows[0]?.tables ?? undefined) as string | undefined;
+}
+
+async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+  if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
+  const tx = new PostgresTransaction(options.schema, session, call.claims, options.isolation ?? defaultIsolation);
+  return tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never), timeoutOf(options));
+}
+
 /** Begins the transaction, and returns the database's encoding. Returns nothing, and ends it, if the write is not the next. */
-async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
+  const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
+  const locks = plan.tables ? `; SET LOCAL lock_timeout = ${lockTimeout}; LOCK ${plan.tables} IN EXCLUSIVE MODE` : "";
   session.claimed = false;
   // Postgres keeps the time too, in case this process freezes.
   await session.query(
-    `BEGIN ISOLATION LEVEL ${options.isolation ?? defaultIsolation};
+    `BEGIN ISOLATION LEVEL ${plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation)};
      SET LOCAL statement_timeout = ${timeout};
      SET LOCAL idle_in_transaction_session_timeout = ${timeout};
      SET LOCAL levada.timeout_ms = ${timeout};
-     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on`,
+     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${locks}`,
   );
   const { rows } = await session
     .query(
       `SELECT current_setting('server_encoding') AS encoding, set_config('lock_timeout', $2::text, true)
        WHERE levada.claim($1::text)`,
-      [call.ticket, String(Math.min(lockTimeoutMs, Math.ceil(timeout / 2)))],
+      [call.ticket, String(lockTimeout)],
     )
     .catch(explainClaim);
   session.claimed = rows.length > 0;
@@ -167,9 +214,7 @@ async function attempt<S extends Schema>(
   encoding: string,
 ): Promise<Verdict> {
   try {
-    if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-    const tx = new PostgresTransaction(options.schema, session, call.claims, options.isolation ?? defaultIsolation);
-    const result = await tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never));
+    const result = await runMutator(options, call, session);
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;

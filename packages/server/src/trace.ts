@@ -6,6 +6,7 @@
  * Only Node can tell. Nothing of it is imported, so that the handler also loads elsewhere, where it goes by the order alone.
  */
 import type * as AsyncHooks from "node:async_hooks";
+import type { Helpers, Timer } from "./helpers.ts";
 
 /** What is known of the code that made a promise, a timer or a request, and so of the code that runs when that ends. */
 interface Mark {
@@ -39,17 +40,21 @@ class Watcher {
   constructor(node: typeof AsyncHooks) {
     this.#node = node;
     this.#hook = node.createHook({
-      init: (_id, type, _trigger, resource) => {
+      init: (id, type, trigger, resource) => {
         const trace = this.mark?.trace;
         if (!trace?.active || servesOthers(type, resource)) return;
         this.#marks.set(resource, { trace, savepoint: trace.savepoint });
+        const parent = trigger === node.executionAsyncId() ? undefined : trigger;
+        if (type === "PROMISE") trace.helpers?.notePromise(id, parent, resource as Promise<unknown>);
+        if (type === "Timeout") trace.helpers?.noteTimer(resource as Timer);
       },
     });
   }
 
-  /** That of the running code. */
+  /** That of the running code. What a timer begins after its `unref` is meant to outlive the mutator. */
   get mark(): Mark | undefined {
-    return this.#marks.get(this.#node.executionAsyncResource());
+    const resource = this.#node.executionAsyncResource();
+    return "_idleTimeout" in resource && !(resource as Timer).hasRef() ? undefined : this.#marks.get(resource);
   }
 
   async follow<T>(trace: Trace, work: () => Promise<T>): Promise<T> {
@@ -110,6 +115,8 @@ const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for(
 /** One run of one mutator. */
 export class Trace {
   active = false;
+  /** Is told of each promise and timer that the mutator makes. */
+  helpers: Helpers | undefined;
   /** The mutator's promises that have failed and have no handler, with their errors. */
   readonly unhandled = new Map<Promise<unknown>, unknown>();
   /** The savepoint that the operation which has just ended had waited for, while the code that awaited it runs. */
@@ -121,6 +128,7 @@ export class Trace {
       return await (watcher ? watcher.follow(this, work) : work());
     } finally {
       this.active = false;
+      this.helpers = undefined;
     }
   }
 

@@ -2,6 +2,8 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
+import { LeftRunning } from "./failure.ts";
+import { Helpers, now, pause } from "./helpers.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
@@ -198,18 +200,26 @@ export class PostgresTransaction implements Transaction<Schema> {
     return operation;
   }
 
-  /** Runs a mutator, and then waits for any operations that it did not wait for. Returns the result for `levada.report`, if any. */
-  run(mutator: () => unknown): Promise<string | undefined> {
-    return this.#trace.run(() => this.#run(mutator));
+  /**
+   * Runs a mutator, and then waits for any operations and helpers that it did not wait for. Helpers get half of the time
+   * that is left. Returns the result for `levada.report`, if any.
+   */
+  run(mutator: () => unknown, timeoutMs: number): Promise<string | undefined> {
+    return this.#trace.run(() => this.#run(mutator, now() + timeoutMs));
   }
 
-  async #run(mutator: () => unknown): Promise<string | undefined> {
+  async #run(mutator: () => unknown, end: number): Promise<string | undefined> {
     try {
+      const helpers = (this.#trace.helpers = new Helpers());
       const value = await mutator();
-      do {
-        await Promise.all(this.#running);
-        await nextTurn(); // a library may begin a statement a little after its call
-      } while (this.#running.size > 0);
+      for (const deadline = (now() + end) / 2; ; await pause()) {
+        do {
+          await this.#queue;
+          await nextTurn(); // a library may begin a statement a little after its call
+        } while (this.#running.size > 0);
+        if (this.#trace.unhandled.size > 0 || this.#doom || this.#open.size > 0 || !helpers.busy) break;
+        if (now() > deadline) throw new LeftRunning();
+      }
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;

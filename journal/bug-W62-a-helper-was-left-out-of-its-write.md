@@ -1,0 +1,20 @@
+# W62. A helper that still waited for a timer or a service was left out of its write
+
+**How it showed.** A mutator called an async helper without `await`. The helper slept, or called a service, and then used `tx`. By then the write had been reported saved.
+
+**Cause.** The handler waited only for statements that had been asked for.
+
+**Fix.** It now waits for helpers too (packages/server/src/helpers.ts). A helper is a pending promise that the app's own code made during the mutator, and on which nothing waits. The stack at a promise's making tells whose it is,
+and whether it only follows the loser of a race. The app's bare timers of up to a second are waited for as well. Helpers get half of the time that is left. If one outlasts that, the mutator runs once more,
+since it may have begun a loop that only the first caller begins. The second time, the write is rejected, and `onError` is told the fix.
+
+**What lost.** Waiting for live timers and sockets. A request on a kept-alive connection makes none, and a pool's idle timer or a race's timeout would hold up ordinary mutators for many seconds.
+
+**Test.** packages/server/test/helpers.test.ts.
+
+**Cost.** A stack trace for each promise that a mutator makes. Work that was begun and forgotten on purpose now delays the commit, and rejects the write if it takes over 10 s, unless it is begun from a timer after `unref`.
+In a bundled backend, a library's code counts as the app's.
+
+**What is left, and why it stays open.** A mutator may hand a plain callback to an emitter, or to a timer that is far off. One such callback will use `tx`, and another will only log or abort a request. Until it runs, the two mutators have made the same
+calls, and it may never run. To wait for it or to reject would refuse every mutator that adds a listener or sets a timeout. Outside Node the same holds for all helpers, since nothing shows their promises. The late use of `tx` throws.
+packages/server/test/w62.known.ts shows this.
