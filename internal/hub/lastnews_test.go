@@ -73,3 +73,27 @@ func TestAGroupMovesThoughItsOldViewNeverCatchesUp(t *testing.T) {
 	n.wait(1100 * time.Millisecond)
 	n.expect("it is current, and its refusals", []any{d.isCurrent(), n.Stats.Refusals}, []any{true, 0})
 }
+
+// The patch that brings the news from before the change also ends an earlier query. The other's list is too long for the
+// replica's directory, so the patch has to look in the list itself whether the client had the new row.
+func TestAHeldGroupGetsANewRowInThePatchThatEndsAnotherQuery(t *testing.T) {
+	const long = 600
+	n := newNode(t, roomForLongLists)
+	n.insert("notice", long, func(i int) []int { return []int{-1 - i, 7} })
+	d := n.connect(1)
+	first := d.open(valued, 7)
+	d.open(valued, 7)
+	n.wait(time.Second)
+	d.close(first)
+	d.busy = true
+	n.commit(n.op(row.Insert, "notice", 0, 7))
+	n.wait(n.config.Grace)
+	n.stuck = hydrations
+	n.migrate(tighten)
+	d.busy = false
+	n.wait(time.Second)
+	n.expect("patches with such news, and rows", []any{n.Stats.LastNews, d.rows()}, []int{1, long + 1})
+	n.unstick()
+	n.wait(time.Minute)
+	n.expect("rows once it has moved", d.rows(), long+1)
+}

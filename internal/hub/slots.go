@@ -176,6 +176,7 @@ func (ss *slots) replace(i int, set *rows.Set, sets *group.Sets) {
 // only the group's own task writes to that list.
 func (ss *slots) lend(sets *group.Sets) {
 	sets.After = ss.sent
+	slices.SortFunc(sets.Replaced, func(a, b group.Replaced) int { return a.Place - b.Place }) // they may come from several passes
 	n := len(ss.ids)
 	for n > 0 && ss.ids[n-1] == 0 && ss.isFree(n-1) {
 		n--
