@@ -30,17 +30,24 @@ func (h *heard) add(p *protocol.Patch) {
 	}
 }
 
-// takeHeard returns what clients have been sent since it was last called, and the rows that they now hold.
+// takeHeard returns what clients have been sent since it was last called, the rows that they now hold, and the bytes that
+// count against their users' budgets. A user can pad those to the budget's edge, and so learn them from a refusal.
 //
 // A refusal that a commit causes is sent ahead of that commit's patch if another view is slow. A row can then be deleted and
-// put again, where it would otherwise stay. So for a step with a refusal, only the states and the resulting rows count.
-func (w *world) takeHeard() string {
+// put again, where it would otherwise stay. So for a commit with a refusal, the puts and deletes do not count.
+func (w *world) takeHeard(step Step) string {
 	lines := w.heard.states
-	if !w.heard.refused {
+	if !w.heard.refused || step.Do != doCommit {
 		lines = append(lines, w.heard.changes...)
 	}
 	for _, c := range w.clients {
 		lines = append(lines, c.holds...)
+	}
+	for _, s := range w.sockets {
+		if s.group != nil {
+			report, _ := s.node.hub.User(s.user)
+			lines = append(lines, fmt.Sprintf("%d bytes are charged to %s", report.Bytes, s.user))
+		}
 	}
 	w.heard = heard{}
 	slices.Sort(lines)

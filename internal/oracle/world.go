@@ -106,7 +106,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		default:
 			w.stir()
 		}
-		heard = append(heard, w.takeHeard())
+		heard = append(heard, w.takeHeard(step))
 	}
 	w.calm()
 	if w.lingers {
@@ -276,7 +276,7 @@ func (w *world) calm() {
 }
 
 func (w *world) work(happened func()) (worked bool) {
-	const endless = 200_000
+	const endless = 10_000 // of 18,000 cases, two took over 1,000 steps, and none 1,250
 	for ; w.landRecord(); happened() {
 		worked = true
 	}
