@@ -70,7 +70,7 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 	r := newRig(t, withTLS)
 	_, g := r.connect(helloWithQueries(1, 0, 300))
 	s := g.Socket.(*socket)
-	if s.tls == nil {
+	if runtime.GOOS != "linux" && s.tls == nil {
 		t.Skip("on this system a session always waits in a read")
 	}
 	conn, kept := s.tls.conn, -1
@@ -91,7 +91,7 @@ func TestTheFootprintOfATLSSocketReachesItsCipher(t *testing.T) {
 	r := newRig(t, withTLS)
 	_, g := r.connect(helloOf(1))
 	s := g.Socket.(*socket)
-	if s.tls == nil {
+	if runtime.GOOS != "linux" && s.tls == nil {
 		t.Skip("on this system a sender does not write by itself")
 	}
 	if slices.Contains(s.footprint[:], 0) {
