@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sort"
 	"strconv"
 
@@ -181,10 +182,17 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 }
 
+// is passes over an op's Keep, which the client adds and the app does not give. The write's effects are judged without it.
 func (w *write) is(sent *protocol.Write) bool {
-	made, _ := json.Marshal(w.ops)
-	ops, _ := json.Marshal(sent.Ops)
-	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(made, ops))
+	spell := func(ops []protocol.Op) []byte {
+		ops = slices.Clone(ops)
+		for i := range ops {
+			ops[i].Keep = nil
+		}
+		text, _ := json.Marshal(ops)
+		return text
+	}
+	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(spell(w.ops), spell(sent.Ops)))
 }
 
 // isOpaque says that only the app knows what the write does.
