@@ -157,7 +157,7 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 
 func TestFilmsInHumanOrderWithJunctionsJSONIntervalsAndFamilies(t *testing.T) {
 	r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6")
-	if r.Check.CheckedShows == 0 || r.Check.CheckedAggregates == 0 {
+	if r.Check.CheckedShows == 0 || r.Check.CheckedAggregates == 0 || r.Check.CheckedShownAggregates == 0 {
 		t.Error("want answers that were shown, and aggregates, to be compared with SQL")
 	}
 }

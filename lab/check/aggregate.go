@@ -1,17 +1,19 @@
 package check
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // This file is "Aggregates" of docs/protocol.md. The checker does not work out the names of aggregates, since a history
-// does not keep the very bytes of a query. It compares all of each row but for the name, and does not judge what the app
-// was shown of an aggregate.
+// does not keep the very bytes of a query. It compares all of each row but for the name. What the app was shown of an
+// aggregate is compared with Postgres's answer if no write was pending; otherwise it is only the client's guess.
 
 const (
 	aggregateTable     = 0
@@ -72,6 +74,7 @@ type total struct {
 	Join, Group  []*string
 	Rows, Values string
 	Value        *string
+	Result       *string // that the app is to be shown
 }
 
 // joinColumns returns the names of a subquery's own columns in its join, in their table's order.
@@ -101,16 +104,43 @@ func (x *translation) aggregate(q *query, parent source) string {
 		return "ARRAY[" + strings.Join(values, ", ") + "]::text[]"
 	}
 	join, group, values, value := list(joinColumns(q, s.table)), list(q.Group), "0", "NULL"
+	result, order := "count(*)", ""
 	if len(q.Aggregate) > 1 {
 		o := x.operand(s, q.Aggregate[1])
 		values, value = "count("+o.plain+")", "trim_scale(sum("+o.plain+")::numeric)"
 		if direction := map[string]string{"min": "ASC", "max": "DESC"}[q.Aggregate[0]]; direction != "" {
 			value = fmt.Sprintf(`(array_agg(%s ORDER BY %s %s NULLS LAST, %[1]s::text COLLATE "C"))[1]`, o.plain, o.ordered, direction)
 		}
+		if result = value; q.Aggregate[0] == "avg" {
+			result = fmt.Sprintf("%s::%s / %s", value, resultType(q, s.table).Name, values)
+		}
+	}
+	if len(q.Group) > 0 {
+		var terms []term
+		for _, name := range q.Group {
+			terms = append(terms, term{operand: x.operand(s, name)})
+		}
+		order = orderBy(terms)
 	}
 	return fmt.Sprintf("json_build_object('totals', ARRAY(SELECT json_build_object('join', %s, 'group', %s, "+
-		"'rows', count(*)::text, 'values', %s::text, 'value', %s) FROM (SELECT * FROM %s WHERE %s%s) %s GROUP BY %s HAVING count(*) > 0))",
-		join, group, values, printed(value), x.from(s), x.matching(q, s, parent), limit, s.alias, strings.Join(by, ", "))
+		"'rows', count(*)::text, 'values', %s::text, 'value', %s, 'result', %s) "+
+		"FROM (SELECT * FROM %s WHERE %s%s) %s GROUP BY %s HAVING count(*) > 0 %s))",
+		join, group, values, printed(value), printed(result),
+		x.from(s), x.matching(q, s, parent), limit, s.alias, strings.Join(by, ", "), order)
+}
+
+// resultType returns the type in which the app is shown an aggregate's value.
+func resultType(q *query, t *table) *valueType {
+	if len(q.Aggregate) == 1 || t.position(q.Aggregate[1]) < 0 {
+		return &valueType{Kind: "int", Name: "int8"}
+	}
+	switch of := t.Columns[t.position(q.Aggregate[1])].Type; {
+	case q.Aggregate[0] == "min" || q.Aggregate[0] == "max":
+		return of
+	case q.Aggregate[0] == "avg" && of.Kind == "int" && of.Name != "int8":
+		return &valueType{Kind: "float", Name: "float8"}
+	}
+	return &valueType{Kind: "numeric", Name: "numeric"}
 }
 
 // neededTotal is a row of the table of aggregates that a query needs.
@@ -204,4 +234,63 @@ func (s *state) heldTotals() (held []keyedHash) {
 		held = append(held, keyedHash{cells, protocol.Hash(aggregateTable, s.aggregates[key])})
 	}
 	return held
+}
+
+func (q *query) hasAggregate() bool {
+	return q.Aggregate != nil || slices.ContainsFunc(slices.Collect(maps.Values(q.Related)), (*query).hasAggregate)
+}
+
+// compareShownTotals checks the aggregates in an answer that was shown, whose rows are those of Postgres's answer.
+func (t *trial) compareShownTotals(sh *show, q *query, rows []history.Row, want *answer) {
+	if q.Aggregate == nil {
+		for i, row := range rows {
+			for k, name := range q.relatedNames() {
+				t.compareShownTotals(sh, q.Related[name], row.Related[name], want.Rows[i].Related[k])
+			}
+		}
+		return
+	}
+	totals := want.Totals
+	if len(totals) == 0 && len(q.Group) == 0 {
+		totals = []total{{}}
+		if q.Aggregate[0] == "count" {
+			totals[0].Result = new("0")
+		}
+	}
+	table, _ := t.era.catalog.table(q.From) // the query has been put to Postgres
+	if !slices.EqualFunc(rows, totals, func(row history.Row, want total) bool { return showsTotal(q, table, row, want) }) {
+		got, _ := json.Marshal(rows)
+		wanted, _ := json.Marshal(totals)
+		t.violate(ShowsReplica, aggregateTableName, "at step %d it was shown %s where Postgres has %s, in %s",
+			t.state.position.Step, got, wanted, sh.text)
+	}
+	t.findings.count(func(r *Result) { r.CheckedShownAggregates++ })
+}
+
+// showsTotal compares one group. A shown one has the grouping columns, and then a column that is named after the function.
+func showsTotal(q *query, t *table, row history.Row, want total) bool {
+	names, texts := append(slices.Clone(q.Group), q.Aggregate[0]), append(slices.Clone(want.Group), want.Result)
+	cells, err := splitCells(row.Cells)
+	if err != nil || len(cells)+len(row.Values) != len(names) {
+		return false
+	}
+	for i, name := range names {
+		of := resultType(q, t)
+		if i < len(q.Group) {
+			of = t.Columns[t.position(name)].Type
+		}
+		var shown, wanted cell
+		if row.Cells != nil {
+			shown = cells[i]
+		} else if shown, err = of.literal(row.Values[name]); err != nil {
+			return false
+		}
+		if texts[i] != nil {
+			wanted, err = of.parse(*texts[i])
+		}
+		if err != nil || !of.same(shown, wanted) {
+			return false
+		}
+	}
+	return true
 }

@@ -63,6 +63,7 @@ type socket struct {
 type opening struct {
 	*asked
 	number int // among the socket's, from 1
+	sent   time.Time
 	closed closing
 	since  uint64       // the replica's version when it was opened
 	under  *description // its schema then; nil for the welcome's
@@ -161,7 +162,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Have:
 		c.socket.content = m.Content
 	case *protocol.Open:
-		c.socket.open(m.Queries, &c.queries, c.current.position.Version)
+		c.open(m.Queries, c.current.position.Version)
 	case *protocol.Close:
 		c.close(m.IDs, event.Queued)
 	case *protocol.Beat:
@@ -189,10 +190,11 @@ func claimsOf(token string) map[string]json.RawMessage {
 	return claims
 }
 
-func (s *socket) open(opened []protocol.Query, parser *queries, version uint64) {
+func (c *client) open(opened []protocol.Query, version uint64) {
+	s := c.socket
 	for _, q := range opened {
 		s.opens++
-		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens,
+		s.queries[q.ID] = &opening{asked: c.queries.ask(q.Query, q.Params), number: s.opens, sent: c.now,
 			since: version, under: s.patchedUnder}
 	}
 }
@@ -202,7 +204,7 @@ func (c *client) hello(event *history.Event, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
 	c.socket = &socket{number: event.Socket, tab: event.Tab, addr: c.dialed, offer: hello, content: hello.Content,
 		queries: map[uint32]*opening{}, claims: claims, latest: claims}
-	c.socket.open(hello.Queries, &c.queries, hello.Position.Version)
+	c.open(hello.Queries, hello.Position.Version)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if s := c.resumedState(hello.Position); s != nil {
 		c.current = s

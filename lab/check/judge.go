@@ -108,7 +108,7 @@ func (t *trial) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	needed, local := map[string]*asked{}, map[string]*answer{}
+	needed, local, real := map[string]*asked{}, map[string]*answer{}, map[string]*answer{}
 	for _, a := range t.state.complete {
 		if local[a.text] != nil {
 			continue
@@ -120,6 +120,7 @@ func (t *trial) run(ctx context.Context) error {
 		if local[a.text], err = t.ask(ctx, a, true); err != nil {
 			return err
 		}
+		real[a.text] = want
 		want.needs(needed, a)
 		if err := t.findTotals(a.query, want, a); err != nil {
 			return err
@@ -143,6 +144,13 @@ func (t *trial) run(ctx context.Context) error {
 		t.violate(OneVersion, tag, "it is missing, and needed by %s", needed[tag].text)
 	}
 	t.compareTotals(t.state.heldTotals())
+	for _, sh := range t.state.shows {
+		if want := real[sh.text]; sh.hasTotals && want != nil {
+			if inShown, inReal := asAnswer(sh.shown, t.tags).difference(want); inShown == inReal {
+				t.compareShownTotals(sh, sh.query, sh.whole, want)
+			}
+		}
+	}
 	return t.compareShows(ctx, local)
 }
 

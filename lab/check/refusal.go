@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -44,7 +45,14 @@ func (c catalog) column(named Column) *column {
 	return nil
 }
 
-// refused judges a refusal in the latest patch. Neither a budget nor a node's load can be derived from the documents.
+// A node refuses a query that has waited for longestWait, which is the default of budget.wait_s. A history can have the time
+// of an opening late by waitBlur.
+const (
+	longestWait = 30 * time.Second
+	waitBlur    = time.Second
+)
+
+// refused judges a refusal in the latest patch. Neither a budget nor a node's memory can be derived from the documents.
 func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
 	c.findings.count(func(r *Result) { r.Refusals++ })
 	needless := c.current.violation(NoNeedlessNo, "", "query %d was refused as %s (%s): %s",
@@ -53,8 +61,15 @@ func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
 		q.since, q.under = before.position.Version, c.socket.patchedUnder
 	}
 	switch told.Code {
-	case protocol.OverBudget, protocol.Overloaded:
+	case protocol.OverBudget:
 		return
+	case protocol.Overloaded:
+		if strings.Contains(told.Message, "memory") {
+			return
+		} else if waited := c.now.Sub(q.sent); waited < longestWait-waitBlur {
+			needless.Detail = fmt.Sprintf("only %v after it was opened, %s", waited, needless.Detail)
+			c.findings.add(needless)
+		}
 	case protocol.BadQuery, protocol.Undeclared, protocol.Migrating:
 		if c.manifest.Gap != "" {
 			return

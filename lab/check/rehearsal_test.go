@@ -151,21 +151,26 @@ func TestARefusalNeedsACause(t *testing.T) {
 	for name, c := range map[string]struct {
 		code       protocol.Code
 		query, ddl string // a query to open, if topNotes is not the one refused
+		message    string
+		after      time.Duration
 		want       verdict
 	}{
-		"a bug":                     {code: protocol.Internal, want: needless},
-		"a budget":                  {code: protocol.OverBudget},
-		"a good query":              {code: protocol.BadQuery, ddl: retypeTitle, want: needless},
-		"one that was answered":     {code: protocol.BadQuery, query: string(topNotes.Query), want: needless},
-		"one that never was":        {code: protocol.BadQuery, query: `{"from": "Note", "where": ["id", "like", 1]}`},
-		"an overload":               {code: protocol.Overloaded},
-		"one that is declared":      {code: protocol.Undeclared, query: string(topNotes.Query), want: needless},
-		"one that is not":           {code: protocol.Undeclared, query: `{"from": "Note"}`},
-		"no such table":             {code: protocol.BadQuery, query: `{"from": "Nought"}`, want: caused},
-		"a name that came back":     {code: protocol.BadQuery, ddl: thereBack, want: caused},
-		"a fill of its column":      {code: protocol.Migrating, ddl: retypeOrder, want: caused},
-		"a fill of a rule's column": {code: protocol.Migrating, ddl: retypeWho, want: caused},
-		"a fill of another":         {code: protocol.Migrating, ddl: retypeTitle, want: needless},
+		"a bug":                       {code: protocol.Internal, want: needless},
+		"a budget":                    {code: protocol.OverBudget},
+		"a good query":                {code: protocol.BadQuery, ddl: retypeTitle, want: needless},
+		"one that was answered":       {code: protocol.BadQuery, query: string(topNotes.Query), want: needless},
+		"one that never was":          {code: protocol.BadQuery, query: `{"from": "Note", "where": ["id", "like", 1]}`},
+		"an overload at its deadline": {code: protocol.Overloaded, after: 30 * time.Second, want: caused},
+		"an overload before that":     {code: protocol.Overloaded, after: 28 * time.Second, want: needless},
+		"one of a later query":        {code: protocol.Overloaded, query: string(topNotes.Query), after: time.Minute, want: needless},
+		"a lack of memory":            {code: protocol.Overloaded, message: "its queries hold more memory than budget.node_mib allows"},
+		"one that is declared":        {code: protocol.Undeclared, query: string(topNotes.Query), want: needless},
+		"one that is not":             {code: protocol.Undeclared, query: `{"from": "Note"}`},
+		"no such table":               {code: protocol.BadQuery, query: `{"from": "Nought"}`, want: caused},
+		"a name that came back":       {code: protocol.BadQuery, ddl: thereBack, want: caused},
+		"a fill of its column":        {code: protocol.Migrating, ddl: retypeOrder, want: caused},
+		"a fill of a rule's column":   {code: protocol.Migrating, ddl: retypeWho, want: caused},
+		"a fill of another":           {code: protocol.Migrating, ddl: retypeTitle, want: needless},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -173,6 +178,7 @@ func TestARefusalNeedsACause(t *testing.T) {
 			s.config.Replay = pgtest.Database(t, notesSQL)
 			s.connect(`{"sub": "bob"}`, topNotes)
 			s.patch(states(protocol.Complete, 1), s.notes("9", nil))
+			s.now = s.now.Add(c.after)
 			id, rows := uint32(1), map[string]*heldRow(nil)
 			if c.query != "" {
 				id, rows = 2, s.held
@@ -181,7 +187,7 @@ func TestARefusalNeedsACause(t *testing.T) {
 				s.migrate(c.ddl, "-")
 			}
 			refusal := states(protocol.Refused, id)
-			refusal.Queries[0].Code = c.code
+			refusal.Queries[0].Code, refusal.Queries[0].Message = c.code, c.message
 			s.patch(refusal, rows)
 			s.send(&protocol.Close{IDs: []uint32{id}})
 			r := s.finish()

@@ -94,11 +94,14 @@ type Result struct {
 	CheckedRows    int `json:"checked_rows"`
 	// CheckedAggregates counts the values of aggregates, in states and in spot checks.
 	CheckedAggregates int `json:"checked_aggregates,omitempty"`
-	RecordedShows     int `json:"recorded_shows"`
-	CheckedShows      int `json:"checked_shows"`
-	CheckedWrites     int `json:"checked_writes"`
-	RejectedWrites    int `json:"rejected_writes"`
-	FinalStates       int `json:"final_states"`
+	// CheckedShownAggregates counts the answers of aggregates that an app was given.
+	CheckedShownAggregates int `json:"checked_shown_aggregates,omitempty"`
+
+	RecordedShows  int `json:"recorded_shows"`
+	CheckedShows   int `json:"checked_shows"`
+	CheckedWrites  int `json:"checked_writes"`
+	RejectedWrites int `json:"rejected_writes"`
+	FinalStates    int `json:"final_states"`
 
 	// A spot check compares a snapshot of any client, thin or full, with SQL. The final ones are compared with the last
 	// commit. LackedRowsAt has the time, in microseconds, of each snapshot that lacked a row.

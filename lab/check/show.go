@@ -16,6 +16,10 @@ type show struct {
 	pending  []*write
 	shown    []shownRow
 	rejected []*write // those that the app had been told of, or that the replica's ledger had
+
+	// hasTotals says that it has aggregates which are the node's alone. Then whole is the answer as it was recorded.
+	hasTotals bool
+	whole     []history.Row
 }
 
 type shownRow struct {
@@ -64,6 +68,8 @@ func (c *client) showed(event *history.Event) error {
 	}
 	if len(shown.pending) > 0 {
 		shown.rows = s.withWrites(shown.pending)
+	} else if event.Complete && a.query.hasAggregate() {
+		shown.hasTotals, shown.whole = true, event.Rows
 	}
 	var ok bool
 	if shown.shown, ok = s.checkShown(shown, a.query, event.Rows); ok {

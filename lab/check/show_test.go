@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
@@ -56,6 +57,53 @@ func TestRowsShownAsLiterals(t *testing.T) {
 			f.recorder.Showed(1, f.position.Step, 0, true, shown)
 			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[ShowsReplica] ||
 				!c.wrong && r.CheckedShows != 1 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestAShownAggregateIsPostgressUnlessAWriteIsPending(t *testing.T) {
+	t.Parallel()
+	const tables = `CREATE TABLE doc (id int PRIMARY KEY, owner int); INSERT INTO doc VALUES (1, 1)`
+	const none = `{"from": "doc", "where": ["id", "<", 0], "aggregate": `
+	const nested = `{"from": "doc", "related": {"n": {"from": "doc", "on": {"id": "owner"}, "where": ["id", "<", 0], "aggregate": ["count"]}}}`
+	const doc = `[{"values": {"id": 1, "owner": 2}, "related": {"n": [{"values": {"count": %d}}]}}]`
+	for name, c := range map[string]struct {
+		query, shown   string
+		pending, wrong bool
+	}{
+		"a count":             {query: none + `["count"]}`, shown: `[{"values": {"count": 0}}]`},
+		"a wrong count":       {query: none + `["count"]}`, shown: `[{"values": {"count": 1}}]`, wrong: true},
+		"no count":            {query: none + `["count"]}`, shown: `[]`, wrong: true},
+		"a guess":             {query: none + `["count"]}`, shown: `[{"values": {"count": 1}}]`, pending: true},
+		"a sum of nothing":    {query: none + `["sum", "id"]}`, shown: `[{"values": {"sum": null}}]`},
+		"zero for nothing":    {query: none + `["sum", "id"]}`, shown: `[{"values": {"sum": 0}}]`, wrong: true},
+		"an empty group":      {query: none + `["count"], "group": ["owner"]}`, shown: `[{"values": {"owner": 2, "count": 0}}]`, wrong: true},
+		"a relation's":        {query: nested, shown: fmt.Sprintf(doc, 0)},
+		"a relation's, wrong": {query: nested, shown: fmt.Sprintf(doc, 1), wrong: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForger(t, pgtest.Database(t, ledgerSQL, tables), `{"doc": {"read": true}}`)
+			f.connect(`{}`, protocol.Query{ID: 1, Query: []byte(c.query)}, protocol.Query{ID: 2, Query: []byte(`{"from": "doc"}`)})
+			f.recorder.Watched(1, []byte(c.query), nil)
+			f.commit(`UPDATE doc SET owner = 2`)
+			f.patch(states(protocol.Complete, 1, 2), f.rows("doc: true"))
+			var shown []history.Row
+			if err := json.Unmarshal([]byte(c.shown), &shown); err != nil {
+				t.Fatal(err)
+			}
+			if c.pending {
+				f.write(true, `[{"insert": "doc", "row": {"id": -1}}]`)
+			}
+			f.recorder.Showed(1, f.position.Step, f.last, true, shown)
+			if c.pending {
+				f.commit(f.claim(true))
+				f.settle(true, f.held)
+			}
+			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[ShowsReplica] ||
+				(r.CheckedShownAggregates == 0) != c.pending {
 				t.Error(r)
 			}
 		})

@@ -93,7 +93,8 @@ type Event struct {
 	Stayed bool `json:"stayed,omitempty"`
 }
 
-// Row is one row of an answer, with pending writes on top. It has either Cells or Values.
+// Row is one row of an answer, with pending writes on top. It has either Cells or Values. An aggregate has a row for each
+// group, or just one, with the grouping columns and then one that is named after the function.
 type Row struct {
 	Cells   []byte                     `json:"cells,omitempty"`  // the row as the protocol encodes it, in base64
 	Values  map[string]json.RawMessage `json:"values,omitempty"` // literals by column; one left out is NULL

@@ -2,6 +2,7 @@
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { expect, onTestFinished, test } from "vitest";
+import { avg, count, max } from "../src/aggregates.ts";
 import { seeded } from "./engine.ts";
 import { NodeGuest } from "./lab/guest.ts";
 import { someIssues, startRig, tokenFor } from "./rig.ts";
@@ -21,6 +22,12 @@ const board = (project: number) => {
   ].map((query) => query.ast);
 };
 
+const totals = [
+  avg(q.issue, "status", { by: ["project_id", "assignee_id"] }),
+  max(q.comment, "body"),
+  q.issue.limit(5).related("comments", (comments) => count(comments), "commentCount"),
+].map((query) => query.ast);
+
 test("the checker accepts this client's histories", async ({ annotate }) => {
   const rig = await startRig({ sql: someIssues, nodes: 2 });
   const folder = await mkdtemp(`${tmpdir()}/levada-histories-`);
@@ -31,6 +38,7 @@ test("the checker accepts this client's histories", async ({ annotate }) => {
   onTestFinished(async () => void (await Promise.all(users.map(({ client }) => client.close()))));
   for (const user of users) {
     user.open("board", board(1));
+    user.open("totals", totals);
     user.open("person", [q.person.where("id", "=", 1).ast]);
   }
   const outcomes: Promise<void>[] = [];
@@ -68,4 +76,5 @@ test("the checker accepts this client's histories", async ({ annotate }) => {
   expect(result).toMatchObject({ clients: 3, final_states: 3, checked_writes: 180, violation_count: 0 });
   expect(result["rejected_writes"]).toBeGreaterThanOrEqual(12);
   expect(result["checked_shows"]).toBeGreaterThan(50);
+  expect(result["checked_shown_aggregates"]).toBeGreaterThan(0);
 });

@@ -22,8 +22,8 @@ const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap"];
 // A workload's queries are JSON, so no function of the builder loads this.
 extensions.aggregate = compileAggregate;
 
-function historyRows({ related = {}, aggregate }: QueryAst, answer: unknown): object[] {
-  if (aggregate) return [];
+function historyRows({ related = {}, aggregate, group }: QueryAst, answer: unknown): object[] {
+  if (aggregate && !group) return [{ values: { [aggregate[0]]: toLiteral(answer) } }];
   return ([answer ?? []].flat() as Record<string, unknown>[]).map((row) => ({
     values: Object.fromEntries(
       Object.entries(row).flatMap(([name, value]) => (name in related ? [] : [[name, toLiteral(value)]])),
