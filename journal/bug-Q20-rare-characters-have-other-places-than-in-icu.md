@@ -19,5 +19,23 @@ Of those names, 4 of 447 are left in Malayalam and 3 of 371 in Dzongkha. `TestTh
 | Refuse ICU's root order as well. | Not built. It would refuse every sorted list on the best database that we can have. |
 | Refuse a list once its column holds such a character. | Not built. Any user could then stop everybody's list with one write, and the refusal would tell of hidden rows. |
 
-**What is open.** Rare Chinese characters and letters of little-used scripts go by their code points. Texts that differ only in control characters or in the form of a letter, such as `a` and `ᵃ`, can be the other way round.
-`TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.
+**A third attempt.** We sorted all pairs of the characters of each common script, in Levada and in Postgres. Everyday text was still wrong where two texts have the same letters: `οδος` and `ΟΔΟΣ`, a space and a no-break space,
+small and large kana, wide Latin letters. A key had only two values for a letter's case, where ICU has a place for each form. The table now has the forms, an accent for letters such as `ð`, and the Catalan `l·`.
+
+| all pairs of | texts | misplaced before, against ICU 72 | now |
+|---|---|---|---|
+| Latin-1 | 36,290 | 976 | 0 |
+| Latin letters up to U+017F | 59,780 | 2,278 | 1, which is `ſs` |
+| Greek | 4,970 | 140 | 0 |
+| kana | 35,910 | 4,884 | 0 |
+| wide and plain letters and digits | 2,652 | 264 | 0 |
+
+`TestEveryPairOfCommonCharactersHasItsPlaceInTheRootOrder` passes with ICU 60 and 72. It cost 0.6 KB of the bundle, and each node copies Postgres once more.
+
+**What is open.** Rare Chinese characters and letters of little-used scripts go by their code points, and texts that differ only in control characters can be the other way round. `TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.
+No fixed table can be right, since versions of ICU differ in common characters. We measured what the two other ways would need.
+
+- *Ask at the start which characters this Postgres orders as we do, and refuse to sort a column that holds another.* Against ICU 72 those others include `’` and `“`, and 1,173 of the common Chinese characters. Against ICU 60 they include 350 of 1,852 emoji.
+  So one apostrophe that a phone has typed would stop everybody's list. The test cannot be kept to the rows that a list shows, since a misplaced row is one that it may wrongly leave out.
+- *Take the weights from Postgres.* SQL gives no weights, only comparisons. Sorting every character gives their ranks, but the order of texts does not follow from those: `ß` is two letters, `l·` is one, and `é` counts only if all letters tie.
+  Those would have to be found among pairs and triples of 140,000 characters. Each client would be sent the result, of over 57 KB, and each index would be built again when Postgres's ICU is upgraded. This could mend the bug, and we have not built it.

@@ -124,6 +124,28 @@ func TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder(t *testing.T) {
 	}
 }
 
+// Most of these tie with others in their letters, so that accents, cases and forms decide.
+func TestEveryPairOfCommonCharactersHasItsPlaceInTheRootOrder(t *testing.T) {
+	for _, spans := range []string{
+		" ~\u00a0ÿ", "AZazÀž", "ΆΆΈΊΌΌΎΡΣώ", "Ѐџ", "ぁっァツｦﾂ", "09AFaf０９ＡＦａｆ", "11aaAA①①¹¹₁₁ᵃᵃᴬᴬⓐⓐⒶⒶ𝐚𝐚𝐀𝐀ffiiﬁﬁ..……",
+	} {
+		var characters, texts []string
+		for ends := range slices.Chunk([]rune(spans), 2) {
+			for c := ends[0]; c <= ends[1]; c++ {
+				characters = append(characters, string(c))
+			}
+		}
+		for _, first := range characters {
+			for _, second := range append(characters, "") {
+				texts = append(texts, first+second)
+			}
+		}
+		if pairs := outOfOrder(t, texts); pairs != nil {
+			t.Errorf("Postgres has %d pairs the other way round, such as %q", len(pairs), pairs[0])
+		}
+	}
+}
+
 // Each library has its own version of Unicode, which may be older than ours or newer.
 func TestEveryCharacterIsLowercasedAsItsCollationDoes(t *testing.T) {
 	f := follow(t, pgtest.Database(t, `create schema own; create collation own.english (provider = icu, locale = 'en')`), nil)

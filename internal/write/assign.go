@@ -43,13 +43,13 @@ func (b *opBuilder) listsTheSame(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	element := b.table.Type(column).Elem.Name
 	if !slices.Contains(b.keep, b.table.Columns[column].Name) {
-		return "to_" + element + "(" + stored + ")::text = to_" + element + "(" + given + ")::text"
+		return "pg_catalog.to_" + element + "(" + stored + ")::text = pg_catalog.to_" + element + "(" + given + ")::text"
 	}
-	same := "to_jsonb(" + stored + ") = to_jsonb(" + given + ")"
+	same := "pg_catalog.to_jsonb(" + stored + ") = pg_catalog.to_jsonb(" + given + ")"
 	if element == "jsonb" {
 		return same
 	}
-	unfit := "concat(" + stored + ", " + given + ") ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'" // jsonb refuses some of what json takes
+	unfit := "pg_catalog.concat(" + stored + ", " + given + ") ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'" // jsonb refuses some of what json takes
 	return "CASE WHEN " + unfit + " THEN false ELSE " + same + " END"
 }
 
@@ -57,12 +57,12 @@ func (b *opBuilder) listsTheSame(column int) string {
 // be one of the array's JSON nulls, or a list in it one of its dimensions. A user who may not read the array means neither.
 func (b *opBuilder) refuseUnsure() {
 	has := func(array, test string) string {
-		return "EXISTS (SELECT FROM unnest(" + array + ") e WHERE e" + test + ")"
+		return "EXISTS (SELECT FROM pg_catalog.unnest(" + array + ") e WHERE e" + test + ")"
 	}
 	for _, unsure := range b.unsure {
 		stored, given := b.row.column(unsure.column), b.value(unsure.column)
 		b.add(" WHEN (", has(given, " IS NULL"), " AND ", has(stored, "::text ~ '^[[:space:]]*null'"),
-			" OR array_ndims(", stored, ") > 1 AND ", has(given, "::text LIKE '[%'"), ")",
+			" OR pg_catalog.array_ndims(", stored, ") > 1 AND ", has(given, "::text LIKE '[%'"), ")",
 			" AND (", b.listsTheSame(unsure.column), ") IS NOT TRUE AND ")
 		b.cond(unsure.readable, b.row)
 		b.add(" THEN ", b.refusal(rejectOp(b.number, protocol.BadWrite, "column %q has a JSON null or several dimensions, "+

@@ -2,7 +2,7 @@
 // Collation Algorithm with ICU's root order, and packages/client/src/replica/collate.ts gives exactly the same order.
 //
 // Each character stands for some letters and accents. Two texts are compared by their letters first, then by their
-// accents, then by case, and last by their bytes, so only identical texts are equal.
+// accents, then by case and form (as of "ａ" or "ᵃ" for "a"), and last by their bytes, so only identical texts are equal.
 //
 // Unicode's case mappings and decompositions do most of the work. The rest is table.json, which scripts/collation.mjs
 // derives from ICU. Any goroutine may use the package.
@@ -14,6 +14,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"unicode"
@@ -29,7 +30,7 @@ var tableJSON []byte
 type element struct {
 	letter uint32 // its place among all letters, from 1; 0 for an accent
 	accent byte   // its place among the accents, from 1; 0 for a letter
-	upper  bool
+	form   byte   // its place among the cases and forms of its letter, from 0
 	// lead is the first byte of a letter in a key. It is even, and the only byte, if ASCII has the letter.
 	lead byte
 }
@@ -41,6 +42,7 @@ type table struct {
 	places    []uint32 // of the first letter of each
 	accents   []rune
 	spellings map[rune]string // of the characters that stand for others, unlike in Unicode's own mappings
+	forms     []rune          // ascending characters, each followed by 'A' plus the form that starts there
 	ascii     []uint32        // the letters that ASCII has, ascending
 
 	// The elements of the character c, if it is below spelled, are elements[first[c]:first[c+1]].
@@ -55,11 +57,11 @@ const spelled = 0x1f200
 const pastAll = unicode.MaxRune + 2
 
 var loaded = sync.OnceValue(func() *table {
-	var given struct{ Runs, Accents, Spellings string }
+	var given struct{ Runs, Accents, Spellings, Forms string }
 	if err := json.Unmarshal(tableJSON, &given); err != nil {
 		panic(err)
 	}
-	t := &table{accents: []rune(given.Accents), spellings: map[rune]string{}}
+	t := &table{accents: []rune(given.Accents), forms: []rune(given.Forms), spellings: map[rune]string{}}
 	for spelling := range strings.SplitSeq(given.Spellings, "|") {
 		c, size := utf8.DecodeRuneInString(spelling)
 		t.spellings[c] = spelling[size:]
@@ -78,7 +80,7 @@ var loaded = sync.OnceValue(func() *table {
 	}
 	slices.Sort(t.ascii)
 	for c := range rune(spelled) {
-		t.elements = t.spell(t.elements, c, false)
+		t.elements = t.spell(t.elements, c, false, 0)
 		t.first[c+1] = uint32(len(t.elements))
 	}
 	return t
@@ -92,12 +94,12 @@ func (t *table) place(c rune) uint32 {
 	return t.places[run] + uint32(c-t.starts[run])
 }
 
-func (t *table) letter(place uint32, upper bool) element {
+func (t *table) letter(place uint32, form byte) element {
 	below, inASCII := slices.BinarySearch(t.ascii, place)
 	if inASCII {
-		return element{letter: place, upper: upper, lead: byte(2*below + 2)}
+		return element{letter: place, form: form, lead: byte(2*below + 2)}
 	}
-	return element{letter: place, upper: upper, lead: byte(2*below + 1)}
+	return element{letter: place, form: form, lead: byte(2*below + 1)}
 }
 
 // isStable reports whether a character has the same case and decomposition in all recent versions of Unicode.
@@ -106,35 +108,49 @@ func isStable(c rune) bool {
 		0xf900 <= c && c < 0xfff0 || 0x1d400 <= c && c < 0x1d800 || 0x1f110 <= c && c < 0x1f150
 }
 
-// spell appends the elements of a character.
-func (t *table) spell(dst []element, c rune, upper bool) []element {
+// casedForms is how many forms have capitals. Those come after all of these, and before any other form.
+const casedForms = 5
+
+func (t *table) formOf(c rune) byte {
+	next := sort.Search(len(t.forms)/2, func(i int) bool { return t.forms[2*i] > c })
+	return byte(t.forms[2*next-1] - 'A')
+}
+
+// spell appends the elements of a character. The first form on the way from a character to its letters is theirs.
+func (t *table) spell(dst []element, c rune, upper bool, form byte) []element {
 	parts, listed := t.spellings[c]
 	switch {
 	case listed:
 	case !isStable(c):
 		parts = string(c)
 	case 0x30a1 <= c && c <= 0x30f6: // katakana is to hiragana as capitals are to small letters
-		parts, upper = string(c-0x60), true
+		return t.spell(dst, c-0x60, true, form)
 	case unicode.ToLower(c) != c:
-		parts, upper = string(unicode.ToLower(c)), true
+		return t.spell(dst, unicode.ToLower(c), true, form)
 	default:
 		parts = norm.NFKD.String(string(c))
 	}
-	if parts != string(c) {
+	if form = cmp.Or(form, t.formOf(c)); parts != string(c) {
 		for _, part := range parts {
-			dst = t.spell(dst, part, upper)
+			dst = t.spell(dst, part, upper, form)
 		}
 		return dst
+	}
+	if upper && form < casedForms {
+		form += casedForms
 	}
 	if accent := slices.Index(t.accents, c); accent >= 0 {
 		return append(dst, element{accent: byte(accent + 1)})
 	}
-	return append(dst, t.letter(t.place(c), upper))
+	return append(dst, t.letter(t.place(c), form))
 }
 
 // Thai and Lao write some vowels before the consonant that they are spoken, and sorted, after.
 func isLeadingVowel(c rune) bool { return 0x0e40 <= c && c <= 0x0e44 || 0x0ec0 <= c && c <= 0x0ec4 }
 func isConsonant(c rune) bool    { return 0x0e01 <= c && c <= 0x0e2e || 0x0e81 <= c && c <= 0x0eae }
+
+// middleDot is punctuation, but after an l it is an accent, as in the Catalan "col·legi".
+const middleDot = '·'
 
 // isPlain reports whether a text is ASCII without those control characters that are ignored. No two such texts tie.
 func isPlain(text []byte) bool {
@@ -151,11 +167,16 @@ func (t *table) appendElements(dst []element, text []byte) []element {
 				dst, text = append(dst, t.of(next)...), text[size:]
 			}
 		}
+		if rest, dotted := bytes.CutPrefix(text, []byte(string(middleDot))); dotted && c == 'l' {
+			c, text = 'ŀ', rest
+		} else if dotted && c == 'L' {
+			c, text = 'Ŀ', rest
+		}
 		switch {
 		case c == utf8.RuneError && size == 1:
-			dst = append(dst, t.letter(pastAll, false))
+			dst = append(dst, t.letter(pastAll, 0))
 		case c >= spelled:
-			dst = append(dst, t.letter(t.place(c), false))
+			dst = append(dst, t.letter(t.place(c), 0))
 		default:
 			dst = append(dst, t.of(c)...)
 		}
@@ -184,10 +205,8 @@ func AppendKey(dst, text []byte) []byte {
 	}
 	dst = append(trim(dst, start, plain), separator)
 	for _, e := range elements {
-		if e.upper {
-			dst = append(dst, plain+1)
-		} else if e.letter != 0 {
-			dst = append(dst, plain)
+		if e.letter != 0 {
+			dst = append(dst, plain+e.form)
 		}
 	}
 	if dst = trim(dst, start, plain); !isPlain(text) {
@@ -244,7 +263,7 @@ func Compare(a, b []byte) int {
 // character is plainly one letter, with or without an accent.
 func (t *table) onlyLetter(text []byte) (letter uint32, size int) {
 	c, size := utf8.DecodeRune(text)
-	if c >= utf8.RuneError || isLeadingVowel(c) {
+	if c >= utf8.RuneError || isLeadingVowel(c) || c == middleDot {
 		return 0, 0
 	}
 	if e := t.of(c); len(e) > 0 && e[0].letter != 0 && (len(e) == 1 || len(e) == 2 && e[1].letter == 0) {

@@ -30,7 +30,7 @@ func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
 }
 
 func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
-	pieces := strings.Split("a|A|b| |\x01|é|e|\u0301|\u0323|ß|ss|\u200b|ﬁ|fi|ก|เ|ข|й|и|가|カ|か|中|😀|\ufffd|\U0010ffff", "|")
+	pieces := strings.Split("a|A|b| |\x01|é|e|\u0301|\u0323|ß|ss|l|·|ŀ|!|ª|ｶ|\u200b|ﬁ|fi|ก|เ|ข|й|и|가|カ|か|中|😀|\ufffd|\U0010ffff", "|")
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func() (text []byte) {
 		for range random.IntN(4) {

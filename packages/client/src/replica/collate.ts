@@ -21,7 +21,8 @@ function unpack(packed: string): string {
   return String.fromCodePoint(...points.slice(2));
 }
 
-const [runs, accents, spelled] = packedTable.map(unpack) as [string, string, string];
+const [runs, accents, spelled, formed] = packedTable.map(unpack) as [string, string, string, string];
+const forms = formed.match(/../gsu)!;
 const starts = Array.from(runs, (c) => c.codePointAt(0)!);
 const spellings = new Map(spelled.split("|").map(([c, ...parts]) => [c, parts.join("")]));
 
@@ -32,16 +33,23 @@ const isStable = (c: string) =>
 /** What a character adds to each level of a key. */
 type Weights = readonly [letters: string, accents: string, cases: string];
 
-function spell(c: string, upper: boolean): Weights[] {
+function spell(c: string, upper: boolean, form = 0): Weights[] {
   const point = c.codePointAt(0)!;
   const lower = point > 0x30a0 && point < 0x30f7 ? String.fromCharCode(point - 0x60) : c.toLowerCase();
-  const parts = spellings.get(c) ?? (!isStable(c) ? c : lower === c ? c.normalize("NFKD") : lower);
-  if (parts !== c) return [...parts].flatMap((part) => spell(part, upper || (lower !== c && !spellings.has(c))));
+  if (lower !== c && isStable(c) && !spellings.has(c)) return spell(lower, true, form);
+  form ||=
+    forms
+      .filter((run) => run.codePointAt(0)! <= point)
+      .pop()!
+      .slice(-1)
+      .charCodeAt(0) - 65;
+  const parts = spellings.get(c) ?? (isStable(c) ? c.normalize("NFKD") : c);
+  if (parts !== c) return [...parts].flatMap((part) => spell(part, upper, form));
   const accent = accents.indexOf(c);
   if (accent >= 0) return [["", String.fromCharCode(accent + 2), ""]];
   const start = Math.max(...starts.filter((first) => first <= point));
   const letter = String.fromCharCode(starts.indexOf(start) + 1, (point - start) >> 16, point - start);
-  return [[letter, "\x01", upper ? "\x02" : "\x01"]];
+  return [[letter, "\x01", String.fromCharCode(form + (upper && form < 5 ? 6 : 1))]];
 }
 
 const weights = new Map<string, Weights[]>();
@@ -56,8 +64,9 @@ export function collationKey(text: Bytes): string {
   let key = keys.get(text);
   if (key !== undefined) return key;
   const levels: string[][] = [[], [], []];
+  const dotted = toText(text).replaceAll("l·", "ŀ").replaceAll("L·", "Ŀ");
   // Thai and Lao write some vowels before the consonant that they are sorted after.
-  for (const c of toText(text).replace(/([\u0e40-\u0e44\u0ec0-\u0ec4])([\u0e01-\u0e2e\u0e81-\u0eae])/g, "$2$1")) {
+  for (const c of dotted.replace(/([\u0e40-\u0e44\u0ec0-\u0ec4])([\u0e01-\u0e2e\u0e81-\u0eae])/g, "$2$1")) {
     if (!weights.has(c)) weights.set(c, spell(c, false));
     for (const element of weights.get(c)!) element.forEach((weight, level) => levels[level]!.push(weight));
   }
