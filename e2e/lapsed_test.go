@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -103,5 +105,36 @@ func TestOfTwoUsersWhoBanEachOtherOneSucceeds(t *testing.T) {
 			t.Fatalf("the two bans gave %v and %v", a, b)
 		}
 		w.exec("DELETE FROM ban")
+	}
+}
+
+func TestARuleIsJudgedAgainByColumnsOfAnyTypeAndAfterMigrations(t *testing.T) {
+	t.Parallel()
+	columns := map[string]string{
+		"char(4)": "ab", "mood": "sad", "uuid": "00000000-0000-0000-0000-000000000001", "numeric(4,2)": "1.50", "float8": "0.1",
+		"timestamptz": "2026-01-31 10:00:00.123456Z", "date": "2026-01-31", "bytea": `\x00ff`, "bool": "t", "text": `"\ é`,
+	}
+	var ddl, values, on []string
+	for kind, value := range columns {
+		name := fmt.Sprint("c", len(ddl))
+		ddl, values = append(ddl, name+" "+kind+" DEFAULT '"+value+"'"), append(values, "DEFAULT")
+		on = append(on, fmt.Sprintf("%q: %[1]q", name))
+	}
+	w := start(t, app{`CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN needed AS int NOT NULL; CREATE SEQUENCE runs;
+		CREATE TABLE pass (` + strings.Join(ddl, ", ") + `, id serial PRIMARY KEY); INSERT INTO pass VALUES (` + strings.Join(values, ", ") + `);
+		CREATE TABLE post (id int PRIMARY KEY, a int, b int, run int DEFAULT nextval('runs'), ` + strings.Join(ddl, ", ") + `)`,
+		`{"tables": {"pass": {}, "post": {"exclude": ["a", "b"]}}, "rules": {"post": {"insert": {"columns": ["id"]}, "update": false,
+			"write": {"exists": {"from": "pass", "on": {` + strings.Join(on, ", ") + `}}}}}}`,
+	}, devcluster.Options{})
+	u, id := w.connect(1, client.Options{}), 0
+	for _, migration := range []string{"ALTER a TYPE text", "DROP b", "ADD d needed DEFAULT 1", "DROP d"} {
+		for range 8 { // after which Postgres keeps its plan
+			id++
+			u.save(client.Insert("post", client.Values{"id": id}))
+		}
+		if runs := w.value("SELECT last_value FROM runs"); id == 8 && runs != "8" {
+			t.Errorf("8 writes ran %s times", runs)
+		}
+		w.exec("ALTER TABLE post " + migration)
 	}
 }

@@ -71,7 +71,7 @@ func (t tally) lasts(patience time.Duration) bool {
 type shown struct {
 	claims  claims // as the latest request left them
 	suspect bool   // it has failed at a backend that was well, perhaps after a wait too short for the usual looks
-	hung    bool   // the latest request timed out, and its time did not go to Postgres
+	hung    bool   // the time of its latest timeout did not go to Postgres
 }
 
 // failures is the record of one write's failed attempts.
@@ -211,12 +211,12 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	if timedOut {
 		b.timeouts.Add(1)
 		f.timeoutsBefore++
+		f.hung = !status.inPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
 	}
 	before := f.claims
 	f.claims = err.seen.claims
 	behindItself := err.seen.worked > 0 && f.claims.holder == before.holder // an earlier attempt has yet to end
 	tooSlow := ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
-	f.hung = timedOut && !status.inPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
 
 	switch {
 	case status.status == http.StatusRequestEntityTooLarge:
@@ -224,7 +224,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	case err.seen.lockedOut != "": // so may the earlier ones have been, between two looks
 		f.own, f.amongOthers = tally{}, tally{}
 		return fmt.Errorf("%w, after a short wait for %s", err, err.seen.lockedOut)
-	case f.hung:
+	case timedOut && f.hung:
 		f.suspect = err.took < 2*probeGap // too short to have been seen at work
 		return fmt.Errorf("%w; it was not seen at work in Postgres, so it may be waiting for another service", err)
 	case timedOut && f.claims.longHolder != before.longHolder:

@@ -221,7 +221,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
 		})
-		switch o = judge(statements, r); {
+		o = judge(statements, r)
+		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
 		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
