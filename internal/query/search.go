@@ -52,7 +52,7 @@ func (b *binder) search(t *condTemplate) *Cond {
 		b.fail("%w: the text of a search is over %d bytes", ErrShape, MaxPattern)
 		return never
 	} else if letter := words.Unsearchable(text); letter != nil {
-		b.fail("the text of a search has %q, whose script cannot be searched by words: use ilike", letter)
+		b.fail("the text of a search has %q, which cannot be searched by words: use ilike", letter)
 		return never
 	}
 	needles := words.Needles(text)

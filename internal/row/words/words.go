@@ -29,7 +29,11 @@ const (
 		"\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f" +
 		"\U00010000-\U0001d3ff\U0001d800-\U0001e8ff\U0001e95e-\U0001ffff\U0002f800-\U0002ffff]+"
 	// unsearchable are the letters among the separators.
-	unsearchable = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0002f800-\U0002ffff]"
+	unsearchable = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0001ee00-\U0001eebb" +
+		"\U0002f800-\U0002ffff]"
+	// signs are the letters among the separators that serve as symbols, such as µ, Ⅳ, 々 and the radicals of Chinese.
+	signs = "[\u00aa\u00b5\u00ba\u2071\u207f\u2090-\u209c\u2102-\u2115\u2119-\u211d\u2124-\u2138\u213c-\u2149\u214e\u2160-\u2188" +
+		"\u2e80-\u2fdf\u3005-\u3007\u3021-\u3029\u3031-\u303c\ua717-\ua71f]"
 	// accents are ignored. They include the vowel points of Hebrew and Arabic, and the soft hyphen.
 	accents = "[\u00ad\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f\u0670\ufeff]"
 	// ideographs are each a word, since Chinese and Japanese have no spaces.
@@ -43,8 +47,8 @@ var respelled = []string{
 
 // folder has what each character stands for in a word. A space stands for the end of a word.
 type folder struct {
-	separators, unsearchable, accents, ideographs *regexp.Regexp
-	respell                                       *strings.Replacer
+	separators, unsearchable, signs, accents, ideographs *regexp.Regexp
+	respell                                              *strings.Replacer
 
 	// pages has the characters in blocks of 256. Most nodes never meet most blocks, so each is made when it is first needed.
 	pages [(unicode.MaxRune + 1) >> 8]struct {
@@ -57,7 +61,7 @@ var loaded = sync.OnceValue(func() *folder {
 	compile := regexp.MustCompile
 	return &folder{
 		separators: compile(separators), unsearchable: compile(unsearchable), accents: compile(accents),
-		ideographs: compile(ideographs), respell: strings.NewReplacer(respelled...),
+		signs: compile(signs), ideographs: compile(ideographs), respell: strings.NewReplacer(respelled...),
 	}
 })
 
@@ -143,8 +147,15 @@ func (l List) Starts(yield func([]byte) bool) {
 	}
 }
 
-// Unsearchable returns a letter of a search that its Needles would lack, or nil.
-func Unsearchable(search []byte) []byte { return loaded().unsearchable.Find(search) }
+// Unsearchable returns a letter of a search that its Needles would lack, or nil. A sign counts only in a search with no
+// words, which would find every row. Beside a word it is a separator, so that "佐々木" and "10µm" can be found.
+func Unsearchable(search []byte) []byte {
+	f := loaded()
+	if letter := f.unsearchable.Find(search); letter != nil || len(Needles(search)) > 0 {
+		return letter
+	}
+	return f.signs.Find(search)
+}
 
 // Needles returns what a List must contain, byte for byte, to match a search. For "Quick bro" they are " quick " and
 // " bro". The longest, which is likeliest to be rare, comes first. Searches that mean the same have the same needles.

@@ -15,14 +15,14 @@ test("a node, a device and the backend find words of rare scripts, or refuse to 
   onTestFinished(() => pool.end());
   const search = (text: string) => q.page.where("body", "search", text).select();
 
-  const found = { თბილ: 1, "𞤢𞤣": 2, ⰳⰾⰰ: 3, bold: 4, "𝐛𝐨": 4, ꜳb: 5, "plain 😀": 6 };
+  const found = { თბილ: 1, "𞤢𞤣": 2, ⰳⰾⰰ: 3, bold: 4, "𝐛𝐨": 4, ꜳb: 5, "plain 😀": 6, "plain 々": 6 };
   for (const [text, id] of Object.entries(found)) {
     const { ast } = search(text);
     expect(await client.fetch(search(text)), text).toEqual([{ id }]);
     const { rows } = await pool.query(select(schema, ast, { sub: "1" }));
     expect(readAnswer(schema, ast, JSON.parse(rows[0].answer)), text).toEqual([{ id }]);
   }
-  for (const text of ["𐒰𐒱", "plain 𑄃"]) {
+  for (const text of ["𐒰𐒱", "plain 𑄃", "plain 𞸀", "〇〇", "Ⅳ", "µ", "⽇⽉"]) {
     expect(await answerOrRefusal(client, search(text))).toBe("refused");
     expect(client.watch(search(text).local()).current.data).toEqual([]);
     expect(() => select(schema, search(text).ast, { sub: "1" })).toThrow("cannot be searched");
