@@ -86,6 +86,9 @@ class Watch implements Live<Result<unknown>> {
     try {
       if (moves && !this.#failed) this.#view?.update(moves);
       else this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;
+      // No rows would be a wrong answer to a query that the node has accepted, so let the reason be thrown.
+      if (verdict === true && this.#answered)
+        this.#view ??= replica.asShown(() => new View(new Plan(replica, this.ast, claims)));
       this.#failed = false;
     } catch (error) {
       this.#failed = true;

@@ -28,3 +28,19 @@ test("a count that an overloaded node has dropped goes back to the rows on the d
   expect(after({ code: "overloaded", message: "later" })).toEqual(["partial", 1]);
   expect(after(undefined)).toEqual(["partial", 1]);
 });
+
+test("a query that the node accepts and this device cannot compile is refused, and not complete with no rows", () => {
+  const bench = new Bench(
+    { tables: [{ id: 1, name: "todo", columns: [{ name: "id", type: int }], key: [0] }] },
+    new Map(),
+  );
+  const shown: Shown = { replica: bench.replica, claims: { sub: 1 }, verdicts: {}, ended: true };
+  const watches = new Watches("tab", { ...shown, ended: false }, () => {}, { schema, report() {} } as unknown as App);
+  const live = watches.get({ from: "todo", where: ["id", "=", "seven"] }, true);
+  expect(live.current.status).toBe("partial");
+  watches.update({ ...shown, verdicts: { "tab.1": true } });
+  expect(live.current).toMatchObject({
+    status: "refused",
+    reason: { message: expect.stringContaining("not a valid") },
+  });
+});
