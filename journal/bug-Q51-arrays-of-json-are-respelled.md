@@ -8,7 +8,7 @@ A write that only respelled an element, or reordered the keys of a `json` elemen
 **Fix.** The literal `{"$array": LIST, "lower": BOUNDS}` says all of an array, and is stored exactly.
 
 - TypeScript writes an array against the one that it replaces or was read from (`replica/stored.ts`). An element that reads as a stored one is stored as that was. Where several stored elements read alike but differ, as the two nulls do,
-  their places decide if the array has its length still, and their order if it only grew or only shrank. Otherwise, as when one of two nulls is removed, the write throws. The backend does the same with the array that it has locked.
+  their places decide if they all still have those, or if one element was replaced. Their order decides if only other elements came or went. Otherwise, as when one of two nulls is removed, the write throws. The backend does the same with the array that it has locked.
 - In Go, each element is exact already. `Row.Get` notes which lists are dimensions, by a weak pointer to their first item.
 - A device that does not know the row sends a plain list. The node leaves an array that reads the same. It rejects any other if a `null` or a list in it could stand for a JSON `null` or a dimension,
   but only for a user who may read the column, so that the rejection tells nobody of a hidden value.

@@ -68,21 +68,30 @@ function onlyGrewOrShrank(a: readonly string[], b: readonly string[]): boolean {
 /** The texts to store for the elements of an array of JSON. One that reads as a stored element is stored as that was. */
 function elementTexts(type: ColumnType, values: readonly unknown[], stored: StoredArray["texts"]): (string | null)[] {
   const [was, now] = [stored.map(reading), values.map((value) => reading(jsonText(type, value)))];
-  const [inPlace, inOrder] = [was.length === now.length, onlyGrewOrShrank(was, now)];
-  const alike = new Map(now.map((key) => [key, { texts: [] as (string | null)[], given: 0, taken: 0 }]));
-  was.forEach((key, i) => alike.get(key)?.texts.push(stored[i] as string | null));
+  const edits = was.filter((key, i) => key !== now[i]).length;
+  const sameLength = was.length === now.length;
+  // Elements were only appended, or one was replaced.
+  const inPlace = edits === 0 || (sameLength && edits === 1);
+  const inOrder = onlyGrewOrShrank(was, now);
+  const alike = new Map(
+    now.map((key) => [key, { texts: [] as (string | null)[], forms: new Set<string | null>(), given: 0, taken: 0 }]),
+  );
+  stored.forEach((text, i) => {
+    alike.get(was[i]!)?.texts.push(text);
+    alike.get(was[i]!)?.forms.add(text);
+  });
   for (const key of now) alike.get(key)!.given++;
-  const appended = was.every((key, i) => key === now[i]);
   return values.map((value, i) => {
     const group = alike.get(now[i]!)!;
-    const [{ texts, given }, nth] = [group, group.taken++];
+    const [{ texts, forms, given }, nth] = [group, group.taken++];
     const against = (text: string | null | undefined) => jsonText(type, value, text ?? undefined);
     const origin = origins.get(value as object);
     if (typeof origin === "string") return against(origin);
-    if (appended || (inPlace && (was[i] === now[i] || (texts.length === 0 && value !== null))))
-      return against(stored[i]);
-    if ((inOrder && given === texts.length) || texts.every((text) => against(text) === against(texts[0])))
-      return against(texts[nth]);
+    const edited = sameLength && texts.length === 0 && value !== null;
+    if (inPlace || edited || (sameLength && given === texts.length && was[i] === now[i])) return against(stored[i]);
+    if (inOrder && given === texts.length) return against(texts[nth]);
+    if (value === null && given > texts.length) forms.add(null); // a new null is SQL's
+    if ([...forms].every((text) => against(text) === against(texts[0]))) return against(texts[0]);
     throw new TypeError(
       `the array has ${now[i]!.slice(0, 60)} in several forms, and it is not clear which are meant: use SQL`,
     );
