@@ -29,7 +29,7 @@ const SMALL = "--seconds 12 --clients 12 --calm 3";
 const PLANTS = {
   "late-row": "one-version", "late-aggregate": "aggregates one-version", "lost-delete": "only-needed-rows", "false-save": "saved-means-committed", zombie: "rejected-shown", "bad-digest": "no-wrong-patch",
   double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
-  "needless-epoch": "keeps-the-epoch",
+  "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows",
 };
 
 // The promises of PROMISES.md that each verdict covers.
