@@ -22,6 +22,18 @@ const RUNS = [
   ["--reloads --seconds 80 --overlap 2 --alone"],
   ["--seconds 80 --overlap 3 --chain 2 --any-query --async"],
   ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover"],
+  ["--seconds 60 --calm 5 --clients 20 --locale icu --in-order --faults long-strand-node,strand-node-and-restart-others"],
+  ["--seconds 40 --calm 5 --clients 20 --locale libc --faults strand-holder-with-log"],
+  ["--scene writes --seconds 60 --faults lock"],
+  ["--scene writes --seconds 40 --faults outage"],
+  ["--scene writes --seconds 30"],
+  ["--scene hostile"],
+  ["--scene tabs --seconds 40"],
+  ["--scene shapes --seconds 45 --trigger yes"],
+  ["--scene shapes --seconds 45 --trigger no"],
+  ["--scene feed --seconds 40"],
+  ["--scene words --seconds 25 --locale icu"],
+  ["--scene words --seconds 25 --locale libc"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = ["--clients 200 --workers 5 --seconds 45 --calm 15 --in-order --faults kill-node,drain-node,wipe-node,kill-all-nodes"];
@@ -31,18 +43,30 @@ const PLANTS = {
   double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
   "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows",
 };
+// These are planted in a scene, which each names first.
+const SCENE_PLANTS = {
+  "byte-order": ["words --locale icu --seconds 4", "one-version"], "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"], "half-commit": ["writes --seconds 4", "whole-or-nothing"],
+  "rounded-json": ["writes --seconds 4", "untouched-stays"], "give-up": ["writes --seconds 4 --faults brief-outage", "right-outcome"], "stale-read": ["writes --seconds 6", "no-lost-update"],
+  "silent-quota": ["tabs --seconds 10", "queued-is-sent"], "lost-mark": ["feed --seconds 6", "one-version"], "late-detach": ["shapes --seconds 15", "one-version"],
+  "open-diary": ["hostile --faults trespass", "only-readable-rows"], stalled: ["hostile --faults trespass", "delays-only-itself"],
+};
 
 // The promises of PROMISES.md that each verdict covers.
 const COVERS = {
-  "saved-means-committed": "B1 1 3 18 28 32", "at-most-once": "B1 2 31 D3 D29", "saved-is-kept": "B1 B15 3 39", "in-order": "19", "one-version": "B2 B9 B10 B13 4 5 13 23 24 35 36 37 46 52 60 61 63 66 D15",
+  "saved-means-committed": "B1 1 3 18 28 32", "at-most-once": "B1 2 31 D3 D29", "saved-is-kept": "B1 B15 3 39", "in-order": "19", "one-version": "B2 B9 B10 B13 4 5 13 23 24 35 36 37 46 52 57 60 61 63 66 81 D1 D15 D47",
   "only-forward": "B2 6", "within-a-second": "B3 7", "no-wrong-patch": "B3 B12 8", "rejected-shown": "B4 9", "rejected-has-no-effect": "20 D6", "right-outcome": "21 27 30 61 62 69",
   "refused-alone": "B5 10", "no-needless-refusal": "46 69 71 77", "declared-only": "71 D23", "no-needless-resync": "B8 B11 16 69", "keeps-the-epoch": "45 69", "only-needed-rows": "B11 B14 11",
   "only-readable-rows": "17 24 61 D11 D12", aggregates: "79", pages: "60", "real-ids": "75 D4 D5", "catch-up": "76", "hands-over": "34", "caught-up-first": "B15 D22", convergence: "22 26 41 65 D14 D16 D17 D18 D21",
+  "says-so": "34 44", "majority-goes-on": "41", "whole-or-nothing": "3 31", "upsert-takes-effect": "3 21", "no-lost-update": "D9", "untouched-stays": "33", "queued-is-sent": "26 57 59 D29",
+  "delays-only-itself": "40 D52", "bounded-memory": "40 68",
   "no-crash": "B15", storage: "59", harness: "none: the check doubts its own record",
 };
 
 const runs = plants
-  ? Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${name === "lost-save" ? "--standby sync --faults failover --seconds 20" : "--faults none"}`, undefined, PLANTS[name]])
+  ? [
+    ...Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${name === "lost-save" ? "--standby sync --faults failover --seconds 20" : "--faults none"}`, undefined, PLANTS[name]]),
+    ...Object.entries(SCENE_PLANTS).map(([name, [flags, caughtBy]]) => [`--scene ${flags} --plant ${name}`, undefined, caughtBy]),
+  ]
   : [CROWD, ...RUNS];
 for (const version of new Set(runs.map((run) => run[1] ?? ""))) {
   if (spawnSync(RUN, ["--prepare"], { stdio: "inherit", env: { ...process.env, CHECK_PG: version } }).status !== 0) process.exit(2);
@@ -55,7 +79,7 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => (children.f
 
 async function lane(k, end = runs.length) {
   while (next < end) {
-    const i = next++, [flags, version = "", caughtBy] = runs[i], out = `${dir}/${i}`, args = `--seed ${seed + i} ${flags}`, log = openSync(`${out}.txt`, "w");
+    const i = next++, [flags, version = "", caughtBy] = runs[i], out = `${dir}/${i}`, args = `${flags} --seed ${seed + i}`, log = openSync(`${out}.txt`, "w");
     const child = spawn(RUN, [...args.split(" "), "--port", port + 100 * k, "--out", out], { stdio: ["ignore", log, log], env: { ...process.env, CHECK_PG: version, CHECK_BUILT: "1" } });
     children.add(child);
     const status = await new Promise((resolve) => child.on("exit", resolve));
