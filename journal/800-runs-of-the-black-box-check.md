@@ -125,3 +125,61 @@ This was the check as it was written for `b9051ec`, which knows neither brief no
   Each of those, and each of `only-needed-rows`, came after that device had resumed by content. We did not go through those of `only-readable-rows`, which go by the same rows. No client threw a patch away, and `one-version` held in every state.
 - **At 270311 both client processes ended in the old `wire.mjs`,** just after a `rewrite-key`. It took a row for kept whose table was not in the schema. The record then lacked writes, and `check.mjs` failed on it.
   The wrong order would explain that, but we did not prove it. The present reader has the same line, and went through the same kinds of fault at 270211.
+
+## Seed 270405 at `d1adc2d`: seven runs of ten held
+
+Three runs at once had six cores, on a machine at a load of 25 to 50. **From about 60 s to 125 s into the runs 270406 to 270408, we ran three trials of our own on the same six cores.** That was our mistake, and it starved those runs after their
+`harness_loop_p99_ms` had been taken. The trials' own was 265 and 311.
+
+| seed | states | faults | outcome | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|
+| 270405 | 196,592 | 5 | held | |
+| 270406 | 47,649 | 8 | held; its time was over before the last three of its faults | |
+| 270407 | 28,901 | 4 | **`convergence`** | 86 |
+| 270408 | 68,311 | 4 | **`convergence`** | 75 |
+| 270409 | 51,716 | 18 | **`within-a-second`**, with 2,293 ms | 148 |
+| 270410 | 40,311 | 10 | held | |
+| 270411 | 67,220 | 30 | held | |
+| 270412 | 41,094 | 12 | held | |
+| 270413 | 39,626 | 30 | held | |
+| 270414 | 5,425 | 3 | held | |
+
+No run showed a wrong row or lost a write, and in both that broke `convergence` every device was right by the end.
+
+- **270407:** 60 s after `roll-back-everything` with `big-commit`, eight devices were stale. The five that waited longest, for 44 to 66 s, all had tokens that last 3 to 6 s. A client sends no fresh token before its first patch,
+  so a socket ends if that patch takes longer than the token lasts. The last two got through just after the load ended, when their tokens last longer. We think that this needs the starved cores, but did not prove it.
+- **270408:** during the minute after `crash-postgres` with `apply-rules`, some device always had a write that was over 1.5 s old. Writes went on being settled throughout, with a median of 0.3 to 3 s. That minute was the one of our trials.
+- **270409** had starved clients, by its own figure.
+
+## New scenes and faults, against `b9051ec`
+
+The check gained six scenes, three faults that cut off part of a cluster, and two locales. To see that each can fail, we ran it against the binary and the packages of `b9051ec`, whose bugs are known. The scenes had the seed 1.
+
+| run | broken there | bug |
+|---|---|---|
+| `words --locale icu` | no node became ready | Q1 |
+| `writes` | `upsert-takes-effect`; `untouched-stays`; `whole-or-nothing`, `rejected-has-no-effect` and `right-outcome` | W3; Q3; W4 |
+| `writes --faults lock` | `right-outcome`: two writes were given up | W1 |
+| `writes --faults outage` | `right-outcome`: four writes were given up. None was, until a tenth of the backend's answers were made slow. | W2 |
+| `tabs` | `convergence`, with `write_gap` for ever | C4 |
+| `feed` | `one-version`: posts lacked their marks. That did not show until some marks were made slow to read. | E1 |
+| `shapes` | `one-version`: a detached partition's rows were shown. The nodes also logged damaged copies, which no verdict judges. | U7; likely L1 |
+| `hostile` | `delays-only-itself` and `bounded-memory`. The node never gave its memory back, so the last two attacks cannot be told from the one before. | S2, S3, S4 |
+| `long-strand-node` and `strand-node-and-restart-others`, seed 3 | `hands-over`, `says-so` | P3, P4 |
+| `strand-holder-with-log`, seed 4 | `majority-goes-on` | L3 |
+
+Nothing here makes E8's million changes under a slow view.
+
+The same trials at `d1adc2d` held, but for three. `words --locale libc` at seed 2 broke `one-version`, since a final sigma was ordered before σ and Σ (Q20). `hostile` broke `bounded-memory`, since one hello took 2 GiB (S5).
+And one trial of the bank broke `no-crash`, since another program had a node's port; later runs had a network namespace. The trial of `strand-node-and-restart-others` held, but a drain in it disconnected 20 clients, which is [P40](bug-P40-a-drain-right-after-a-peers-start.md).
+
+## The planted bugs, seed 270505: 23 of 27 were caught
+
+The product was that of the hour after `d1adc2d`. Five runs went at once, at a load of 70 to 80. `only-needed-rows` is now judged throughout a run, and `lost-delete` strikes a device that stays connected.
+It was caught, and so was the new `late-delete`, which is made good after 4 s. So were the eleven plants of the scenes. **Four older plants were missed,** each since it depended on chance:
+
+| plant | seed | why | now |
+|---|--:|---|---|
+| `late-row`, `late-aggregate` | 270505, 270506 | The row came 20 ms late, and the starved client showed nothing in that time. | It strikes twice a second, on a device that stays connected. |
+| `double` | 270511 | It strikes at the 100th call of a mutator, and the starved run seems not to have got that far. | It strikes at the 20th. |
+| `lost-save` | 270518 | The seed drew a failover in which the standby had missed nothing. | The standby always misses something. |
