@@ -10,5 +10,5 @@
 
 **Cost.** None that we know of.
 
-**What lost, and what remains.** A function that starts async work without returning it, as `forEach(async …)` does, cannot be recognised in time. Its
-earlier operations are saved, and its late ones throw. That is the open bug W65.
+**What lost, and what remains.** A function that starts async work without returning it, as `forEach(async …)` does, cannot always be recognised in time.
+That is [W65](bug-W65-late-operations-of-a-write.md).

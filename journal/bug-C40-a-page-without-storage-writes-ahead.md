@@ -1,13 +1,21 @@
-# C40. A page that cannot open its storage writes ahead of what is queued there
+# C40. A page that could not open its storage wrote ahead of what was queued there
 
-**How it shows.** A write waits on the device. At the next load IndexedDB does not open, so the page works in memory, and saves a later change to the same
-column. The load after that sends the earlier write, which wins. A tab that goes on alone after its storage has failed can overtake the device's writes in the
-same way, but it reports those as `unknown`.
+**How it showed.** A write waited on the device. At the next load IndexedDB did not open, so the page worked in memory, and saved a later change to the same
+column. The load after that sent the earlier write, which won. The same happened if the database opened but its first transaction failed.
 
-**Cause.** Such a page is a client of its own, as another device is. It can neither read the queue nor leave a note in it.
+**Cause.** Such a page is a client of its own, as another device is. It could not tell whether anything was queued.
 
-**Test.** packages/client/test/c40.known.ts. The bug is open.
+**Fix.** A driver keeps a note apart from its database, of whether writes are queued: for IndexedDB, in `localStorage`. It is set before a write is stored, and cleared when the queue is empty.
+A page that cannot read its storage looks at the note for each write, and rejects the write as `storage` while the note is set. So where storage never works, writes go on as before.
+Without a note, as in a worker or in a new process with SQLite, the page must assume a queue, unless the error shows that there is no database.
+A page's first transaction now only reads, so that a full disk does not hide the queue.
 
-**What lost.** To hold the page's writes until storage opens would stop all writes in a browser whose IndexedDB never answers, mostly with nothing queued.
-A note in `localStorage` could tell the next load that its queue was overtaken. But that load could only give the queue up, which loses writes that mostly conflict with nothing.
-A note that something is queued, for which the page would then wait, has not been tried.
+A tab whose storage fails later has read the queue. It sends that first, or reports it as `unknown`, as before.
+
+**Test.** packages/client/test/unread.test.ts, and "that cannot open their storage write only while nothing is queued there" in tabs.test.ts.
+
+**Cost.** Such a page cannot write until a reload or another tab has sent the queue, or the user has logged out. A write that is made while the page loads takes one more transaction.
+With C41 and W65, the bundle grew by about 0.8 KB.
+
+**What lost.** To hold the writes would keep them only in memory, and lose them without a word when the page is reloaded to mend its storage.
+To mark the queue as overtaken would give up writes that mostly conflict with nothing.

@@ -1,12 +1,17 @@
-# C41. A temporary id that is kept across a reload and 500 later inserts is saved as a number
+# C41. A temporary id that was kept across a reload and 500 later inserts was saved as a number
 
-**How it shows.** An app keeps a temporary id of the TypeScript client, makes 500 further writes with ids, is reloaded, and then uses that id. Unless a
-foreign key stops it, Postgres gets the 16 digits. With storage in memory, or for an insert that was refused on the spot, the reload alone is enough.
+**How it showed.** An app kept a temporary id of the TypeScript client, made 500 further writes with ids, was reloaded, and then used that id. Unless a
+foreign key stopped it, Postgres got the 16 digits. For an insert that was refused on the spot, the reload alone was enough.
 
-**Cause.** A temporary id is an ordinary number, and the device remembers only so many. This is what remains of C2.
+**Cause.** A temporary id is an ordinary number, and the device remembered only so many. This is what remained of C2.
 
-**Test.** packages/client/test/c41.known.ts. The bug is open.
+**Fix.** Each page stores the spans of the ids that it gives out. A span is the first and the last id of one run of the app in one table's slot, and covers only those places in
+each block that the run has used. So 100,000 single inserts cover 100,000 numbers, and an app's own random number is all but never taken for one. The check is made when the write is sent,
+since a page can write before it has read its storage. The Go client has had such spans since C2.
 
-**What lost.** The Go client saves the spans of its forgotten ids, which are dense. Here each write takes a million numbers, so after 100,000 writes the spans
-would reject one in 100,000 of an app's own random 53-bit ids. To count only the slots of the serial tables would make that rare, and has not been tried.
-Nothing can help a page with no storage.
+**Test.** packages/client/test/forgotten.test.ts.
+
+**Cost.** One more record in storage, of at most 2,000 spans, which is written with each insert that takes an id.
+
+**What lost.** An id could carry its own check, and need no storage. But 16 digits have no room for a check, a random start and a block together: about one in a million of an app's own
+numbers would be rejected. So to a page with no storage an earlier page's id is an ordinary number, as it is to another device. Nothing there differs from a number that the app chose.

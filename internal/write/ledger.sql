@@ -109,7 +109,7 @@ CREATE TABLE IF NOT EXISTS levada.origin (
 -- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
 CREATE OR REPLACE FUNCTION levada.advance_from(
   origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
-RETURNS text LANGUAGE plpgsql AS $$
+RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   maker   CONSTANT text := split_part(origin, '.', 1);
   number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');

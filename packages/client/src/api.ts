@@ -34,7 +34,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`. */
+/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `late_operation`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -185,7 +185,8 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Insertion<Id<S, T>>;
   /**
    * Makes one write of several row operations, which are saved or rejected together. The function must make them all
-   * before it returns. If it is async, this throws and nothing is written.
+   * before it returns. If it is async, this throws and nothing is written. An operation that comes later throws, and
+   * has the write rejected unless it waited for a timer or I/O: by then the write is stored.
    */
   write(operations: (rows: RowWriter<S>) => void): Write;
   /** Runs a named mutator here at once, and then on the app's backend. */

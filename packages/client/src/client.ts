@@ -29,6 +29,17 @@ import { SIGNED_OUT } from "./sync/token.ts";
 
 const MAX_PENDING_WRITES = 10_000;
 
+/**
+ * Work that waits for no I/O comes to its first operation within so many microtasks. A timer would wait for more, but
+ * may never fire in a page that is being closed, or an app in the background.
+ */
+const LATE_MICROTASKS = 256;
+
+const late: Problem = {
+  code: "late_operation",
+  message: "client.write needs all its operations at once: await before the call, or use a mutator",
+};
+
 function driverOf({ storage }: Pick<ClientOptions<Schema>, "storage">): StorageDriver | undefined {
   if (typeof storage === "object") return storage;
   const inBrowser = !isServer() && "location" in globalThis;
@@ -79,6 +90,7 @@ interface Submission {
   /** What the outcome has besides its status, if the write is saved. */
   readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
   readonly guessed?: (value: unknown) => void;
+  readonly objection?: PendingWrite["objection"];
 }
 
 /** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
@@ -94,9 +106,14 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   return uses.size > 0 ? [...uses] : undefined;
 }
 
-function submit(group: Group, schema: Schema, { body, saved, guessed }: Submission): Write {
+function submit(group: Group, schema: Schema, { body, saved, guessed, objection }: Submission): Write {
   if (body.ops?.length === 0 && !body.barrier) {
-    return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
+    const outcome = Promise.resolve(objection).then((reason): Outcome => {
+      if (!reason) return { status: "saved" };
+      group.screen.report(body, { status: "rejected", ...reason });
+      return { status: "rejected", ...reason };
+    });
+    return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   body = { ...body, uses: usesOf(group, body), name: group.nameWrite() };
   const json = JSON.stringify(sqlWrite(schema, body));
@@ -106,6 +123,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed }: Submissi
   if (refused) {
     const outcome = { status: "rejected", ...refused } as const;
     guessed?.(undefined);
+    group.wake(); // to store that its ids were given out
     queueMicrotask(() => group.screen.report(copy, outcome));
     return { queued: Promise.resolve(false), outcome: Promise.resolve(outcome) };
   }
@@ -119,38 +137,45 @@ function submit(group: Group, schema: Schema, { body, saved, guessed }: Submissi
       };
     }),
   };
-  group.write({ json, body: copy, seenAt: new Date(), promises, guessed });
+  group.write({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
   return write;
 }
 
 /** The methods of a client that make writes. */
 function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
-  /** Returns the body of the row operations that `operations` makes. */
-  function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown) {
+  /** Returns the body of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
+  function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
     const [ops, block] = [[] as Op[], newBlock()];
-    const late = "client.write needs all its operations at once: await before the call, or use a mutator";
     let over = false;
     const rows = rowWriter(schema, group.screen.replica, idsOf({ block }), (op) => {
-      if (over) throw new TypeError(late);
-      return insertedId(schema, ops[ops.push(op()) - 1]!);
+      if (!over) return insertedId(schema, ops[ops.push(op()) - 1]!);
+      tooLate?.();
+      throw new TypeError(late.message);
     });
     try {
       const returned = [operations(rows)].flat() as (Partial<Promise<unknown>> | undefined)[];
       if (returned.some((value) => typeof value?.then === "function")) {
         void Promise.allSettled(returned); // its later operations throw the same error
-        throw new TypeError(late);
+        throw new TypeError(late.message);
       }
     } finally {
       over = true;
     }
     return { ops, block: ops.some((op) => op.serial) ? block : undefined };
   }
-  const write = (operations: Parameters<typeof collect>[0]) => submit(group, schema, { body: collect(operations) });
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
-    write((rows) => rows[verb](table, row));
+    submit(group, schema, { body: collect((rows) => rows[verb](table, row)) });
   return {
-    write,
+    write(operations: Parameters<typeof collect>[0]) {
+      let reason: Problem | undefined;
+      const body = collect(operations, () => (reason = late));
+      async function awaitLateOperations() {
+        for (let i = 0; i < LATE_MICROTASKS; i++) await Promise.resolve();
+        return reason;
+      }
+      return submit(group, schema, { body, objection: awaitLateOperations() });
+    },
     update: change("update"),
     upsert: change("upsert"),
     delete: change("delete"),

@@ -4,12 +4,10 @@
  * reported that the death of any tab could contradict.
  */
 import type { Problem } from "./api.ts";
-import type { WriteBody } from "./guess.ts";
-import { give } from "./ids.ts";
+import { givenSpans, noSpans, noteSpans } from "./ids.ts";
 import { differ, throwLater } from "./live.ts";
-import { reversed, sqlWrite } from "./names.ts";
+import { reversed } from "./names.ts";
 import { isServer } from "./platform.ts";
-import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { DeviceStorage, isFull } from "./storage/device.ts";
@@ -25,7 +23,8 @@ import {
   type Settlement,
   type Storage,
 } from "./storage/storage.ts";
-import { MAX_BODY_BYTES, type Interest } from "./sync/queries.ts";
+import { readWrite } from "./storage/write.ts";
+import type { Interest } from "./sync/queries.ts";
 import { Session, type Connection, type SessionConfig } from "./sync/session.ts";
 import { Tabs, noOtherTabs, type OtherTabs, type TabMessage } from "./tabs.ts";
 
@@ -37,28 +36,16 @@ export interface GroupConfig extends App, SessionConfig {
 }
 
 const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
+const overtakes: Problem = {
+  code: "storage",
+  message: "earlier writes may wait in the device's storage, which cannot be read, and would undo this one: reload",
+};
 /** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
 const SIGN_OUT_MS = 2000;
 
 /** Every client in a browser hears of a logout here, also one that has no database, or has lost it. */
 const logoutChannel = (name: string) =>
   isServer() || !globalThis.BroadcastChannel ? undefined : new BroadcastChannel(`${name} logout`);
-
-/** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
-function readWrite(fromSql: Schema, number: number, json: string | undefined): PendingWrite {
-  const seenAt = new Date();
-  try {
-    const body: WriteBody = JSON.parse(json!);
-    const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
-    if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) {
-      for (const { row, serial } of body.ops ?? []) if (serial) give(Number(row[serial]));
-      return { number, json, body: sqlWrite(fromSql, body), seenAt };
-    }
-  } catch {
-    // Damaged, like the others that get here.
-  }
-  return { number, json: undefined, body: {}, seenAt };
-}
 
 export class Group {
   readonly screen: Screen;
@@ -85,6 +72,12 @@ export class Group {
   #named = 0;
   /** What was left on the device when it failed: its state, its last write, and whether it still has rows. */
   #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
+  /** Whether this tab has tried to read its storage. It stores nothing before, so that a full disk is still read. */
+  #begun = false;
+  /** Set if it could not: says whether writes may be queued there. */
+  #unread: (() => boolean) | undefined;
+  /** The page's temporary ids, as this tab last stored them. */
+  #given = noSpans;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
   #askedForRowsAt: number | undefined;
   /** Another tab may have stored something. */
@@ -123,7 +116,7 @@ export class Group {
 
   write(write: PendingWrite): void {
     this.screen.add(write);
-    this.#wake();
+    this.wake();
   }
 
   setOffline(offline: boolean): void {
@@ -166,8 +159,9 @@ export class Group {
     const shared = driver?.sharedByTabs;
     this.#leading = !shared;
     if (!driver) return;
+    const lockless = shared && !globalThis.navigator?.locks;
     try {
-      if (shared && !navigator.locks) throw new Error("Web Locks are missing; they need HTTPS or localhost");
+      if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       const open = () => driver.open(name, () => void this.close(loggedOut));
       // After a logout, opening the database again would make it anew.
       this.#device = new DeviceStorage(await open(), () => (this.ended === loggedOut ? Promise.reject() : open()));
@@ -184,7 +178,30 @@ export class Group {
     } catch (error) {
       this.#reportStorage(error);
       this.#leading = true;
+      if (!lockless) this.#cannotRead(error);
     }
+  }
+
+  #cannotRead(error: unknown): void {
+    const { name, driver } = this.#config;
+    // Only making a new database needs room.
+    this.#unread = () => driver!.queueNote?.get(name, error) ?? !isFull(error);
+  }
+
+  /** Returns the new writes that are to be stored, and rejects the others. */
+  async #admit(fresh: readonly PendingWrite[]): Promise<PendingWrite[]> {
+    const { screen } = this;
+    const blocked = this.#unread?.();
+    const reasons = await Promise.all(
+      fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
+    );
+    if (reasons.some(Boolean)) {
+      await screen.whenIdle(() => {
+        reasons.forEach((reason, i) => reason && screen.withdraw(fresh[i]!, reason));
+        screen.show();
+      });
+    }
+    return fresh.filter((_, i) => !reasons[i]);
   }
 
   #reportStorage(error: unknown): void {
@@ -196,14 +213,15 @@ export class Group {
     });
   }
 
-  #wake(): void {
+  /** Has the loop trade with storage. */
+  wake(): void {
     this.#wanted = true;
     this.#loop ??= Promise.resolve().then(() => this.#work());
   }
 
   #look(): void {
     this.#hinted = true;
-    this.#wake();
+    this.wake();
   }
 
   async #work(): Promise<void> {
@@ -213,9 +231,17 @@ export class Group {
 
   async #trade(): Promise<void> {
     const { screen } = this;
-    this.#wanted = false;
-    const adding = screen.pending.filter((write) => write.number === undefined);
-    if (this.ended && adding.length === 0) return;
+    const first = !this.#begun;
+    let adding = screen.pending.filter((write) => write.number === undefined);
+    const unstored = this.#storage === this.#device && this.#given !== givenSpans();
+    this.#begun = true;
+    this.#wanted = first && (adding.length > 0 || unstored);
+    if (this.ended && adding.length === 0 && !unstored) return;
+    if (first) adding = [];
+    else if (adding.length > 0) adding = await this.#admit(adding);
+    const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
+    // The note must never be behind the device.
+    if (adding.length > 0) this.#noteQueue(true);
     // Another tab has taken over the device's writes from this one, which was retiring.
     if (!this.#leading && this.#left) this.#goAlone();
     // A new leader starts from what it reads after it has won, since the last one may have committed until then.
@@ -225,6 +251,7 @@ export class Group {
     const request: Request = {
       seen: { commits: screen.sound ? commits : 0, settled, last: this.#last },
       adds: adding.map((write) => write.json!),
+      given,
       commit: session?.take(adding.length),
       look: this.#hinted,
       wantQueries: electing,
@@ -236,8 +263,11 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
+      if (first) this.#cannotRead(error);
       news = await this.#fallBack(error, request);
     }
+    if (news.given) noteSpans(this.#config.name, news.given);
+    this.#noteQueue(news.last > news.state.settled);
     if (this.#storage !== this.#device) await this.#leaveDevice(news, settled);
     // A tab that joins sends its interests, which leads to a commit; so a leader that knows of none need not speak.
     else if (adding.length > 0 || (request.commit && this.#interests.size > 0)) this.#tabs!.post({ type: "stored" });
@@ -246,11 +276,16 @@ export class Group {
     if (news.conflict || news.state.commits !== (request.commit?.state.commits ?? commits)) this.#resign();
     if (this.#session) this.#session.stored(news.state);
     else if (electing) await screen.whenIdle(() => this.#startSession(news));
-    else if (this.#leading && !this.ended) this.#wake();
+    else if (this.#leading && !this.ended) this.wake();
     if (this.#storage !== this.#device) return;
     const failures = [...news.outcomes].filter(([, { status }]) => status !== "saved");
     const told = news.untold ? failures.filter(([number]) => news.untold!.has(number)) : failures;
     if (told.length > 0) await screen.whenIdle(() => this.#device!.markTold(told));
+  }
+
+  #noteQueue(queued: boolean): void {
+    const { name, driver } = this.#config;
+    if (this.#storage === this.#device && this.ended !== loggedOut) driver!.queueNote?.set(name, queued);
   }
 
   #show(news: News, added: readonly PendingWrite[]): void {
@@ -355,7 +390,7 @@ export class Group {
       this.#resign();
       this.#tabs?.post({ type: "ask" });
     }
-    this.#wake();
+    this.wake();
   }
 
   #resign(): void {
@@ -376,7 +411,7 @@ export class Group {
         pending: () => screen.pending,
       },
       offline: this.#offline,
-      wake: () => this.#wake(),
+      wake: () => this.wake(),
       report: (connection) => {
         // A retiring session would now have the ledger forget outcomes that the other tabs could learn nowhere else.
         if (connection.error?.code === "write_gap" && this.#session?.retiring && this.#interests.size > 0)

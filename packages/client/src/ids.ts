@@ -16,6 +16,9 @@ const BLOCK = 1e6;
 const SLOTS = BLOCK / MAX_IDS;
 /** At least so many of the ids that this page has given out are known for what they are. */
 const GIVEN_KEPT = 50_000;
+/** Older ones are known by their spans: about one for each run of the app, and each table that it inserts into. */
+const SPANS_KEPT = 2000;
+const SPAN_GAP = 1000 * BLOCK;
 
 /** The real ids of one write, in decimal, by the temporary ones. */
 export type RealIds = Readonly<Record<string, string>>;
@@ -37,12 +40,46 @@ export const namedBlock = (name: number): number => name * BLOCK;
 // The ids that this page has given out, and their blocks: the latest, and those before them.
 let [given, givenBefore] = [new Set<number>(), new Set<number>()];
 
-/** Whether this page has given out an id, or any id of a block. */
-export const wasGiven = (id: number): boolean => given.has(id) || givenBefore.has(id);
+/**
+ * The first and the last of some ids in one slot. It has those between whose places in their blocks are between too. So
+ * it covers a run of the app in two numbers, and hardly any number that was not given out.
+ */
+export type Span = readonly [number, number];
+
+const within = (id: number, [first, last]: Span) =>
+  first <= id && id <= last && first % BLOCK <= id % BLOCK && id % BLOCK <= last % BLOCK;
+
+/** Adds to spans, which are oldest first. Returns the same list if that has it all. */
+export function withSpan(spans: readonly Span[], [first, last]: Span): readonly Span[] {
+  const start = (id: number) => id - (id % MAX_IDS);
+  const near = spans.find(
+    ([a, b]) => start(a) % BLOCK === start(first) % BLOCK && first <= b + SPAN_GAP && a <= last + SPAN_GAP,
+  );
+  if (near && within(first, near) && within(last, near)) return spans;
+  const [a, b] = near ?? [first, last];
+  const joined = [start(Math.min(a, first)), start(Math.max(b, last)) + Math.max(b % MAX_IDS, last % MAX_IDS)] as const;
+  return [...spans.filter((span) => span !== near), joined].slice(-SPANS_KEPT);
+}
+
+export const noSpans: readonly Span[] = [];
+let spans = noSpans;
+/** Those of all the pages that have used a storage, by its name. */
+const storedSpans = new Map<string, readonly Span[]>();
+
+/** Those of this page. The list is replaced, and never changed. */
+export const givenSpans = (): readonly Span[] => spans;
+export const noteSpans = (name: string, stored: readonly Span[]): void => void storedSpans.set(name, stored);
+
+/** Whether this device has given out an id, or this page any id of a block. */
+export const wasGiven = (id: number): boolean =>
+  given.has(id) ||
+  givenBefore.has(id) ||
+  [spans, ...storedSpans.values()].some((list) => list.some((span) => within(id, span)));
 
 /** Notes an id that the app is about to see. */
 export function give(id: number): number {
   if (given.size > 2 * GIVEN_KEPT) [given, givenBefore] = [new Set(), given];
+  if (!given.has(id) || id === blockOf(id)) spans = withSpan(spans, [id, id]);
   given.add(blockOf(id)).add(id);
   return id;
 }
@@ -61,7 +98,7 @@ function replaceIds(json: string, replace: (id: string) => string, settled?: Set
     let [replaced, done] = ["", 0];
     for (let from = 0; quoted && from + 16 <= token.length; from++) {
       const id = token.slice(from, from + 16);
-      if (from < done || !(wasGiven(Number(id)) || settled?.[blockOf(id)]?.[id])) continue;
+      if (from < done || !/^[5-8]/.test(id) || !(wasGiven(Number(id)) || settled?.[blockOf(id)]?.[id])) continue;
       replaced += token.slice(done, from) + replace(id);
       done = from + 16;
     }

@@ -17,6 +17,7 @@ const remedies: Readonly<Record<string, string>> = {
   not_found: "The row is gone, or the table's rules hide it from this user.",
   constraint: "Check the value in the app before you write it.",
   bad_write: "Correct the write. After a migration, run levada generate again.",
+  late_operation: "None of its operations was saved.",
   missing_id: "An earlier write was to make that row; see why that one failed.",
   mutator: "Your mutator threw. If it was not meant to, see your backend's log.",
   no_guess:

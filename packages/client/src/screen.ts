@@ -20,6 +20,8 @@ export interface PendingWrite extends Guessable {
   number?: number;
   /** The client's id, if the write was marked as sent when it was first stored. */
   sentAs?: string;
+  /** Set if the write may yet be withdrawn. It is stored only once this has given no reason for that. */
+  readonly objection?: Promise<Problem | undefined> | undefined;
   /** Set if the page found it on the device when it loaded. */
   readonly inherited?: boolean;
   /** Set if this tab made the write. */
@@ -140,6 +142,14 @@ export class Screen {
   settle(count: number, outcome: (write: PendingWrite) => Settlement): void {
     if (count > 0) this.rebase();
     for (const write of this.pending.splice(0, count)) this.#outcomes.push([write, outcome(write)]);
+  }
+
+  /** Rejects a write that has not been stored. */
+  withdraw(write: PendingWrite, reason: Problem): void {
+    this.rebase();
+    this.pending.splice(this.pending.indexOf(write), 1);
+    write.promises?.queued(false);
+    this.#outcomes.push([write, { status: "rejected", ...reason }]);
   }
 
   end(reason: Problem, wipe: boolean): void {

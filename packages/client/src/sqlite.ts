@@ -32,6 +32,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
 
   return {
     sharedByTabs: false,
+    queueNote: new Map<string, boolean>(), // for a second client in this process, which cannot open the database
     async open(name) {
       await run(setUp);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");

@@ -66,6 +66,26 @@ test("an operation after its write's function has returned throws", () => {
   expect(() => kept.delete("card", { id: 1 })).toThrow("all its operations at once");
 });
 
+test.each([0, 1])("a write with %i operations is rejected whole if more come after an await", async (early) => {
+  const client = connect();
+  const live = client.watch(queries(schema).card.where("id", ">", 1));
+  live.subscribe(() => {});
+  const failed: string[] = [];
+  client.onFailedWrite(({ code }) => failed.push(code));
+  const write = client.write((rows) => {
+    if (early) rows.insert("card", { id: 2 });
+    void (async () => {
+      for (let i = 0; i < 100; i++) await i;
+      rows.insert("card", { id: 3 });
+    })().catch(() => {}); // stands for an app that only logs its unhandled rejections
+  });
+  const next = client.update("card", { id: 1, tags: ["bug"] });
+  expect(await write.outcome).toMatchObject({ status: "rejected", code: "late_operation" });
+  expect([await write.queued, failed, live.current.data]).toEqual([false, ["late_operation"], []]);
+  expect(await next.outcome).toEqual({ status: "saved" });
+  expect(await rig.saved("SELECT id FROM card")).toEqual(["1"]);
+});
+
 test("a rejected mutator that changed what it read leaves nothing in the rows that are shown", async () => {
   const client = connect();
   const live = client.watch(first);

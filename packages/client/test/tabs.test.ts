@@ -159,6 +159,19 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await expect.poll(() => texts(page)).toContain("in memory");
   });
 
+  test("that cannot open their storage write only while nothing is queued there", async () => {
+    const page = await withQueuedWrites();
+    await load(page, { without: "indexedDB" });
+    await page.evaluate(() => tab.comment(3, 100, "ahead"));
+    await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
+    expect(await texts(page)).not.toContain("ahead");
+    await drained(await open());
+    await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+    await page.evaluate(() => tab.comment(4, 100, "behind"));
+    await expect.poll(() => outcomes(page)).toEqual(["rejected", "saved"]);
+    expect(await applied()).toEqual(["1", "2", "4"]);
+  });
+
   test("have a damaged row mended by the leader, even offline", async () => {
     await (await withQueuedWrites()).evaluate(damageRows);
     const second = await load(await blank());

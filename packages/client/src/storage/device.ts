@@ -1,4 +1,5 @@
 /** Storage on the device, through any driver. Each exchange is one transaction over three stores: `meta`, `log` and `writes`. */
+import { withSpan } from "../ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { StorageDatabase, StorageTransaction } from "./driver.ts";
@@ -59,13 +60,13 @@ export class DeviceStorage implements Storage {
   }
 
   async exchange(request: Request): Promise<News> {
-    const { seen, adds, commit, look } = request;
+    const { seen, adds, given, commit, look } = request;
     // What concerns a write or changes a row waits for the disk, so that a power cut takes back nothing that was shown.
     const precious =
       adds.length > 0 ||
       (commit && (commit.changes.length > 0 || Math.max(commit.state.sent, seen.last) > seen.settled));
-    const mode = precious ? "durable write" : commit ? "write" : "read";
-    if (commit?.state.commits === seen.commits + 1 && adds.length === 0 && !look) {
+    const mode = precious ? "durable write" : commit || given ? "write" : "read";
+    if (commit?.state.commits === seen.commits + 1 && adds.length === 0 && !given && !look) {
       const news = await this.#db.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => {});
       if (news) return news;
     }
@@ -129,6 +130,8 @@ async function readAndWrite(request: Request, tx: StorageTransaction): Promise<N
   adds.forEach((body, i) => tx.put("writes", news.last + 1 + i, body));
   const last = news.last + adds.length;
   if (adds.length > 0) tx.put("meta", "last", last);
+  const given = request.given?.reduce(withSpan, news.given!);
+  if (given && given !== news.given) tx.put("meta", "given", given);
   if (!commit || conflict) return { ...news, last, conflict };
   write(request, commit, news.state.settled, tx);
   const behind = seen.commits < news.state.commits;
@@ -137,11 +140,12 @@ async function readAndWrite(request: Request, tx: StorageTransaction): Promise<N
 }
 
 async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
-  const [stored, counter, log, writes, queries] = await Promise.all([
+  const [stored, counter, log, writes, given, queries] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
     tx.range("log", seen.commits, END),
     tx.range("writes", seen.last, END),
+    tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
   ]);
   const entries = log.map(([, entry]) => entry as LogEntry);
@@ -173,6 +177,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
     writes: pending,
     last,
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
+    given: Array.isArray(given) ? given.filter((span) => span?.length === 2) : [],
     damaged,
   };
 }

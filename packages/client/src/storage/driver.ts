@@ -13,6 +13,15 @@ export interface StorageDriver {
   open(name: string, wiped: () => void): Promise<StorageDatabase>;
   /** Deletes a database, at a logout. This client has closed it. */
   wipe(name: string): Promise<void>;
+  /**
+   * A note, kept apart from the database, of whether writes are queued in it. A client that cannot read the database
+   * rejects its own writes while there are, since those would later undo them. Without a note it must assume so.
+   */
+  readonly queueNote?: {
+    set(name: string, queued: boolean): void;
+    /** `error` is why the database could not be read. Gives `undefined` if it cannot tell. */
+    get(name: string, error: unknown): boolean | undefined;
+  };
 }
 
 /** A `write` may be lost in a power cut, together with all later ones. A `durable write` has reached the disk. */

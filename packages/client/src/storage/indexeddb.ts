@@ -12,8 +12,28 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+const queueNote: NonNullable<StorageDriver["queueNote"]> = {
+  set(name, queued) {
+    try {
+      if (queued) localStorage.setItem(name, "writes are queued");
+      else localStorage.removeItem(name);
+    } catch {
+      // It is missing, full or forbidden.
+    }
+  },
+  get(name, error) {
+    try {
+      return localStorage.getItem(name) !== null;
+    } catch {
+      // As in a worker. Nothing can have been queued if IndexedDB is missing or forbidden too.
+      return !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error | undefined)?.name ?? "");
+    }
+  },
+};
+
 export const indexedDBStorage: StorageDriver = {
   sharedByTabs: true,
+  queueNote,
 
   async open(name, wiped) {
     const request = indexedDB.open(name, FORMAT);
@@ -36,6 +56,7 @@ export const indexedDBStorage: StorageDriver = {
   },
 
   async wipe(name) {
+    queueNote.set(name, false);
     const remove = () => result(indexedDB.deleteDatabase(name));
     // A browser aborts the requests that it has while it clears the site's data.
     if (globalThis.indexedDB) await remove().catch(remove);

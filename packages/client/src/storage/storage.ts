@@ -3,7 +3,7 @@
  * tabs share. Any tab adds writes, the leader alone commits, and each reads what it has not yet seen.
  */
 import type { Inspection, Outcome } from "../api.ts";
-import type { RealIds, SettledIds } from "../ids.ts";
+import type { RealIds, SettledIds, Span } from "../ids.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../schema.ts";
 import type { Verdict } from "../sync/patch.ts";
@@ -71,6 +71,8 @@ export interface Request {
   readonly seen: { readonly commits: number; readonly settled: number; readonly last: number };
   /** New writes, as JSON. */
   readonly adds: readonly string[];
+  /** The temporary ids that the page has given out, if there are new ones. */
+  readonly given?: readonly Span[] | undefined;
   readonly commit: Commit | undefined;
   /** False if the tab has had no hint that another has stored anything. */
   readonly look: boolean;
@@ -91,6 +93,8 @@ export interface News {
   /** The number of the last write. Those of the request are the last. */
   readonly last: number;
   readonly queries?: readonly string[];
+  /** The temporary ids that any page has given out. */
+  readonly given?: readonly Span[];
   /** The commit was not made, since another tab has made one. */
   readonly conflict?: boolean;
   /** The stored state was unreadable, and `state` starts anew. */

@@ -88,10 +88,13 @@ export class Outbox {
     if (stored.client !== this.#state.client) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const { json = standIn(DAMAGED), body: { uses = [], name } = {}, sentAs } = this.#write(number) ?? {};
-      if (this.#awaitsId(number, [...uses.map(namedBlock), ...idsIn(json).map(blockOf)])) break;
+      const { json = standIn(DAMAGED), body: { uses = [], block, name } = {}, sentAs } = this.#write(number) ?? {};
+      const numbers = idsIn(json).map(Number);
+      // The page that made the write may not yet have read which ids earlier pages gave out.
+      const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
+      if (this.#awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
       const { ids } = this.#state;
-      const body = uses.every((name) => ids?.[namedBlock(name)]) && withRealIds(json, ids);
+      const body = used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
       // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
       const waited = sentAs !== stored.client && number <= this.#writes.lastOnDevice();
       const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";

@@ -21,9 +21,17 @@ test("a temporary id that is kept across a reload and 500 later inserts does not
   const before = await load();
   const body = `see ${before.insert("note", { body: "first" }).id}`;
   await Promise.all(Array.from({ length: 500 }, () => before.insert("note", { body: "later" }).outcome));
+  const refused = before.insert("note", { body: "x".repeat(1 << 20) }).id;
   await before.close();
   const after = await load();
-  await after.insert("note", { body }).outcome;
+  const missing = { status: "rejected", code: "missing_id" };
+  // The first is made before the page has read its storage.
+  for (const text of [body, body, `${refused}`, `2027${body.slice(4)}`]) {
+    expect(await after.insert("note", { body: text }).outcome).toMatchObject(missing);
+  }
+  // Numbers among those ids that were never given out are ordinary.
+  const near = Number(body.slice(4));
+  expect(await after.insert("note", { body: `${near + 1} ${near + 1000}` }).outcome).toMatchObject({ status: "saved" });
   await after.close();
   expect(await rig.saved("SELECT body FROM note"), "the temporary id was saved").not.toContain(body);
 });

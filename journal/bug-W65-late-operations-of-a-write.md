@@ -1,0 +1,18 @@
+# W65. `client.write` saved only the early operations of a function that started async work (narrowed)
+
+**How it showed.** In `client.write((rows) => { rows.insert(…); items.forEach(async (item) => { await …; rows.insert(…) }) })`, the first insert was saved, and the others threw.
+
+**Cause.** The function returns nothing that shows its work, so the write was stored at once. This is what remained of [C17](bug-C17-async-write.md).
+
+**Fix.** Such a write is shown at once, but stored only after 256 microtasks. An operation that comes until then withdraws it: it is rejected as `late_operation`, also if it had no early
+operation, and later writes go on. That covers work that waits only for promises.
+
+**Test.** "is rejected whole if more come after an await" in packages/client/test/isolation.test.ts.
+
+**Cost.** Those microtasks, for each `client.write`.
+
+**What lost.** To wait for a timer would catch a little more. But a page that is being closed, or an app in the background, may never get that timer, and would lose the write.
+
+**What cannot be fixed.** Take a function that makes one operation, and another that makes the same one and also starts a request, after which it makes a second. Until the request is answered, the client sees
+the same calls and the same result from both, since JavaScript does not tell who still holds `rows`. The first must be saved within a bounded time, and the request can take longer than any bound.
+packages/client/test/w65.known.ts shows this, and is expected to fail.
