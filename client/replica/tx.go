@@ -40,13 +40,14 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 
 // Apply guesses what Postgres will make of a row operation. A column that an insert leaves out is shown as NULL,
 // since its default is not known here. An operation has no effect if it leaves out part of the key, or updates a row
-// that is not held: the row may well exist, outside the replica.
+// that is not held: the row may well exist, outside the replica. So may a table or a column that the replica lacks,
+// if Postgres has been migrated since, and the rest of the write is shown without it.
 func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
 	name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
 	t := r.whole.Table(name)
 	if t == nil {
-		return fmt.Errorf("no table %q is synced", name)
+		return nil
 	}
 	given, err := parseCells(t, op.Row)
 	if err != nil {
@@ -93,7 +94,7 @@ func parseCells(t *row.Table, literals Values) (map[int]row.Cell, error) {
 	for name, literal := range literals {
 		column := t.Column(name)
 		if column < 0 {
-			return nil, fmt.Errorf("%s has no synced column %q", t.Name, name)
+			continue
 		}
 		cell, err := t.Type(column).ParseJSON(t.Type(column).Written(literal))
 		if err != nil {

@@ -156,13 +156,15 @@ function standIn(column: ColumnSchema | undefined, now: Date): Json {
 
 /** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
 function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
-  const table = replica.table(op.insert ?? op.update ?? op.upsert ?? op.delete ?? "");
-  const { name, key, columns } = table.layout;
+  const name = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+  if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
+  const table = replica.table(name);
+  const { key, columns } = table.layout;
   const given = new Map(
-    Object.entries(op.row).map(([column, literal]) => {
-      const at = table.column(column);
-      return [at, parseLiteral(table.types[at]!, literal)];
-    }),
+    // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
+    columns.flatMap(({ name: column, type }, at) =>
+      Object.hasOwn(op.row, column) ? [[at, parseLiteral(type, op.row[column]!)] as const] : [],
+    ),
   );
   if (key.some((column) => given.get(column) == null)) return;
   const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));

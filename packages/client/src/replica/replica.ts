@@ -3,7 +3,7 @@ import { appLayout } from "../names.ts";
 import type { Schema } from "../schema.ts";
 import { detach, forEachItem, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
-import { parseLayout, type Change } from "./layout.ts";
+import { guessLayout, parseLayout, type Change } from "./layout.ts";
 import { Table, type Row } from "./table.ts";
 
 /** A row as it was and as it is. They are the same if only what the row depends on has changed. */
@@ -31,7 +31,16 @@ export class Replica {
     this.layout = layout;
     this.schema = schema;
     this.tables = appLayout(schema, parseLayout(layout)).map((table) => new Table(table));
+    // A table that only the app knows so far can have pending rows.
+    for (const table of parseLayout(guessLayout(schema))) {
+      if (!this.tables.some((known) => known.layout.name === table.name))
+        this.#byNameOrId.set(table.name, new Table({ ...table, id: -table.id }));
+    }
     for (const table of this.tables) this.#byNameOrId.set(table.layout.id, table).set(table.layout.name, table);
+  }
+
+  has(name: string): boolean {
+    return this.#byNameOrId.has(name);
   }
 
   table(nameOrId: string | number): Table {
