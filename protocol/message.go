@@ -20,6 +20,8 @@ const (
 	MaxMessageBytes  = 1 << 20
 	MaxHelloBytes    = 16 << 20 // also for Have
 	MaxPendingWrites = 256
+	// MaxUnanswered is how many queries that are not complete a client can have on a socket, and be sure of an answer to each.
+	MaxUnanswered = 3000
 )
 
 // SpareQuery is the query parameter with which a client dials /sync while it still has another socket. A node that could

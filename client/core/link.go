@@ -42,23 +42,25 @@ func (c *Core) followLink() {
 		out.Dial = e.Dial
 	}
 	if e.SendHello {
-		hello := c.hello()
-		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), nil, nil
+		hello, rest := c.hello()
+		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
 		hello.Held, hello.Content = c.offer()
 		c.send(hello)
 	}
 	if e.Prepare {
-		out.SendSpare = (*protocol.Prepare)(c.hello())
+		hello, _ := c.hello()
+		out.SendSpare = (*protocol.Prepare)(hello)
 	}
 }
 
-// hello returns what a hello and a prepare message have in common.
-func (c *Core) hello() *protocol.Hello {
+// hello returns what a hello and a prepare message have in common, and the queries that they have no room for.
+func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
+	queries, rest := c.queries.forHello()
 	return &protocol.Hello{
-		Protocol: protocol.Version, Token: c.token.text, Queries: c.queries.alive(), Client: c.client,
+		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
 		Schema: c.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.link.Movable(),
 		Deflate: true,
-	}
+	}, rest
 }
 
 func (c *Core) send(m protocol.Message) {

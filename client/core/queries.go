@@ -127,14 +127,37 @@ func (c *Core) Close(id uint32) {
 	}
 }
 
-// alive returns the queries for a hello.
-func (qs *queries) alive() (list []protocol.Query) {
+// forHello returns the queries for a hello, and the ids of those that must follow it.
+func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
+	room, bytes := protocol.MaxUnanswered, 0
 	for _, id := range slices.Sorted(maps.Keys(qs.open)) {
-		if q := qs.open[id]; q.alive() {
-			list = append(list, q.Query)
+		q := qs.open[id]
+		answered := q.result.State == Complete
+		switch {
+		case !q.alive():
+		case room == 0 && !answered, bytes+q.size > protocol.MaxHelloBytes/2: // the other half is for the replica
+			rest = append(rest, id)
+		default:
+			if list, bytes = append(list, q.Query), bytes+q.size; !answered {
+				room--
+			}
 		}
 	}
-	return list
+	return list, rest
+}
+
+// room returns how many of the unsent queries may be sent now.
+func (qs *queries) room() int {
+	if len(qs.unsent) == 0 || len(qs.open) <= protocol.MaxUnanswered {
+		return len(qs.unsent)
+	}
+	room := protocol.MaxUnanswered + len(qs.unsent)
+	for _, q := range qs.open {
+		if q.alive() && q.result.State == Partial {
+			room--
+		}
+	}
+	return min(max(room, 0), len(qs.unsent))
 }
 
 func (c *Core) sendQueries() {
@@ -143,8 +166,8 @@ func (c *Core) sendQueries() {
 		c.send(&protocol.Close{IDs: qs.closing})
 	}
 	var message *protocol.Open
-	size := 0
-	for _, id := range qs.unsent {
+	size, room := 0, qs.room()
+	for _, id := range qs.unsent[:room] {
 		q := qs.open[id]
 		if size += q.size + 1; message == nil || size > maxBodyBytes {
 			message, size = new(protocol.Open), q.size
@@ -152,7 +175,7 @@ func (c *Core) sendQueries() {
 		}
 		message.Queries = append(message.Queries, q.Query)
 	}
-	qs.unsent, qs.closing = nil, nil
+	qs.unsent, qs.closing = qs.unsent[room:], nil
 }
 
 func (qs *queries) recompile() {

@@ -76,3 +76,29 @@ func TestAWaitingQueryIsLeftOutOfAHelloAndEndsWhenClosed(t *testing.T) {
 		t.Errorf("the closed query was tried again, as %d", id)
 	}
 }
+
+func TestQueriesFarOverTheBudgetAreRefusedAlone(t *testing.T) {
+	h := newHarness(t)
+	for range 2*protocol.MaxUnanswered + 1 {
+		if _, err := h.Open([]byte(allNotes), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sent := h.connect().Queries
+	for i, want := range []int{protocol.MaxUnanswered, protocol.MaxUnanswered, 1} {
+		if len(sent) != want {
+			t.Fatalf("%d queries were sent at once, want %d", len(sent), want)
+		}
+		p := protocol.Patch{First: i == 0, Reset: i == 0}
+		for _, q := range sent {
+			p.Queries = append(p.Queries, protocol.QueryState{ID: q.ID, State: protocol.Refused, Code: protocol.OverBudget})
+		}
+		sent = nil
+		for _, m := range h.patch(p, nil).Send {
+			sent = append(sent, m.(*protocol.Open).Queries...)
+		}
+	}
+	if len(sent) > 0 {
+		t.Errorf("%d queries were sent again", len(sent))
+	}
+}

@@ -22,7 +22,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	if r == nil || r.schema.Load().Epoch.ID != a.Epoch {
 		return nil, errStopped
 	}
-	if most := 4 * r.limits.Queries; len(a.Queries) > most {
+	if most := r.limits.Queries + max(3*r.limits.Queries, protocol.MaxUnanswered); len(a.Queries) > most {
 		return nil, protocol.Errorf(protocol.TooLarge, "a hello may open at most %d queries", most)
 	}
 	c := &client{run: r}

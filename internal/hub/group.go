@@ -113,7 +113,7 @@ func (g *Group) Open(queries []protocol.Query) {
 		case g.state == left:
 		case g.queries.find(q.ID) != nil:
 			g.fail(protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.ID))
-		case len(g.patcher.news.endings) > 4*most:
+		case len(g.patcher.news.endings) > most+max(3*most, protocol.MaxUnanswered):
 			g.fail(protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case len(g.queries.all) >= most:
 			g.refuse(q.ID, tooManyQueries(most))

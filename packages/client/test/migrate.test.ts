@@ -195,20 +195,20 @@ test("a resume by keys is verified", async () => {
 test("a pending write is shown although the replica lacks a column and a table that it names", async () => {
   const ahead = defineSchema({
     ...tracker,
-    issue: { ...tracker.issue, columns: { ...tracker.issue.columns, later: int } },
-    later: { columns: { id: int }, key: ["id"] },
+    issue: { ...tracker.issue, columns: { ...tracker.issue.columns, soon: int } },
+    soon: { columns: { id: int }, key: ["id"] },
   });
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
   const client = createClient({ ...options, schema: ahead });
   onTestFinished(() => client.close());
-  const [issue, later] = [queries(ahead).issue.where("id", "=", 100).one(), queries(ahead).later];
+  const [issue, soon] = [queries(ahead).issue.where("id", "=", 100).one(), queries(ahead).soon];
   client.watch(issue).subscribe(() => {});
   await client.fetch(issue);
   client.setOffline(true);
   client.write((rows) => {
-    rows.insert("later", { id: 1 });
-    rows.update("issue", { id: 100, title: "pending", later: 1 });
+    rows.insert("soon", { id: 1 });
+    rows.update("issue", { id: 100, title: "pending", soon: 1 });
   });
   expect(client.watch(issue).current.data).toMatchObject({ title: "pending" });
-  expect(client.watch(later).current).toMatchObject({ data: [{ id: 1 }], status: "partial" });
+  expect(client.watch(soon).current).toMatchObject({ data: [{ id: 1 }], status: "partial" });
 });

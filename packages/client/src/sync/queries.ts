@@ -10,6 +10,10 @@ export type Interest = readonly [handle: string, query: WireQuery];
 /** Leaves room in a message of 1 MiB for its type and its numbers. */
 export const MAX_BODY_BYTES = (1 << 20) - 256;
 
+// A node closes a socket that has more queries without an answer, or whose hello has over 16 MiB with its replica.
+const MAX_UNANSWERED = 3000;
+const MAX_HELLO_BYTES = 8 << 20;
+
 // Each reload without a network adds to the inherited queries, and they count against the node's budget.
 const MAX_INHERITED = 256;
 
@@ -81,16 +85,25 @@ export class SyncedQueries {
     }
   }
 
-  /** The list for a hello, as JSON. */
+  /** The list for a hello, as JSON. Those that it has no room for are opened later. */
   forHello(): string {
     this.#closing = [];
-    // A node that is short of budget refuses the last ones, so those that are only inherited come last.
-    return `[${[...new Set([...this.#handles.values(), ...this.#open.values()])].filter(isAlive).map(offer)}]`;
+    for (const opening of this.#open.values()) opening.sent = !isAlive(opening);
+    return `[${this.#first().map(offer)}]`;
   }
 
   /** The same list for a prepare message, which changes nothing on the present socket. */
   list(): string {
-    return `[${[...this.#open.values()].filter(isAlive).map(toJson)}]`;
+    return `[${this.#first().map(toJson)}]`;
+  }
+
+  #first(): Opening[] {
+    let [room, bytes] = [MAX_UNANSWERED, MAX_HELLO_BYTES];
+    // A node that is short of budget refuses the last ones, so those that are only inherited come last.
+    return [...new Set([...this.#handles.values(), ...this.#open.values()])].filter(
+      (opening) =>
+        isAlive(opening) && (opening.verdict === true || room-- > 0) && (bytes -= fromText(opening.body).length) > 0,
+    );
   }
 
   /** The messages that bring the node up to date. Queries that share one arrive in one patch. */
@@ -98,8 +111,10 @@ export class SyncedQueries {
     const messages = this.#closing.length > 0 ? [`{"type":"close","ids":[${this.#closing.splice(0)}]}`] : [];
     const batches: string[][] = [];
     let room = 0;
-    for (const opening of this.#open.values()) {
-      if (opening.sent) continue;
+    const all = [...this.#open.values()];
+    let unanswered = all.filter((opening) => opening.sent && opening.verdict !== true && isAlive(opening)).length;
+    for (const opening of all) {
+      if (opening.sent || unanswered++ >= MAX_UNANSWERED) continue;
       const json = offer(opening);
       const size = fromText(json).length + 1;
       if (size > room) {
