@@ -92,6 +92,9 @@ func size(write *protocol.Write) int {
 		for name, value := range op.Row {
 			n += perColumn + len(name) + len(value)
 		}
+		for _, name := range op.Keep {
+			n += perColumn + len(name)
+		}
 	}
 	return n
 }

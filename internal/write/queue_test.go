@@ -215,3 +215,11 @@ func TestAUserWithManySocketsTakesOnlyAFewConnections(t *testing.T) {
 		t.Errorf("%d users are remembered", len(p.users.users))
 	}
 }
+
+func TestTheSizeOfAWriteCountsItsListOfKeptColumns(t *testing.T) {
+	const names, stringBytes = 300_000, 16
+	write := &protocol.Write{Ops: []protocol.Op{{Update: "t", Keep: make([]string, names)}}}
+	if n := size(write); n < names*stringBytes {
+		t.Errorf("a write that holds %d bytes counts as %d", names*stringBytes, n)
+	}
+}
