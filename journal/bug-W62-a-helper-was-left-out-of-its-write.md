@@ -12,7 +12,7 @@ since it may have begun a loop that only the first caller begins. The second tim
 
 **Test.** packages/server/test/helpers.test.ts.
 
-**Cost.** A stack trace for each promise that a mutator makes. Work that was begun and forgotten on purpose now delays the commit, and rejects the write if it takes over 10 s, unless it is begun from a timer after `unref`.
+**Cost.** A stack trace for each promise that a mutator's own code makes. Work that was begun and forgotten on purpose now delays the commit, and rejects the write if it takes over 10 s, unless it is begun from a timer after `unref`.
 In a bundled backend, a library's code counts as the app's.
 
 **What is left, and why it stays open.** A mutator may hand a plain callback to an emitter, or to a timer that is far off. One such callback will use `tx`, and another will only log or abort a request. Until it runs, the two mutators have made the same

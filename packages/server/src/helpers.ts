@@ -23,7 +23,7 @@ function isPending(promise: Promise<unknown>): boolean {
 interface Maker {
   /** The built-in functions that were called, such as `then` or `race`. */
   readonly through: string[];
-  /** Whose code called those, and whose code called that. */
+  /** Whose code called those, whose code called that, and so on. */
   readonly by: ("app" | "library" | "node")[];
   /** It runs inside `new Promise`. */
   readonly inExecutor: boolean;
@@ -50,7 +50,7 @@ function maker(): Maker {
   const first = sites.findIndex((site) => site.getFileName()?.startsWith("node:"));
   for (const site of sites.slice(first)) {
     const file = site.getFileName();
-    if (by.length === 2 || site.isAsync()) break;
+    if (site.isAsync()) break;
     if (!file && by.length === 0) through.push(site.getFunctionName() ?? "");
     else if (!file) inExecutor ||= site.getFunctionName() === "Promise";
     else if (by.length === 0 && /^node:.*(_hooks|timers)$/.test(file)) continue;
@@ -66,50 +66,65 @@ export interface Timer {
   hasRef(): boolean;
 }
 
+/** A promise that the mutator has made. */
+interface Made {
+  readonly id: number;
+  readonly promise: Promise<unknown>;
+  /** The id of the promise on which it waits. */
+  readonly parent: number | undefined;
+}
+
 /** The work of one run of a mutator. */
 export class Helpers {
-  /** By their async ids, the promises on which nothing waits. Each has been settled, or stands for a helper. */
-  readonly #loose = new Map<number, Promise<unknown>>();
+  /** By their ids, the promises on which nothing waits. Each has been settled, or stands for a helper. */
+  readonly #loose = new Map<number, Made>();
+  /** The promises that were entered in a race. The losers are left behind on purpose. */
+  readonly #raced = new Set<number | undefined>();
   readonly #timers = new Set<Timer>();
-  /** The latest promise that an `await` made, and what it took out of `#loose`. */
-  #awaited: { id: number; parent: number; taken: Promise<unknown> | undefined } | undefined;
-  /** The latest promise, if the app made it with `new`. It may never be meant to end, unless it sets a timer. */
-  #constructed: [number, Promise<unknown>] | undefined;
+  /** The latest promise, if an `await` made it, and what that took out of `#loose`. */
+  #awaited: { id: number; taken: Made | undefined } | undefined;
+  /** The latest outermost `new Promise`, if it is the app's. It stands for what its executor begins, if anything. */
+  #constructed: Made | undefined;
 
-  /** `parent` is the id of the promise on which this one waits, if any. */
-  notePromise(id: number, parent: number | undefined, promise: Promise<unknown>): void {
-    const { through, by } = maker();
-    // The loser of a race is left behind on purpose.
-    const raced = through.includes("then") && (through.includes("race") || through.includes("any"));
-    const awaited = this.#awaited;
+  notePromise(made: Made): void {
+    const { through, by, inExecutor } = maker();
+    const [awaited, follows] = [this.#awaited, through.includes("then")];
+    const inRace = follows && (through.includes("race") || through.includes("any"));
     this.#awaited = undefined;
-    if (parent === undefined) {
-      // That of an async function counts even if it is a library's, which may have been given a callback.
-      const ofFunction = through.length === 0 && by[0] !== "node" && by.includes("app");
-      const ofOthers = by[0] === "app" && through.some((name) => /^(all|allSettled|any|race|then)$/.test(name));
-      if (ofFunction || (ofOthers && !raced)) this.#loose.set(id, promise);
-      this.#constructed = by[0] === "app" && through.join() === "Promise" ? [id, promise] : undefined;
-    } else if (through.length === 0 && parent === awaited?.id) {
+    if (made.parent !== undefined && made.parent === awaited?.id) {
       // To await what is no plain promise, Node wraps it in one whose parent is that of the async function itself.
-      if (awaited.taken) this.#loose.set(awaited.parent, awaited.taken);
-    } else {
-      if (through.length === 0) this.#awaited = { id, parent, taken: this.#loose.get(parent) };
-      this.#loose.delete(parent);
-      if (through.length > 0 && by[0] === "app" && !raced) this.#loose.set(id, promise);
+      return this.#loosen(awaited.taken);
+    }
+    if (made.parent !== undefined) {
+      if (through.length === 0) this.#awaited = { id: made.id, taken: this.#loose.get(made.parent) };
+      if (inRace) this.#raced.add(made.parent);
+      this.#loose.delete(made.parent);
+    }
+    if (through.join() === "Promise") {
+      if (!inExecutor) this.#constructed = by[0] === "app" ? made : undefined;
+    } else if (through.length === 0) {
+      // An async function counts even if it is a library's, which the app may have given a callback.
+      if (made.parent === undefined && by[0] !== "node" && by.slice(0, 2).includes("app")) this.#loosen(made);
+    } else if (by[0] === "app" && !inRace && through.some((name) => /^(all|allSettled|any|race|then)$/.test(name))) {
+      this.#loosen(inExecutor ? this.#constructed : made);
     }
   }
 
   noteTimer(timer: Timer): void {
     const { by, inExecutor } = maker();
     if (by[0] !== "app") return;
-    if (inExecutor && this.#constructed) this.#loose.set(...this.#constructed);
-    else if (!inExecutor && timer._idleTimeout <= longestTimerMs) this.#timers.add(timer);
+    if (inExecutor) this.#loosen(this.#constructed);
+    else if (timer._idleTimeout <= longestTimerMs) this.#timers.add(timer);
+  }
+
+  #loosen(made: Made | undefined): void {
+    if (made) this.#loose.set(made.id, made);
   }
 
   /** Some helper has yet to end. */
   get busy(): boolean {
-    for (const [id, promise] of this.#loose) {
-      if (isPending(promise)) return true;
+    for (const { id, promise, parent } of this.#loose.values()) {
+      if (!this.#raced.has(parent) && isPending(promise)) return true;
       this.#loose.delete(id);
     }
     return [...this.#timers].some((timer) => !timer._destroyed && timer.hasRef());

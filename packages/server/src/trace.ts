@@ -13,6 +13,8 @@ interface Mark {
   readonly trace: Trace;
   /** The number of the latest savepoint that the code has waited for, or 0. */
   readonly savepoint: number;
+  /** It is the handler's own, so it begins no helper. */
+  readonly inner?: boolean;
 }
 
 /** Taken now, so that a test's fake timers do not stop them. */
@@ -41,11 +43,13 @@ class Watcher {
     this.#node = node;
     this.#hook = node.createHook({
       init: (id, type, trigger, resource) => {
-        const trace = this.mark?.trace;
+        const { trace, inner: wasInner } = this.mark ?? {};
         if (!trace?.active || servesOthers(type, resource)) return;
-        this.#marks.set(resource, { trace, savepoint: trace.savepoint });
+        const inner = wasInner || trace.inner;
+        this.#marks.set(resource, { trace, savepoint: trace.savepoint, inner });
+        if (inner) return;
         const parent = trigger === node.executionAsyncId() ? undefined : trigger;
-        if (type === "PROMISE") trace.helpers?.notePromise(id, parent, resource as Promise<unknown>);
+        if (type === "PROMISE") trace.helpers?.notePromise({ id, parent, promise: resource as Promise<unknown> });
         if (type === "Timeout") trace.helpers?.noteTimer(resource as Timer);
       },
     });
@@ -115,6 +119,8 @@ const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for(
 /** One run of one mutator. */
 export class Trace {
   active = false;
+  /** The running code is the handler's own, and so is all that follows from it. */
+  inner = false;
   /** Is told of each promise and timer that the mutator makes. */
   helpers: Helpers | undefined;
   /** The mutator's promises that have failed and have no handler, with their errors. */

@@ -188,6 +188,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   #start<T>(work: (origin: Origin) => Promise<T>): Promise<T> {
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
+    this.#trace.inner = true;
     const result = this.#queue.then(() => work(origin));
     let settle!: () => void;
     const operation = new Operation<T>((resolve) => (settle = () => resolve(result)));
@@ -197,6 +198,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
       .then(() => this.#running.delete(result))
       .then(() => this.#trace.resume(origin.after, settle));
+    this.#trace.inner = false;
     return operation;
   }
 
