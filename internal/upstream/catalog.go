@@ -83,7 +83,7 @@ type leafShape struct {
 
 	// Of a partition, which the stream leaves out while it is detached or unlogged.
 	Trace     string // the transactions that attached it and its ancestors
-	Unwatched bool   // there is no event trigger, so a new file is the only sign that it has been unlogged
+	Unwatched bool   // no event trigger need have seen it, so a new file is the only sign that it has been unlogged
 }
 
 type cellShape struct {

@@ -128,7 +128,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	}
 	// The state must be the snapshot's. And COPY names columns by the latest catalog, which the locks now keep still.
 	err = c.state.check(ctx, c.workers[0])
-	if err == nil && !e.triggered { // or a late note could join commits from both sides of the copy into one version
+	if err == nil && e.polled { // or a late note could join commits from both sides of the copy into one version
 		err = (&ddlPoller{conn: control.conn}).vouch(ctx, &segment{position: uint64(position) - 1}, new([]lateNote))
 	}
 	if err == nil {

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -19,9 +20,10 @@ const (
 	longestRest = 20 * time.Millisecond
 )
 
-// ddlPoller stands in for the event trigger. It lets no transaction be decoded until levada.vouch has looked at the
-// catalog after its commit. So a migration that is noted late is known to have come after the last commit vouched for,
-// and that position is in Postgres, where every tailer finds the same.
+// ddlPoller finds the migrations that no event trigger has noted, because there is none or a superuser has turned it off.
+// It lets no transaction be decoded until levada.vouch has looked at the catalog after its commit. So a migration that is
+// noted late is known to have come after the last commit vouched for, and that position is in Postgres, where every
+// tailer finds the same.
 //
 // One goroutine runs gather, and another calls next.
 type ddlPoller struct {
@@ -29,8 +31,7 @@ type ddlPoller struct {
 	gathered chan *segment // has room for one, to which gather goes on adding until it is taken
 	messages row.Row       // that have been vouched for
 	restEnds time.Time
-	// synchronous reports whether commits wait for a standby.
-	synchronous func() bool
+	guard    *guard // whose connection for barriers is conn
 
 	// What the catalog last looked like, which spares the next call a whole comparison.
 	stamp   int64
@@ -42,6 +43,7 @@ type segment struct {
 	messages row.Row  // a cell each
 	xids     []uint32 // of the transactions that begin in it
 	position uint64   // at which the last of those commits
+	awaited  uint64   // the same, but for barriers, each of which would call for another
 }
 
 // lateNote is a row of levada.late.
@@ -72,6 +74,8 @@ func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte,
 		if message[0] == 'B' && len(message) == beginBytes {
 			s.position, sinceBegin = binary.BigEndian.Uint64(message[1:]), 0
 			s.xids = append(s.xids, binary.BigEndian.Uint32(message[beginBytes-4:]))
+		} else if message[0] != 'C' && (message[0] != 'M' || !bytes.Contains(message, []byte(barrierPrefix))) {
+			s.awaited = s.position
 		}
 		select {
 		case p.gathered <- s:
@@ -91,7 +95,11 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if len(s.xids) > 0 && p.synchronous() {
+		if len(s.xids) > 0 && p.guard.standbys.Load().Synchronous {
+			// The look would wait for them too, but could not tell the operator why.
+			if err := p.guard.awaitStandbys(ctx, s.awaited); err != nil {
+				return nil, err
+			}
 			if _, err := p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched); err != nil {
 				return nil, err
 			}

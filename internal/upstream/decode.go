@@ -21,7 +21,7 @@ type decoder struct {
 	// oversized is told of a column that is given up because one of its values is too long.
 	oversized func(table, column string)
 
-	// Without the event trigger.
+	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
 	awaited map[string]uint64 // the numbers of notes that were taken before their place in the stream, by table
 	sure    *state            // the state before the first of them; nil if there are none

@@ -29,6 +29,7 @@ type epochRow struct {
 	row.Epoch
 	state       *state // the latest that a tailer has recorded
 	triggered   bool   // the event trigger notes a migration in its own transaction
+	polled      bool   // but not every migration, so a tailer looks at the catalog before each delivery
 	timeline    int32
 	synchronous bool
 
@@ -44,13 +45,14 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 	var latest []byte
 	err := conn.QueryRow(ctx, `
 		select id, (select state from levada.revision order by version desc limit 1),
-			(footing->'triggered')::bool, timeline, synchronous, coalesce(
+			(footing->'triggered')::bool, levada.polled(e), timeline, synchronous, coalesce(
 			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
 				then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
-		Scan(&e.ID, &latest, &e.triggered, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd, &e.history)
+		Scan(&e.ID, &latest, &e.triggered, &e.polled, &e.timeline, &e.synchronous, &e.ended,
+			&e.nowTimeline, &e.walEnd, &e.history)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, ErrNoEpoch
 	} else if err != nil {

@@ -22,7 +22,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 21
+const installVersion = 22
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -106,7 +106,7 @@ const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXE
 	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
 	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
 	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS; " +
-	"CREATE EVENT TRIGGER levada_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE') " +
+	"CREATE EVENT TRIGGER levada_start ON ddl_command_start " +
 	"EXECUTE FUNCTION levada.after_ddl(); ALTER EVENT TRIGGER levada_start ENABLE ALWAYS"
 
 func explainConnect(err error) error {

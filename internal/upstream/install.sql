@@ -72,14 +72,14 @@ create table if not exists levada.watched (
   primary key (relation, name)
 );
 
--- Without the event trigger: no commit past this position has been delivered, and every migration before it is noted.
+-- Where levada.polled: no commit past this position has been delivered, and every migration before it is noted.
 -- A sequence leaves no dead rows, and an unlogged one needs no flush. A crash puts it back to 0.
 create unlogged sequence if not exists levada.vouched minvalue 0;
 
 -- No tailer has confirmed the slot past this position. If the slot is further on, somebody else has moved it.
 create sequence if not exists levada.confirmed minvalue 0;
 
--- Without the event trigger: the notes that came after their migrations, each of which was made after since.
+-- Where levada.polled: the notes that came after their migrations, each of which was made after since.
 create table if not exists levada.late (
   noted bigint not null, -- a position in the note's transaction
   since bigint not null,
@@ -206,7 +206,8 @@ begin
     return levada.type_shape(t.typbasetype) || levada.modifiers(t.typtypmod, 0);
   elsif t.typtype = 'e' then
     return (
-      select jsonb_build_object('name', t.typname, 'enum', true, 'labels', jsonb_agg(enumlabel order by enumsortorder),
+      select jsonb_build_object('name', t.typname, 'enum', true, 'relation', type::bigint,
+        'labels', jsonb_agg(enumlabel order by enumsortorder),
         'traces', jsonb_object_agg(enumlabel, xmin::text))
       from pg_enum where enumtypid = type);
   elsif t.typsend = 'array_send'::regproc and t.typdelim = ',' then
@@ -410,10 +411,20 @@ begin
   return (select count(*) = 2 from pg_event_trigger where evtname in ('levada_ddl', 'levada_start') and evtenabled = 'A');
 end $$;
 
+-- Whether a superuser can keep them from firing, and leave no trace of that: by SET event_triggers = off.
+create or replace function levada.avoidable() returns boolean
+language sql stable set search_path = pg_catalog, pg_temp
+return current_setting('server_version_num')::int >= 170000;
+
+-- Whether a migration may come with no note, so that the tailers call levada.vouch before each delivery.
+create or replace function levada.polled(e levada.epoch) returns boolean
+language sql stable set search_path = pg_catalog, pg_temp
+return levada.avoidable() or not (e.footing->'triggered')::bool;
+
 -- The relations that hold a table's rows: itself, or its partitions.
 --
 -- A partition can be written unseen while it is detached or unlogged, and that can be undone before anybody looks. But
--- it leaves a trace: a new row in pg_inherits, or a new file. The event trigger notes SET UNLOGGED by itself.
+-- it leaves a trace: a new row in pg_inherits, or a new file. An event trigger that fires notes SET UNLOGGED by itself.
 create or replace function levada.leaves(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
@@ -428,7 +439,7 @@ begin
       'logged', c.relkind = 'r' and c.relpersistence = 'p',
       'file', c.relfilenode::bigint,
       'trace', links,
-      'unwatched', links is not null and not levada.triggered(),
+      'unwatched', links is not null and (levada.avoidable() or not levada.triggered()),
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
       'default', c.relreplident = 'd' or c.relreplident = 'i' and not exists (
@@ -532,7 +543,7 @@ begin
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
 end $$;
 
--- The relations that a shape was read from: those of levada.relations, and the composite types inside its columns.
+-- The relations that a shape was read from: those of levada.relations, and the composite types and enums inside its columns.
 create or replace function levada.depended_on(shape jsonb) returns oid[]
 language sql immutable set search_path = pg_catalog, pg_temp
 return array(
@@ -624,11 +635,29 @@ language sql immutable set search_path = pg_catalog, pg_temp as $$
   where names <> 'null' and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
 $$;
 
+-- Changes with those parts of a shape that decide what the table's rows are, and costs far less to compute.
+create or replace function levada.mark(relations oid[]) returns bigint
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
+  set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
+begin
+  return (
+    with tables as (select oid, relfilenode, relkind from pg_class where oid = any (relations) and relkind in ('r', 'p'))
+    select sum(hashtext(part)) from (
+      select concat(oid, ' ', relfilenode) from tables
+      union all select concat(attnum, ' ', attname, ' ', atttypid) from pg_attribute
+        where attrelid = any (array(select oid from tables)) and attnum > 0
+      union all select xmin::text from pg_inherits where inhparent = any (array(select oid from tables))
+      union all select xmin::text from pg_trigger where tgrelid = any (relations) and tgname = 'levada_generated'
+      union all select oid::text from pg_publication_rel where prrelid = any (relations)
+        and prpubid = (select oid from pg_publication where pubname = 'levada')
+      union all select xmin::text from pg_enum where enumtypid = any (relations)) parts(part));
+end $$;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  since bigint; -- null with the event trigger
+  since bigint; -- null if it cannot be late
   last jsonb;
   was jsonb;
   shape jsonb;
@@ -637,12 +666,13 @@ declare
   renamed jsonb;
   known jsonb; -- the last shape that had columns, since the table may have had another name for a while
   late boolean;
+  mark bigint;
 begin
-  select levada.lock_vouched() into since from levada.epoch where not (footing->'triggered')::bool and not exact;
+  select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
-  -- Only now, since whoever had the lock may have changed it; and both in one snapshot.
-  select levada.table_shape(was->'wanted'), since is not null and levada.table_shape(last->'wanted') <> last->'shape'
-  into shape, late;
+  -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
+  select now, levada.mark(levada.depended_on(now)), since is not null and levada.table_shape(last->'wanted') <> last->'shape'
+  into shape, mark, late from levada.table_shape(was->'wanted') now;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   known := coalesce(nullif(last->'shape', '{}'), last->'known');
@@ -652,7 +682,7 @@ begin
   end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
+    'shape', shape, 'mark', mark, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
@@ -667,7 +697,7 @@ begin
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
   insert into levada.ended (reason)
-  select 'Postgres crashed or failed over around a migration, and there is no event trigger' where late and since = 0;
+  select 'Postgres crashed or failed over around a migration that no event trigger had noted' where late and since = 0;
 end $$;
 
 -- Notes every table whose catalog has changed, in whatever transaction.
@@ -771,6 +801,12 @@ begin
   perform from levada.meta for no key update; -- or two at once could leave a mixture
   insert into levada.synced select wanted->>'name', '{"wanted": null}' from jsonb_array_elements(tables) wanted
   on conflict do nothing;
+  begin -- An open migration is waited for here, and not later, when every delivery would wait too.
+    perform from levada.synced left join jsonb_array_elements(tables) wanted on wanted->>'name' = name
+    where note->'wanted' <> coalesce(wanted, 'null') order by name for no key update of synced;
+    raise sqlstate 'LV003'; -- which lets go of the rows, since levada.lock_vouched must come first
+  exception when sqlstate 'LV003' then
+  end;
   for t in
     select name, wanted from levada.synced left join jsonb_array_elements(tables) wanted on wanted->>'name' = name
     where note->'wanted' <> coalesce(wanted, 'null') order by name

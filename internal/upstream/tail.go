@@ -51,7 +51,7 @@ type Tail struct {
 	second  bool
 	stream  *stream
 	guard   *guard
-	poller  *ddlPoller // nil if there is an event trigger
+	poller  *ddlPoller // nil if no migration can avoid the event triggers
 
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
 	state   atomic.Pointer[state]
@@ -156,9 +156,8 @@ func (t *Tail) run() {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
 	}
-	if !t.epoch.triggered {
-		t.poller = &ddlPoller{conn: t.guard.barriers.conn, gathered: make(chan *segment, 1)}
-		t.poller.synchronous = func() bool { return t.guard.standbys.Load().Synchronous }
+	if t.epoch.polled {
+		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })

@@ -1,6 +1,6 @@
 -- The event triggers, which note a migration in its own transaction. They run at every DDL of the database, so they
 -- find out from the command which tables it can have changed, and look at those alone.
--- What they miss, the tailer's comparison of the whole catalog finds within seconds.
+-- What they miss, levada.vouch finds before the next delivery; before Postgres 17, the tailer does within seconds.
 
 -- Takes a published table out of the publication if it has lost its replica identity, or has one that Postgres bars.
 -- Postgres would refuse every update of it, also those that the migration needs in order to make the next key. The tailer
@@ -37,11 +37,24 @@ exception when others then
   null; -- the tailer will do it, or say why it cannot
 end $$;
 
+-- The tables that another transaction has changed with no note so far, as under event_triggers = off, each with the
+-- number of its last note. It is asked before a transaction's first DDL, which may cover up the traces.
+create or replace function levada.unseen() returns text
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return (
+    select coalesce(jsonb_agg(jsonb_build_array(name, note->'number')), '[]')::text
+    from (select name, array_agg(relation) relations from levada.watched group by name) w join levada.synced using (name)
+    where case when levada.mark(relations) <> (note->>'mark')::bigint
+          then pg_backend_pid() not in (select levada.migrating(relations)) end); -- or this one has, as by TRUNCATE
+end $$;
+
 -- Notes those of these tables whose catalog has changed in this transaction.
 create or replace function levada.note_tables(names text[]) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   changed text;
+  unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
 begin
   for changed in
     select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
@@ -49,7 +62,9 @@ begin
   loop
     perform levada.identify_partitions(changed);
     begin
-      perform levada.renote(changed, '{}', true), levada.unpublish_keyless(changed);
+      perform levada.renote(changed, '{}', strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0),
+        levada.unpublish_keyless(changed)
+      from levada.synced where name = changed;
     exception when serialization_failure or deadlock_detected or lock_not_available then -- another migration has the note
       insert into levada.unnoted (name) values (changed);
       delete from levada.unnoted;
@@ -164,7 +179,9 @@ begin
   if not levada.triggered() then
     return; -- the tailers look for migrations themselves, and expect no exact notes
   elsif tg_event = 'ddl_command_start' then
-    insert into levada.detaching select where current_query() ~* 'detach.*concurrently';
+    insert into levada.detaching select where tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
+    perform set_config('levada.unseen', levada.unseen(), true)
+    where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
     return;
   end if;
   names := case when tg_event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tg_tag) end;
@@ -197,6 +214,9 @@ end $$;
 
 do $$
 begin
+  if exists (select from pg_event_trigger where evtname = 'levada_start' and evttags is not null) then
+    drop event trigger levada_start; -- an earlier release's
+  end if;
   if not exists (select from pg_event_trigger where evtname = 'levada_ddl') then
     create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl();
     alter event trigger levada_ddl enable always;
@@ -206,7 +226,7 @@ begin
     alter event trigger levada_drop enable always;
   end if;
   if not exists (select from pg_event_trigger where evtname = 'levada_start') then
-    create event trigger levada_start on ddl_command_start when tag in ('ALTER TABLE') execute function levada.after_ddl();
+    create event trigger levada_start on ddl_command_start execute function levada.after_ddl();
     alter event trigger levada_start enable always;
   end if;
 exception when insufficient_privilege then

@@ -1,0 +1,55 @@
+package upstream
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAMigrationWithEventTriggersOffHidesItsColumnAtOnce(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	f.tail.Close()
+	f.exec("set event_triggers = off; alter table m alter n type int using n + 1")
+	f.wantHidden("m", "n")
+}
+
+// The note that a trigger makes of the second migration takes in the first, and must not pass for its place in the stream.
+func TestALaterMigrationCoversUpNoneThatHadEventTriggersOff(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	for _, c := range []struct{ hidden, later, column string }{
+		{"alter table m alter n type int using n + 1", "alter table m alter n set default 3", "n"},
+		{"alter table m alter n type int using n + 1", "create index on m (v desc, n)", "n"},
+		{"alter type mood rename value 'sad' to 'blue'", "alter table m add added int", "mood"},
+	} {
+		t.Log(c)
+		f.tail.Confirm(f.version)
+		f.tail.Close()
+		f.exec("set local event_triggers = off; " + c.hidden)
+		between := f.heartbeat()
+		f.exec(c.later)
+		f.retail(TailOptions{})
+		for f.version < between {
+			_, err := f.step()
+			f.must(err)
+		}
+		if f.schema.Table("m").Column(c.column) >= 0 {
+			t.Fatalf("m.%s is still served", c.column)
+		}
+		f.verify()
+	}
+	f.wantSameEpoch()
+}
+
+func TestAPartitionThatIsLoadedWithEventTriggersOffIsFollowed(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", `create table t (id int primary key) partition by range (id);
+		create table t1 partition of t default`), tables("t"))
+	const load = `set local event_triggers = off;
+		alter table t1 set unlogged; insert into t values (%d); alter table t1 set logged; set local event_triggers = on;`
+	for i, migration := range []string{load, "alter table t add a int;" + load + "alter table t add b int"} {
+		f.exec(fmt.Sprintf(migration, i))
+		f.verify()
+	}
+	f.wantSameEpoch()
+}
