@@ -1,9 +1,9 @@
 # U41. DDL that a superuser hides from the event triggers
 
 **How it showed.** After `ALTER EVENT TRIGGER ... DISABLE`, a migration and `ENABLE ALWAYS`, the epoch went on, and a partition that had been loaded unlogged lacked its rows for ever. `SET event_triggers = off`,
-from Postgres 17, does the same. Other migrations are found by the comparison of every five seconds, and the versions until then have the old rows.
+from Postgres 17, does the same. Other migrations were found by the comparison of every five seconds, and the versions until then had the old rows.
 
-**Cause.** With the triggers installed, nothing else is looked at before a delivery.
+**Cause.** With the triggers installed, nothing else was looked at before a delivery.
 
 **Fix, of the first half.** An epoch's footing has the transactions that enabled the triggers, so the epoch ends once a tailer sees that they have been off.
 
@@ -11,6 +11,17 @@ from Postgres 17, does the same. Other migrations are found by the comparison of
 
 **Cost.** None.
 
-**Still open.** The setting leaves no trace, in the catalog or in the stream. To be safe from it, a database with the triggers would have to be followed as one without them is, at [that price](../docs/postgres.md#without-the-event-trigger):
-Postgres 17 would then refuse the app's updates after a dropped key (K8), for everybody. A look before each delivery beside the triggers is not enough, since the next note of a trigger
-would take in the hidden change and call itself exact. Neither was built. A change of a partition that such DDL made does now hide its table, by the fix of [U40](bug-U40-partition-that-came-and-went.md).
+**Fix, of the second half.** The setting leaves no trace, in the catalog or in the stream. So from Postgres 17, which has it, the tailer [looks before each delivery](320-vouching-for-commits.md) beside the triggers. Those still
+note ordinary migrations exactly, and still keep the app's updates working after a dropped key. Three things had to follow:
+
+- A trigger's note of a later migration would take in a hidden one, and call itself exact. So each note has a cheap mark of its table, and a transaction's first DDL compares the marks before it can cover anything up.
+  A table that differs gets a late note, which joins the commits since the last look into one version.
+- An unlogged load leaves only a new file, as `VACUUM FULL` does, and can share its transaction with any other command. So every new file of a partition has its table backfilled, whatever the triggers saw.
+- `levada apply` waits for an open migration before it takes the lock that every delivery needs.
+
+**Test.** Those in `internal/upstream/untriggered_test.go`. Five others expect that backfill, or a note after a `TRUNCATE`, when they are run on Postgres 17.
+
+**Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated or rewritten hides its table until that is backfilled.
+A crash before a tailer has seen a `TRUNCATE` starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
+
+**What is left.** If a visible migration is already under way when a hidden one of the same table commits, and itself commits before the next look, the versions between the two commits have the old rows. The later ones are right.

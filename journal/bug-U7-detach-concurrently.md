@@ -11,4 +11,4 @@ notes the table there. Looking at the catalog before each delivery would also ha
 
 **Cost.** One more event trigger, and the empty table `levada.detaching`. Without all the triggers, Levada works as it does without any.
 
-**What is left.** DDL that a superuser runs under `event_triggers = off` is still found only by the comparison of every five seconds: see [U41](bug-U41-ddl-with-event-triggers-off.md).
+For DDL that a superuser runs under `event_triggers = off`, see [U41](bug-U41-ddl-with-event-triggers-off.md).

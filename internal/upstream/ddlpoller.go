@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -43,7 +42,6 @@ type segment struct {
 	messages row.Row  // a cell each
 	xids     []uint32 // of the transactions that begin in it
 	position uint64   // at which the last of those commits
-	awaited  uint64   // the same, but for barriers, each of which would call for another
 }
 
 // lateNote is a row of levada.late.
@@ -74,8 +72,6 @@ func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte,
 		if message[0] == 'B' && len(message) == beginBytes {
 			s.position, sinceBegin = binary.BigEndian.Uint64(message[1:]), 0
 			s.xids = append(s.xids, binary.BigEndian.Uint32(message[beginBytes-4:]))
-		} else if message[0] != 'C' && (message[0] != 'M' || !bytes.Contains(message, []byte(barrierPrefix))) {
-			s.awaited = s.position
 		}
 		select {
 		case p.gathered <- s:
@@ -96,11 +92,7 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 			return nil, ctx.Err()
 		}
 		if len(s.xids) > 0 && p.guard.standbys.Load().Synchronous {
-			// The look would wait for them too, but could not tell the operator why.
-			if err := p.guard.awaitStandbys(ctx, s.awaited); err != nil {
-				return nil, err
-			}
-			if _, err := p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched); err != nil {
+			if err := p.awaitStandbys(ctx, s); err != nil {
 				return nil, err
 			}
 		}
@@ -113,6 +105,19 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 	}
 	message, p.messages = p.messages.Next()
 	return message, nil
+}
+
+// awaitStandbys waits for the commits that no snapshot shows until a synchronous standby has them. The look would wait for
+// the segment's too, but could not tell the operator why.
+func (p *ddlPoller) awaitStandbys(ctx context.Context, s *segment) error {
+	shown, err := visible(ctx, p.conn, s.xids...)
+	if err == nil && !shown {
+		err = p.guard.awaitStandbys(ctx, s.position)
+	}
+	if err == nil {
+		_, err = p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched)
+	}
+	return err
 }
 
 // vouch leaves late as it is unless there may be others.

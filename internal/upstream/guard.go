@@ -220,9 +220,10 @@ func (g *guard) awaitVisible(ctx context.Context, xid uint32) error {
 	}
 }
 
-// visible takes an id without its high bits.
-func visible(ctx context.Context, conn *pgx.Conn, xid uint32) (shown bool, _ error) {
-	err := conn.QueryRow(ctx, `select pg_visible_in_snapshot((next + (($1::int8 - next) << 32 >> 32))::text::xid8, now)
-		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next`, xid).Scan(&shown)
+// visible takes ids without their high bits.
+func visible(ctx context.Context, conn *pgx.Conn, xids ...uint32) (shown bool, _ error) {
+	err := conn.QueryRow(ctx, `select bool_and(pg_visible_in_snapshot((next + ((xid - next) << 32 >> 32))::text::xid8, now))
+		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest($1::int8[]) xid`, xids).
+		Scan(&shown)
 	return shown, err
 }
