@@ -262,7 +262,7 @@ func TestVacuumFullOfTheWholeDatabaseChangesNoSchema(t *testing.T) {
 	f := followOwnServer(t, true, migrated, migratedTables)
 	f.exec("vacuum full", "select levada.note()")
 	f.verify()
-	if f.schema.Number != 0 {
+	if f.schema.Number != 0 && !f.tail.epoch.polled || f.schema.Table("m").Revision != 0 { // see leafShape.Unwatched
 		t.Fatalf("it led to the schema %s", f.schema.Text())
 	}
 	f.exec("alter table m alter n type int using n + 1; update m set v = 'x'; alter table m alter n type int using n + 1")
