@@ -15,7 +15,7 @@ from Postgres 17, does the same. Other migrations were found by the comparison o
 note ordinary migrations exactly, and still keep the app's updates working after a dropped key. Three things had to follow:
 
 - A trigger's note of a later migration would take in a hidden one, and call itself exact. So each note has a cheap mark of its table, and a transaction's first DDL compares the marks before it can cover anything up.
-  A table that differs gets a late note, which joins the commits since the last look into one version.
+  A table that differs gets a late note, which joins the commits since the last look into one version. So does a table that a look has found changed, even if a trigger's note comes first.
 - An unlogged load leaves only a new file, as `VACUUM FULL` does, and can share its transaction with any other command. So every new file of a partition has its table backfilled, whatever the triggers saw.
 - `levada apply` waits for an open migration before it takes the lock that every delivery needs.
 

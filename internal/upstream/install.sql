@@ -669,9 +669,12 @@ declare
   mark bigint;
 begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
+  -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
+  late := since is not null and (select levada.table_shape(note->'wanted') <> note->'shape' from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
-  select now, levada.mark(levada.depended_on(now)), since is not null and levada.table_shape(last->'wanted') <> last->'shape'
+  select now, levada.mark(levada.depended_on(now)),
+    late or since is not null and levada.table_shape(last->'wanted') <> last->'shape'
   into shape, mark, late from levada.table_shape(was->'wanted') now;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
@@ -706,6 +709,7 @@ language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
   perform levada.renote(name, '{}', false) from (
     select name from levada.synced where levada.table_shape(note->'wanted') <> note->'shape'
+      or note ? 'shape' and not note ? 'mark' -- an earlier release's
     order by name offset 0) changed;
 end $$;
 

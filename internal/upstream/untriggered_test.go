@@ -3,6 +3,8 @@ package upstream
 import (
 	"fmt"
 	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 func TestAMigrationWithEventTriggersOffHidesItsColumnAtOnce(t *testing.T) {
@@ -39,6 +41,36 @@ func TestALaterMigrationCoversUpNoneThatHadEventTriggersOff(t *testing.T) {
 		f.verify()
 	}
 	f.wantSameEpoch()
+}
+
+func TestAMigrationThatWaitsForOneWithEventTriggersOffDoesNotCoverItUp(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	f.tail.Close()
+	hidden, visible, altered := pgtest.Connect(t, f.url), pgtest.Connect(t, f.url), make(chan error, 1)
+	_, err := hidden.Exec(f.ctx, "begin; set local event_triggers = off; alter table m alter n type int using n + 1")
+	f.must(err)
+	go func() {
+		_, err := visible.Exec(f.ctx, "begin; alter table m add added int")
+		altered <- err
+	}()
+	f.awaitSQL("count(*) > 0 from pg_locks where not granted")
+	_, err = hidden.Exec(f.ctx, "commit")
+	f.must(err)
+	f.must(<-altered)
+	between := f.heartbeat()
+	f.retail(TailOptions{})
+	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'transactionid' and query like '%levada.vouch(%'")
+	_, err = visible.Exec(f.ctx, "commit")
+	f.must(err)
+	for f.version < between {
+		_, err := f.step()
+		f.must(err)
+	}
+	if f.schema.Table("m").Column("n") >= 0 {
+		t.Fatal("m.n is still served")
+	}
+	f.verify()
 }
 
 func TestAPartitionThatIsLoadedWithEventTriggersOffIsFollowed(t *testing.T) {
