@@ -163,7 +163,7 @@ func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
 	}
 	u := Table{Name: "u", Columns: []string{"id", "a"}, Rules: []byte(`{"read": true, "insert": {"columns": "all"}, "update": {"columns": "all"}, "write": false}`)}
 	install(true, u, Table{Name: "t"})
-	u.Columns, u.Rules = []string{"a", "id"}, []byte(`{"write":false,"read":true}`)
+	u.Columns, u.Rules = []string{"a", "id"}, []byte(`{"write":false,"update":{"columns":"all"},"insert":{"columns":"all"},"read":true}`)
 	install(false, Table{Name: "t"}, u)
 	f.exec("alter table t add r int", "alter table u add unlisted int")
 	f.verify()
