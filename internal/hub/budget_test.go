@@ -240,6 +240,7 @@ func TestClientsCannotMakeAChangeCostAnyNumberOfLookups(t *testing.T) {
 	}
 	n.expect("complete queries, and whether the index has declined some", []any{d.complete(), n.stats.Polled > 0},
 		[]any{len(d.queries), true})
+	atMost(t, "reads for a change", n.readsOf(func() { n.advance(n.op(row.Insert, "task", 2, 1, 1)) }), 2*len(d.queries))
 
 	other := n.connect(0)
 	other.open(`{"from": "task", "where": ["rank", "=", 77], "order": [["project", "desc"]], "limit": 1}`, 0)

@@ -76,13 +76,16 @@ func TestADeleteInATopFiftyReadsAFewRows(t *testing.T) {
 	d := n.connect(0)
 	d.open(board, 1)
 	n.wait(0)
-	most := 0
+	most, mostWork := 0, int64(0)
 	for task := 9999; task > 9000; task-- {
+		before := n.stats.RepairWork
 		most = max(most, n.readsOf(func() { n.commit(n.op(row.Delete, "task", task)) }))
+		mostWork = max(mostWork, n.stats.RepairWork-before)
 		n.expect("rows", d.rows(), 100)
 	}
 	// A refill is a seek and five rows. The new task's tag is a seek and a row.
 	atMost(t, "reads for one delete", most, 6+2)
+	atMost(t, "all the work for one", mostWork, 40)
 	atMost(t, "all the work for one, on average", n.stats.RepairWork/999, 10)
 	n.expect("views hydrated: the board and its gate", n.stats.Hydrations, 2)
 }
@@ -105,15 +108,16 @@ func TestALongListThatChangesInEveryTickTakesLittleWork(t *testing.T) {
 	d := n.connect(0)
 	d.open(preload, 1)
 	n.wait(time.Minute)
-	most, reads := time.Duration(0), n.reads
+	most, mostRepair, reads := time.Duration(0), int64(0), n.reads
 	for i := 2; i < 300; i++ {
-		before := n.work()
+		before, repairBefore := n.work(), n.stats.RepairWork
 		n.commit(n.op(row.Update, "task", i, 1, -i), n.op(row.Insert, "tag", 2*i, -1), n.op(row.Delete, "task", tasks-i))
 		n.expect("puts and deletes", []int{d.last.PutCount, d.last.DeleteCount}, []int{2, 2})
-		most = max(most, n.work()-before)
+		most, mostRepair = max(most, n.work()-before), max(mostRepair, n.stats.RepairWork-repairBefore)
 		n.wait(5 * time.Millisecond)
 	}
 	atMost(t, "the most for a tick of three changes, with its patch", most, tasks/50*sched.ReadPrice)
+	atMost(t, "and for its repair", mostRepair, 250)
 	atMost(t, "reads in all of them", n.reads-reads, 300)
 	n.expect("refusals and rehydrations", n.Stats.Refusals+n.stats.Rehydrations, 0)
 }

@@ -82,8 +82,12 @@ func TestAttackersDoNotKeepTheTurnsOfArrivalsUntilTheyAreFarInDebt(t *testing.T)
 }
 
 func TestANewcomerWaitsBehindLittleOfWhatManyAttackersAsk(t *testing.T) {
-	const attackers = 100
+	const attackers, peers = 100, 10_000
 	n := noticeBoard(t)
+	for person := range peers {
+		n.connect(attackers + 1 + person)
+	}
+	n.wait(time.Second)
 	for person := range attackers {
 		n.scan(person, 50)
 	}

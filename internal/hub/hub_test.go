@@ -277,7 +277,7 @@ func nodeWithAHotRow(t *testing.T) *node {
 func TestABurstIsNotHeld(t *testing.T) {
 	n := nodeWithAHotRow(t)
 	n.commit(n.op(row.Update, "notice", 0, 1))
-	n.expect("patches at once: all from when it was seen to be a burst", n.Stats.Patches > burstGroups, true)
+	n.expect("patches at once: all from when it was seen to be a burst", n.Stats.Patches, burstGroups+1)
 	n.wait(n.Hold)
 	n.expect("patches after the hold", n.Stats.Patches, 2*burstGroups)
 }

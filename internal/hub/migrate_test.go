@@ -76,6 +76,9 @@ func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
 			s.Rules = []byte(strings.Replace(string(s.Rules), `["id","\u003c",2]`,
 				`{"or":[["id","<",2],["id","=",{"auth":"absent"}]]}`, 1))
 		}, 0, 0},
+		{"and one that does, but looks at another column", func(s *row.Schema) {
+			s.Rules = []byte(strings.Replace(string(s.Rules), `["id","=",{"auth"`, `["value","=",{"auth"`, 1))
+		}, 0, 0},
 	} {
 		puts, views, hydrations := n.Stats.Puts, n.stats.Views, n.stats.Hydrations
 		n.migrate(m.change)

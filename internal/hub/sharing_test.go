@@ -99,6 +99,7 @@ func TestACommonViewThatMentionsThousandsIsGivenUp(t *testing.T) {
 	n.insert("tag", 5000, func(i int) []int { return []int{100, max(99-5000*i, -i)} }) // 99 is the last
 	n.commit(n.op(row.Insert, "task", 100, 1, 100))
 	n.expect("rows of the person mentioned, and of another", []int{devices[99].rows(), devices[0].rows()}, []int{11, 10})
+	atMost(t, "rows held: ten for each user, and one piece of evidence", n.stats.Rows, 100*10+1)
 	repairs := n.stats.Repairs
 	n.commit(n.op(row.Insert, "tag", 19, 50_000))
 	n.expect("views repaired for a tag that names a stranger", n.stats.Repairs-repairs, 0)
