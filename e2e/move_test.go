@@ -102,40 +102,56 @@ func TestClientsBehindALoadBalancer(t *testing.T) {
 	c.finish(0)
 }
 
-// The node loses Postgres too. Otherwise it would learn there that it is stale, and turn every client away.
-func TestNodeCutOffFromTheLog(t *testing.T) {
-	t.Parallel()
-	var toLog, toPostgres *valve
-	w := start(t, bank, devcluster.Options{
-		LogServers: 1, Tailers: 1, Nodes: 2,
+// startToCutOff starts nodes, and returns a function that cuts the first few off from the log and from Postgres.
+func startToCutOff(t *testing.T, nodes, few int) (w *world, cutOff func() (reopen func())) {
+	var valves []*valve
+	through := func(targets ...string) string {
+		valves = append(valves, newValve(t, targets...))
+		return valves[len(valves)-1].Addr().String()
+	}
+	isChosen := func(p *devcluster.Process) bool { return p.Role == devcluster.Node && p.Index < few }
+	w = start(t, bank, devcluster.Options{
+		LogServers: 1, Tailers: 1, Nodes: nodes,
 		Tune: func(p *devcluster.Process) {
-			if p.Name == "node0" {
+			if isChosen(p) {
 				upstream, _ := url.Parse(p.Args[1])
-				toPostgres = newValve(t, upstream.Host)
-				upstream.Host = toPostgres.Addr().String()
+				upstream.Host = through(upstream.Host)
 				p.Args[1] = upstream.String()
 			}
 		},
 		ViaLog: func(p *devcluster.Process, servers []string) []string {
-			if p.Name != "node0" {
-				return servers
+			if isChosen(p) {
+				return []string{through(servers...)}
 			}
-			toLog = newValve(t, servers...)
-			return []string{toLog.Addr().String()}
+			return servers
 		},
 	})
-	stale, fresh := w.Nodes[0], w.Nodes[1]
+	return w, func() func() {
+		for _, v := range valves {
+			v.shut.Lock()
+		}
+		return sync.OnceFunc(func() {
+			for _, v := range valves {
+				v.shut.Unlock()
+			}
+		})
+	}
+}
+
+// Two nodes are cut off, and from Postgres too. Otherwise each would take itself to be stale, and turn every client away.
+func TestNodeCutOffFromTheLog(t *testing.T) {
+	t.Parallel()
+	w, cutOff := startToCutOff(t, 3, 2)
+	stale, fresh := w.Nodes[:2], w.Nodes[2]
 	c := w.gather(24, nil)
-	toLog.shut.Lock()
-	toPostgres.shut.Lock()
-	reopen := sync.OnceFunc(func() { toLog.shut.Unlock(); toPostgres.shut.Unlock() })
+	reopen := cutOff()
 	defer reopen()
-	c.current() // so its clients have moved
+	c.current() // so their clients have moved
 
 	// Now they must resume on a node that is behind them, which may only make them wait.
-	before := w.stat("received_messages", stale)
+	before := w.stat("received_messages", stale...)
 	fresh.Kill()
-	w.until("they have tried", func() bool { return w.stat("received_messages", stale) >= before+24 })
+	w.until("they have tried", func() bool { return w.stat("received_messages", stale...) >= before+24 })
 	reopen()
 	c.finish(0)
 }
