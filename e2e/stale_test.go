@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -176,4 +177,21 @@ func TestARestoreWithoutTheSchemaLevadaKeepsTheRulesInForce(t *testing.T) {
 			u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
 		})
 	}
+}
+
+// The other node comes back with another peer port, of which the first cannot hear. Only the clients can reach both.
+func TestClientsLeaveANodeThatReachesNothingAndKnowsNoBetterNode(t *testing.T) {
+	t.Parallel()
+	w, cutOff := startToCutOff(t, 2, 1)
+	w.Nodes[1].Kill()
+	c := w.gather(6, nil)
+	reopen := cutOff()
+	defer reopen()
+	w.Nodes[1].Args[slices.Index(w.Nodes[1].Args, "--peer-listen")+1] = "127.0.0.1:0"
+	w.restart(w.Nodes[1])
+	w.untilReadyAnswers(w.Nodes[0], http.StatusServiceUnavailable)
+	c.current()
+	reopen()
+	w.untilReadyAnswers(w.Nodes[0], http.StatusOK)
+	c.finish(0)
 }

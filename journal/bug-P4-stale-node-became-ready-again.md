@@ -8,4 +8,4 @@
 
 **Test.** `TestANodeThatReachesOnlyPostgresFindsThatItIsStale`. `TestNodeCutOffFromTheLog` needs a stale node that takes clients, so it now cuts that node off from Postgres too.
 
-**Cost.** None. A node that reaches neither the log nor Postgres, and whose peers all refuse connections, still cannot tell, and is ready.
+**Cost.** None. A node that reaches neither the log nor Postgres, and whose peers all refuse connections, still could not tell, and was ready until [T12](bug-T12-a-node-that-reached-nothing-was-ready.md).

@@ -124,7 +124,7 @@ func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
 	f.verdict, f.judged = Verdict{reason, handOver}, now
 }
 
-// NobodyAnswered reports that all the nodes that were asked stayed silent. A node that reaches neither them, nor the
+// NobodyAnswered reports that none of the nodes that were asked has answered, or that none is known. A node that reaches neither them, nor the
 // log, nor Postgres takes itself to be the one that is cut off.
 func (f *Fitness) NobodyAnswered(now time.Time) {
 	if f.mine.stale() && f.mine.unwritable() && f.mine.LogLost {

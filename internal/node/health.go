@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/levada-sync/levada/internal/balance"
@@ -116,19 +115,21 @@ func (h *health) compare(ctx context.Context, ownURL string) {
 		near, far = nil, near
 	}
 	near, far = near[:min(len(near), 1)], far[:min(len(far), peersAsked)]
-	silent := 0
+	witnessed := false
 	h.askAll(ctx, slices.Concat(far, near), func(node balance.Load, answer balance.Health, err error) {
-		switch {
-		case (err == nil || err == errAnotherNode) && h.fitness.Compare(answer, time.Now()):
-			h.betterPeer = node.Node
-		case err == nil, err == errAnotherNode, errors.Is(err, syscall.ECONNREFUSED): // the network carries answers
-		case len(near) > 0 && node.Node == near[0].Node:
-		default:
-			if silent++; silent == len(far) {
-				h.fitness.NobodyAnswered(time.Now())
-			}
+		if err != nil && err != errAnotherNode {
+			return // a refused connection tells nothing either: that node may have been restarted elsewhere
 		}
+		if h.fitness.Compare(answer, time.Now()) {
+			h.betterPeer = node.Node
+		}
+		witnessed = witnessed || len(near) == 0 || node.Node != near[0].Node
 	})
+	if !witnessed {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.fitness.NobodyAnswered(time.Now())
+	}
 }
 
 func hostOf(address string) string {

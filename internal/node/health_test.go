@@ -4,17 +4,20 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/levada-sync/levada/internal/balance"
 )
 
-// network carries a request to the node that has its address, and loses any other.
+// network carries a request to the node that has its address, and loses any other. The host "gone" refuses connections.
 type network map[string]*health
 
 func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
-	if n[r.URL.Host] == nil {
+	if r.URL.Hostname() == "gone" {
+		return nil, syscall.ECONNREFUSED
+	} else if n[r.URL.Host] == nil {
 		return nil, os.ErrDeadlineExceeded
 	}
 	w := httptest.NewRecorder()
@@ -27,10 +30,12 @@ func TestNodesOnTheSameMachineDoNotShowThatItHasANetwork(t *testing.T) {
 		answering, silent []string
 		cutOff            bool
 	}{
-		"its machine is cut off":                 {[]string{"a:2", "a:3"}, []string{"b:1", "b:2", "b:3"}, true},
-		"all have lost the log and Postgres":     {[]string{"a:2", "b:1", "b:2"}, []string{"a:3", "c:1"}, false},
-		"so they have, and share one machine":    {[]string{"a:2"}, []string{"a:3"}, false},
-		"it alone is cut off on the one machine": {nil, []string{"a:2", "a:3"}, true},
+		"its machine is cut off":                   {[]string{"a:2", "a:3"}, []string{"b:1", "b:2", "b:3"}, true},
+		"all have lost the log and Postgres":       {[]string{"a:2", "b:1", "b:2"}, []string{"a:3", "c:1"}, false},
+		"so they have, and share one machine":      {[]string{"a:2"}, []string{"a:3"}, false},
+		"it alone is cut off on the one machine":   {nil, []string{"a:2", "a:3"}, true},
+		"the others have been restarted elsewhere": {nil, []string{"gone:1", "gone:2"}, true},
+		"it knows of no other":                     {nil, nil, true},
 	} {
 		peers := network{}
 		h := &health{id: "a:1", client: &http.Client{Transport: peers}}
