@@ -57,6 +57,7 @@ type Arrival struct {
 
 	Socket group.Socket
 	Unsent *atomic.Int64 // the bytes of all the user's patches that wait to be written; nil if this socket sends none
+	Lag    *atomic.Int64 // the engine keeps it at the time.Duration by which this client is behind, beyond State.Behind
 	Serial uint64        // higher for a socket that was accepted later
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.
 	Record func(*group.Record)

@@ -75,11 +75,12 @@ func (p heartbeatPlan) quickMS() int64 {
 	return (time.Duration(p.quick) * p.round).Milliseconds()
 }
 
-// heartbeat is one socket's place in that plan. The socket's lock guards all but roundsLeft.
+// heartbeat is one socket's place in that plan. The socket's lock guards all but lag.
 type heartbeat struct {
-	rounds    int32 // the silence that the socket's last frame has promised not to exceed
-	quickLeft uint8 // heartbeats before the socket counts as idle
-	patched   bool  // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
+	lag       atomic.Int64 // as in an Arrival
+	rounds    int32        // the silence that the socket's last frame has promised not to exceed
+	quickLeft uint8        // heartbeats before the socket counts as idle
+	patched   bool         // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
 }
 
 // promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
@@ -148,22 +149,23 @@ func (s *Server) runHeartbeats() {
 			if !pause(s.ctx, time.Until(due)) {
 				return
 			}
-			now, behind := time.Now(), s.cfg.Engine.State().Behind
+			now, nodeBehind := time.Now(), s.cfg.Engine.State().Behind
 			s.punctuality.note(now.Sub(processStart), max(now.Sub(due), s.outbox.delay()))
 			if slice == 0 {
 				s.outbox.cpu.noteUsage(now, s.cfg.timeUsed())
 			}
 			s.outbox.cpu.noteWake(now)
-			toAll := behind > farBehind && round%int(plan.idle) == slice
 			beats := 0
 			sessions := all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices]
 			for i, c := range sessions {
 				const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
 				mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
 				c.socket.offerAgain()
+				behind := nodeBehind + time.Duration(c.socket.heartbeat.lag.Load())
+				betweenPatches := behind > farBehind && round%int(plan.idle) == slice
 				if c.credentials.expired(now) {
 					c.socket.close(errTokenExpired)
-				} else if (c.socket.roundsLeft.Add(-1) <= 0 || toAll) && !c.socket.Busy() && !c.isUnserved() {
+				} else if (c.socket.roundsLeft.Add(-1) <= 0 || betweenPatches) && !c.socket.Busy() && !c.isUnserved() {
 					if c.socket.sendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
 						beats++
 					}

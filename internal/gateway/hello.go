@@ -227,7 +227,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
-		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: c.socket.unsent.ofUser,
+		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: c.socket.unsent.ofUser, Lag: &c.socket.heartbeat.lag,
 	})
 	if refusal != nil {
 		return refusal

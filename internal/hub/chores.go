@@ -28,6 +28,7 @@ func (g *Group) doChores() {
 		return at != 0 && at <= now
 	}
 	for len(g.queries.closed) > 0 && after(g.queries.closed[0].expires) {
+		g.patcher.news.expired = true
 		g.queries.closed[0].drop()
 	}
 	if after(g.recorder.due) {

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -42,6 +43,7 @@ type Group struct {
 	serial     uint64 // as in an Arrival
 	place      int    // in the hub's list of groups
 	drops      *Drops
+	lag        *atomic.Int64 // as in an Arrival
 	choreAlarm sched.Alarm
 }
 
@@ -175,6 +177,7 @@ func (g *Group) Leave() {
 		g.queries.all[len(g.queries.all)-1].end()
 	}
 	g.user.setBytes(g, 0)
+	h.survey.publish(g, 0)
 	h.queue.Cancel(&g.task)
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)
@@ -222,8 +225,11 @@ func (g *Group) StateChanged() {
 }
 
 func (g *Group) enqueue(class sched.Class) {
-	if g.state != left {
-		g.hub.queue.Add(&g.task, g.Payer(class), class, g.hub.now())
+	switch q := &g.hub.queue; {
+	case g.state == live && g.patcher.news.expired:
+		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now-q.Late())
+	case g.state != left:
+		q.Add(&g.task, g.Payer(class), class, q.Now)
 	}
 }
 

@@ -86,6 +86,7 @@ type Hub struct {
 	busyHold busyHold
 	refusals refusals
 	waits    waitLog
+	survey   lagSurvey
 
 	// patchAlarms ring when a patch is due. The alarms for other chores are many and far off, and would make that heap deep.
 	patchAlarms, choreAlarms sched.Alarms[*Group]
@@ -118,6 +119,8 @@ type Arrival struct {
 	Drops  *Drops // optional
 	// Unsent, if set, counts the bytes of the user's patches that still wait for their sockets.
 	Unsent *atomic.Int64
+	// Lag, if set, is kept at how much further behind the client is than the node as a whole, as a time.Duration.
+	Lag *atomic.Int64
 	// Succeeds names a group that has only kept the views of this one open, as in a hand-over, and is about to leave.
 	Succeeds string
 }
@@ -177,7 +180,7 @@ func (h *Hub) Poll() (next time.Duration) {
 	}
 	h.freeMemory()
 	h.views.ReviewPayers()
-	return h.patchAlarms.Next(h.choreAlarms.Next(h.migrator.poll()))
+	return h.patchAlarms.Next(h.choreAlarms.Next(h.survey.poll(h, h.migrator.poll())))
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.
@@ -231,7 +234,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	}
 	g := h.newGroup(h.users.join(a.User), a.Claims, &arrival{held: a.Held, settled: a.Settled, loaded: a.Loaded})
 	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
-	g.patcher.unsent = a.Unsent
+	g.patcher.unsent, g.lag = a.Unsent, a.Lag
 	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)

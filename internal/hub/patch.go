@@ -33,6 +33,7 @@ type news struct {
 	places  map[uint32]int        // of the endings, by id; one hello can have thousands refused
 	ledger  []ledgerEntry         // the oldest first
 	claims  bool
+	expired bool // one of the endings is that of a grace period
 }
 
 func (n *news) addEnding(state protocol.QueryState) {

@@ -330,7 +330,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: p.replica.digest,
 		First: p.group.state == loading, Queries: p.news.endings,
 	}
-	if p.news.endings, p.news.places = nil, nil; p.group.arrival != nil {
+	if p.news.endings, p.news.places, p.news.expired = nil, nil, false; p.group.arrival != nil {
 		step.arrival = *p.group.arrival
 	}
 	return step

@@ -10,6 +10,8 @@ type patchTimer struct {
 	// heldSince is since when views that are behind have kept the group from any later version, or 0. It has nothing to do
 	// with Hub.Hold.
 	heldSince time.Duration
+	// owedSince is when the oldest news that a lagSurvey has found came to the node, or 0.
+	owedSince time.Duration
 
 	// burst says that all its news came to very many groups at once. Patches of other news may then pass this one.
 	burst bool
@@ -54,7 +56,7 @@ func (t *patchTimer) heldBySocket() { t.heldSince, t.excused, t.socketWasBusy = 
 
 // taken notes that a patch has taken all the news. Unblocked says that it has come to a later tick, or that none is awaited.
 func (t *patchTimer) taken(unblocked bool) {
-	if t.due, t.burst, t.excused, t.socketWasBusy = 0, false, false, false; unblocked {
+	if t.due, t.owedSince, t.burst, t.excused, t.socketWasBusy = 0, 0, false, false, false; unblocked {
 		t.heldSince = 0
 	}
 }

@@ -15,6 +15,10 @@ type user struct {
 	// and patches. So a user whose new query is costly still hears of each commit at once, even on a node that is full.
 	sched.Account
 	upkeep sched.Account
+	// A third pays for the patch that ends a grace period, which is due at a time whatever the user owes. Taking rows away
+	// costs less than sending them did.
+	drops    sched.Account
+	dropping sched.Client
 
 	name   string
 	groups []*Group
@@ -25,6 +29,10 @@ type user struct {
 	absent bool // it is among users.absent
 	// lastWait is its latest long wait, if any.
 	lastWait *Wait
+}
+
+func (u *user) isAsNew(now time.Duration) bool {
+	return u.AsNew(now) && u.upkeep.AsNew(now) && u.drops.AsNew(now)
 }
 
 // users is everybody who has a group, or had one so lately that leaving and coming back could escape a debt.
@@ -40,7 +48,7 @@ func (us *users) join(name string) *user {
 		if u = (&user{name: name}); us.byName == nil {
 			us.byName = map[string]*user{}
 		}
-		us.byName[name] = u
+		us.byName[name], u.dropping.Account = u, &u.drops
 	}
 	return u
 }
@@ -49,7 +57,7 @@ func (us *users) leave(now time.Duration, u *user) {
 	if len(u.groups) == 0 && !u.absent {
 		u.absent, us.absent = true, append(us.absent, u)
 	}
-	for len(us.absent) > 0 && (len(us.absent[0].groups) > 0 || us.absent[0].AsNew(now) && us.absent[0].upkeep.AsNew(now)) {
+	for len(us.absent) > 0 && (len(us.absent[0].groups) > 0 || us.absent[0].isAsNew(now)) {
 		first := us.absent[0]
 		if first.absent, us.absent[0], us.absent = false, nil, us.absent[1:]; len(first.groups) == 0 {
 			delete(us.byName, first.name)

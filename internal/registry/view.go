@@ -68,6 +68,7 @@ type extras struct {
 	failedAt   int64         // the tick of the step that failed
 	outgrewAt  int64         // the last tick inside a transaction at which it was over its budget
 	skipped    time.Duration // when it last skipped ticks, or 0
+	staleSince time.Duration // while it is stale: when the first tick that it had yet to take in arrived
 	facts      sched.Bucket  // limits how often a ValueSet's fact may change
 }
 
@@ -153,6 +154,17 @@ func (v *View) Ready() bool { return v.state != empty && v.state != ended }
 // Lags reports whether the view is further behind than a busy node's views are in passing.
 func (v *View) Lags() bool {
 	return v.state == stale || v.state == behind && v.registry.queue.Now-v.pinned.arrived > catchUpWithin
+}
+
+// BehindSince returns when the first tick that a hydrated view has yet to take in arrived, or else the present.
+func (v *View) BehindSince() time.Duration {
+	switch v.state {
+	case behind:
+		return v.pinned.arrived
+	case stale:
+		return v.extra().staleSince
+	}
+	return v.registry.queue.Now
 }
 
 // Ran returns for how long the hydration or repair that is under way has had a core.
@@ -306,6 +318,7 @@ func (v *View) restart() {
 // discard throws away all that the view has found.
 func (v *View) discard() {
 	if v.state != empty {
+		v.extend().staleSince = v.BehindSince()
 		v.setState(stale)
 		v.class = sched.Bulk
 		v.registry.Stats.Rehydrations++

@@ -1,0 +1,63 @@
+package hub
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// debtorOnAFullNode returns a device that is as deep in debt as any can be, and a function that lets time pass while others
+// fill the node. The device's first query is of a task, and its second of a notice.
+func debtorOnAFullNode(t *testing.T) (d *device, pass func(time.Duration)) {
+	n := newNodeOf(t, openRules, trackerTables(), func(c *Config) { c.Grace = time.Second })
+	n.notices(1)
+	n.project(0, 1)
+	d = n.connect(1)
+	d.group.lag = new(atomic.Int64)
+	d.open(tasksOfAProject, 1)
+	d.open(notice, 0)
+	n.wait(time.Second)
+	d.group.charge(sched.Upkeep, time.Second)
+	d.group.charge(sched.Opening, time.Second)
+	return d, func(d time.Duration) {
+		other := new(strangersWork)
+		defer n.Queue().Cancel(&other.Task)
+		for end := n.now() + d; n.now() < end; n.runOnce(end) {
+			other.Job = other
+			n.Queue().Add(&other.Task, &sched.Client{Account: new(sched.Account)}, sched.Upkeep, n.now())
+		}
+	}
+}
+
+// strangersWork is a task of a user who owes nothing.
+type strangersWork struct{ sched.Task }
+
+func (w *strangersWork) Start() sched.Step  { return w }
+func (w *strangersWork) Run(run *sched.Run) { run.Spent(sched.SliceTime / 2) }
+func (w *strangersWork) Finish(error)       {}
+
+func TestAGracePeriodEndsOnTimeThoughItsUserIsInDebt(t *testing.T) {
+	d, pass := debtorOnAFullNode(t)
+	d.close(1)
+	pass(900 * time.Millisecond)
+	d.expect("its state in the grace period", d.states[1].State, protocol.Complete)
+	pass(200 * time.Millisecond)
+	d.expect("its state after that, and the rows", []any{d.states[1].State, d.rows()}, []any{protocol.Dropped, 1})
+}
+
+func TestAClientIsToldHowFarBehindItIsItself(t *testing.T) {
+	d, pass := debtorOnAFullNode(t)
+	d.advance(d.op(row.Update, "task", 0, 1, 5))
+	before := d.patches
+	pass(4 * time.Second)
+	d.expect("its patches meanwhile", d.patches-before, 0)
+	told := time.Duration(d.group.lag.Load()) + d.Queue().Late()
+	atMost(t, "the error in what it is told", (4*time.Second - told).Abs(), surveyRound+surveyEvery)
+	atMost(t, "how late the node is for others", d.Queue().Late(), 100*time.Millisecond)
+	d.wait(2 * surveyRound)
+	d.expect("its lag once it has been served", d.group.lag.Load(), 0)
+}
