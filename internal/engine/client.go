@@ -32,7 +32,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial, Held: a.Held, Churn: a.Churn,
 		Unsent: a.Unsent, Lag: a.Lag, Succeeds: a.Succeeds,
 	}
-	r.do(func(h *hub.Hub) { r.readingCopy(func() { c.group = h.Join(arrival) }) })
+	r.do(func(h *hub.Hub) { c.group = h.Join(arrival) })
 	if c.group == nil {
 		return nil, errStopped
 	}

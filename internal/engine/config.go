@@ -32,7 +32,10 @@ type Config struct {
 	Damaged func(error)             // is told when a read of the copy fails
 	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
+	Restart func(error)             // is told when the engine needs its run of ticks ended, and another begun
 	Log     *slog.Logger
+
+	recovers bool // from its own bugs; builds with the tag invariants let those end the process
 }
 
 // Budget bounds what clients can ask of a node. A field that is zero takes its default.
@@ -56,6 +59,12 @@ func (b Budget) limits() hub.Limits {
 		NodeBytes: cmp.Or(b.NodeMiB<<20, max(int(mapped.Memory()/viewsShare), leastNodeBytes)),
 		Wait:      time.Duration(cmp.Or(b.WaitS, 30) * float64(time.Second)),
 	}
+}
+
+// MostUnsent bounds the patches that wait for all sockets together. One user has up to twice its budget waiting, and cannot reach it.
+func (b Budget) MostUnsent() int64 {
+	limits := b.limits()
+	return int64(max(limits.NodeBytes/4, 3*limits.UserBytes))
 }
 
 func (b Budget) views(advisor *access.Advisor) registry.Config {

@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -32,6 +33,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	config.Gap, config.Workers = cmp.Or(config.Gap, defaultGap), cmp.Or(config.Workers, cores.Most())
 	config.Log = cmp.Or(config.Log, slog.Default())
+	config.recovers = config.recovers || !invariants.Enabled
 	none := func() time.Duration { return 0 }
 	if config.Behind == nil {
 		config.Behind = none

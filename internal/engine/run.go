@@ -1,10 +1,7 @@
 package engine
 
 import (
-	"cmp"
-	"fmt"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +9,6 @@ import (
 	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/hub"
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
@@ -42,7 +38,6 @@ type run struct {
 
 	mu      spinLock
 	hub     *hub.Hub
-	damage  error // that the hub cannot know of
 	work    sync.Cond
 	awake   int // workers that are not waiting for work, or have been told to stop waiting
 	unsure  int // those of them whose batch may take a whole slice
@@ -50,6 +45,8 @@ type run struct {
 	alarmAt time.Duration
 	busy    time.Duration // all the time that workers have been awake
 	ticks   int64
+
+	abandoned bool // a panic has stopped it
 }
 
 var (
@@ -64,7 +61,7 @@ func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run
 	r.slowedTicks.Store(int64(-time.Hour))
 	r.hub = hub.New(hub.Config{
 		Epoch: epoch, Compiler: r.newCompiler, Views: views, Limits: r.limits,
-		Grace: config.Grace, Gap: config.Gap, Recover: !invariants.Enabled,
+		Grace: config.Grace, Gap: config.Gap, Recover: config.recovers,
 	}, first)
 	r.publishSchema(epoch.ID)
 	r.version.Store(first.Version)
@@ -98,44 +95,29 @@ func (r *run) publishSchema(epoch string) {
 	r.schema.Store(state)
 }
 
-// do calls f under the lock, and then has the workers take up what it has queued. It reports false if the run has stopped.
+// do calls f under the lock, and then has the workers take up what it has queued. It reports false if the run had stopped.
 func (r *run) do(f func(*hub.Hub)) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped.Load() {
 		return false
 	}
-	r.hub.SetTime(r.now())
-	f(r.hub)
-	r.poll()
-	r.dispatch()
+	r.guard(func() {
+		r.hub.SetTime(r.now())
+		f(r.hub)
+		r.poll()
+		r.dispatch()
+	})
 	return true
-}
-
-// readingCopy runs f, which reads the copy's mapped files, and takes a fault in those for damage.
-func (r *run) readingCopy(f func()) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			if !(&sched.Panic{Cause: cause}).Fault() {
-				panic(cause)
-			}
-			r.damage = fmt.Errorf("%w: %v", store.ErrDamaged, cause)
-		}
-	}()
-	f()
 }
 
 // poll queues what time has made due, sets the alarm for the rest, and stops the run if the copy is damaged.
 func (r *run) poll() {
 	// Alarms that are close together share a wake-up.
 	const leastSleep = 4 * time.Millisecond
-	if err := cmp.Or(r.damage, r.hub.Err()); err != nil && !r.stopped.Load() {
+	if err := r.hub.Err(); err != nil && !r.stopped.Load() {
 		r.stop(errStopped)
-		r.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
-		if r.config.Damaged != nil {
-			r.running.Go(func() { r.config.Damaged(err) })
-		}
+		r.reportDamage(err)
 	}
 	if r.stopped.Load() {
 		return
@@ -178,11 +160,16 @@ func (r *run) runWorker() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for since := r.now(); !r.stopped.Load(); {
-		r.hub.SetTime(r.now())
-		r.poll()
-		batch = r.takeBatch(batch[:0])
-		if len(batch) == 0 {
-			r.poll() // a task that had nothing to run may have set an alarm
+		batch = batch[:0]
+		r.guard(func() {
+			r.hub.SetTime(r.now())
+			r.poll()
+			if r.takeBatch(&batch); len(batch) == 0 {
+				r.poll() // a task that had nothing to run may have set an alarm
+			}
+		})
+		if len(batch) == 0 && r.stopped.Load() {
+			return
 		}
 		if len(batch) == 0 && r.hub.Queue().Waiting() == 0 {
 			if r.dispatch(); !r.stopped.Load() {
@@ -210,7 +197,7 @@ func (r *run) runWorker() {
 		r.hub.SetTime(r.now())
 		r.worked.Store(int64(r.hub.Queue().Now))
 		for i, run := range batch {
-			r.hub.End(run)
+			r.guard(func() { r.hub.End(run) })
 			batch[i] = nil
 		}
 	}
@@ -233,18 +220,17 @@ func count(set bool) int {
 }
 
 // takeBatch takes the most urgent tasks. One that may take long ends the batch, so that no other waits behind it.
-func (r *run) takeBatch(batch []*sched.Run) []*sched.Run {
-	for work := time.Duration(0); work < batchTime; {
+func (r *run) takeBatch(batch *[]*sched.Run) {
+	for work := time.Duration(0); work < batchTime && !r.stopped.Load(); {
 		run := r.hub.Next()
 		if run == nil {
 			break
 		}
-		batch, work = append(batch, run), work+run.Expected()
+		*batch, work = append(*batch, run), work+run.Expected()
 		if class := run.Class(); class != sched.Upkeep && class != sched.Awaited && class != sched.Bulk {
 			break
 		}
 	}
-	return batch
 }
 
 // While tasks are over lateForTicks late, the next tick waits for the workers. The follower then puts more commits in each
@@ -271,7 +257,7 @@ func (r *run) tick(t store.Tick) {
 	hold := r.config.Hold()
 	took := r.do(func(h *hub.Hub) {
 		h.Hold = hold
-		r.readingCopy(func() { h.Advance(t) })
+		h.Advance(t)
 		if epoch := r.schema.Load().Epoch; epoch.Schema != h.Compiler().Schema() {
 			r.publishSchema(epoch.ID)
 			r.config.Log.Info("the schema has changed, or an index is built",
@@ -298,5 +284,5 @@ func (r *run) stop(reason *protocol.Error) {
 func (r *run) end(reason *protocol.Error) {
 	r.do(func(*hub.Hub) { r.stop(reason) })
 	r.running.Wait()
-	r.hub.Close()
+	r.guard(r.hub.Close)
 }

@@ -142,11 +142,14 @@ func (f *Follower) History() History { return *cmp.Or(f.history.Load(), new(Hist
 func (f *Follower) Age(commit time.Time) time.Duration { return f.clock.age(commit, time.Now()) }
 
 // ReportDamage takes the error of a failed read of the copy, which is then replaced. It does not wait.
-func (f *Follower) ReportDamage(err error) {
+func (f *Follower) ReportDamage(err error) { f.Restart(fmt.Errorf("%w: %w", store.ErrDamaged, err)) }
+
+// Restart ends the sink's run of ticks for a reason, and begins another after a pause. It does not wait.
+func (f *Follower) Restart(reason error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.interrupt != nil {
-		f.interrupt(fmt.Errorf("%w: %w", store.ErrDamaged, err))
+		f.interrupt(reason)
 	}
 }
 

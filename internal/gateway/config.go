@@ -28,7 +28,8 @@ type Config struct {
 	Limits   Limits
 	Log      *slog.Logger
 
-	NoCompression bool // of patches, whatever a client can read
+	MostUnsent    int64 // bytes of patches that may wait for all sockets together; 0 is no bound
+	NoCompression bool  // of patches, whatever a client can read
 
 	// History returns that of the Engine's copy.
 	History func() follow.History

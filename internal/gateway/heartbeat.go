@@ -155,6 +155,7 @@ func (s *Server) runHeartbeats() {
 				s.outbox.cpu.noteUsage(now, s.cfg.timeUsed())
 			}
 			s.outbox.cpu.noteWake(now)
+			s.freeUnsent()
 			beats := 0
 			sessions := all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices]
 			for i, c := range sessions {

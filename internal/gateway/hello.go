@@ -216,7 +216,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if at.Epoch, _ = cutRewinds(at.Epoch); node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
-	c.socket.unsent.ofUser = &c.reader.meter.user.unsent
+	c.socket.unsent.ofUser, c.socket.unsent.ofNode = &c.reader.meter.user.unsent, &c.server.unsent
 	var socket group.Socket = c.socket
 	if c.verification != nil {
 		socket = c.verification

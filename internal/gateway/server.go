@@ -35,6 +35,8 @@ import (
 
 // Server serves /sync, /ready and /live.
 type Server struct {
+	unsent atomic.Int64 // bytes of all patches that wait for their sockets
+
 	cfg         Config
 	http        *http.Server
 	connLimiter *connLimiter

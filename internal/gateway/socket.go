@@ -68,27 +68,6 @@ type socket struct {
 	descriptor   int32  // guarded by poller.mu
 }
 
-// unsent charges a socket's patches to its user until they have been written. Small ones are left out, since a socket
-// is busy before it has many of those.
-type unsent struct {
-	ofUser          *atomic.Int64 // set before the engine gets the socket
-	queued, writing int           // under the socket's mu
-}
-
-func (u *unsent) add(bytes int) {
-	if u.ofUser != nil {
-		u.queued += bytes
-		u.ofUser.Add(int64(bytes))
-	}
-}
-
-func (u *unsent) release(bytes *int) {
-	if *bytes != 0 {
-		u.ofUser.Add(-int64(*bytes))
-		*bytes = 0
-	}
-}
-
 func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	tcp := tcpOf(conn)
 	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
@@ -126,7 +105,7 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, quickHeartbeats
 	if len(frame) >= busyBytes && s.flushed == nil {
-		s.unsent.add(len(frame))
+		s.unsent.add(&s.unsent.queued, len(frame))
 	}
 	s.sendLocked(ws.OpBinary, frame, u)
 	if s.deflate && len(frame) >= leastCompressedBytes && s.queued != nil {

@@ -38,12 +38,18 @@ func (v *verification) SendPatch(frame []byte, burst bool) {
 	}
 	v.waiting.Store(true)
 	v.socket.Send(question)
-	v.unsent.ofUser.Add(int64(len(frame)))
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.unsent.add(&v.unsent.unverified, len(frame))
 	go v.sendOnceVerified(slices.Clone(frame))
 }
 
 func (v *verification) sendOnceVerified(patch []byte) {
-	defer v.unsent.ofUser.Add(-int64(len(patch)))
+	defer func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.unsent.release(&v.unsent.unverified)
+	}()
 	select {
 	case <-v.verified:
 		v.socket.SendPatch(patch, false)

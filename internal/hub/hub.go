@@ -141,6 +141,19 @@ func (h *Hub) Shutdown(reason *protocol.Error) {
 	}
 }
 
+// Abandon is Shutdown for a hub that a panic has left in an unknown state. Every client is sent the reason, whatever else fails.
+// The function that it is given must call its argument, and recover from any panic of that.
+func (h *Hub) Abandon(reason *protocol.Error, try func(func())) {
+	all := slices.Clone(h.all)
+	for _, g := range all {
+		try(func() { g.patcher.socket.Send(reason) })
+		try(g.arrival.endLoading)
+	}
+	for _, g := range all {
+		try(g.Leave)
+	}
+}
+
 // Close releases every snapshot.
 func (h *Hub) Close() {
 	h.views.Close()

@@ -229,7 +229,7 @@ func (n *Node) openGateway() error {
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
-		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
 		Hold:    func() time.Duration { return n.gateway.Hold() },
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
@@ -241,8 +241,8 @@ func (n *Node) openGateway() error {
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoneReady: n.noPeerIsReady,
-		NoCompression: o.NoCompression,
-		History:       n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
+		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
+		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

@@ -97,6 +97,7 @@ type Queue struct {
 	paused     int // tasks
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
+	starting   *Run // while its job's Start runs, and for good if that panics
 	spare      []*Run
 }
 
@@ -213,7 +214,8 @@ func (q *Queue) Next() *Run {
 			return t.run
 		}
 		t.run = q.newRun(t)
-		if t.run.step = t.Job.Start(); t.run.step != nil {
+		q.starting = t.run
+		if t.run.step, q.starting = t.Job.Start(), nil; t.run.step != nil {
 			return t.run
 		}
 		q.release(t.run)
@@ -354,6 +356,9 @@ func (q *Queue) Late() time.Duration {
 
 // Close ends the queue's spare coroutines. Every task must have finished or been cancelled.
 func (q *Queue) Close() {
+	if q.starting != nil {
+		q.starting.stop()
+	}
 	for _, r := range q.spare {
 		r.stop()
 	}

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var (
+	errBug       = errors.New("the views and clients were given up after a bug")
+	errAbandoned = protocol.Errorf(protocol.Unavailable, "the node has failed, and is starting again")
+)
+
+// guard runs f, which calls the hub. Under the lock anything that groups and views share may be half changed, so a panic there
+// cannot be put down to one query: it ends the run, and the next begins with a new hub. A fault in one of the copy's mapped
+// files also has the copy replaced.
+func (r *run) guard(f func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.abandon(&sched.Panic{Cause: cause, Stack: debug.Stack()})
+		}
+	}()
+	f()
+}
+
+// abandon ends the run after a panic. What the hub then fails to release stays in memory, or on the disk, until the process ends.
+func (r *run) abandon(crash *sched.Panic) {
+	if r.abandoned {
+		return
+	} else if !crash.Fault() && !r.config.recovers {
+		panic(crash.Cause)
+	}
+	r.abandoned = true
+	r.stopped.Store(true)
+	r.alarm.Stop()
+	r.work.Broadcast()
+	r.hub.Abandon(errAbandoned, r.guard)
+	if crash.Fault() {
+		r.reportDamage(fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause))
+		return
+	}
+	r.config.Log.Error("the engine has failed, which is a bug; clients are sent away until it has started again",
+		"panic", crash.Cause, "stack", string(crash.Stack))
+	if r.config.Restart != nil {
+		r.running.Go(func() { r.config.Restart(errBug) })
+	}
+}
+
+func (r *run) reportDamage(err error) {
+	r.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
+	if r.config.Damaged != nil {
+		r.running.Go(func() { r.config.Damaged(err) })
+	}
+}
