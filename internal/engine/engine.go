@@ -95,10 +95,10 @@ func (e *Engine) State() gateway.State {
 		return gateway.State{}
 	}
 	version := r.version.Load() // first, so that the schema is at least as new
-	state, late := *r.schema.Load(), time.Duration(r.late.Load())
-	state.Version, state.Behind, state.Opening = version, e.config.Behind()+late, int(r.opening.Load())
+	state, late, behind := *r.schema.Load(), time.Duration(r.late.Load()), time.Duration(r.behind.Load())
+	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(r.opening.Load())
 	slowedTicks := r.now()-time.Duration(r.slowedTicks.Load()) < overloadedBehind
-	state.Overloaded = late > overloadedBehind || slowedTicks && state.Behind > overloadedBehind
+	state.Overloaded = behind > overloadedBehind || slowedTicks && state.Behind > overloadedBehind
 	longAgo := int64(r.now() - overloadedBehind)
 	state.Stuck = r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
 	return state

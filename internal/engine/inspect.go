@@ -30,7 +30,7 @@ func (r *run) stats(h *hub.Hub) map[string]int64 {
 		"busy_hold_ms": busyHold.Milliseconds(), "repeats_per_s": int64(repeats),
 		"version": int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": r.ticks,
 		"engine_busy_us": r.busy.Microseconds(), "engine_workers": int64(r.config.Workers),
-		"tasks_waiting": int64(queue.Waiting()), "tasks_late_ms": queue.Late().Milliseconds(),
+		"tasks_waiting": int64(queue.Waiting()), "tasks_late_ms": queue.Behind().Milliseconds(),
 
 		"groups": groups.Groups, "queries": groups.Queries, "queries_waiting": groups.Waiting,
 		"refusals": groups.Refusals, "refused_over_budget": groups.OverBudget, "refused_overloaded": groups.Overloaded,

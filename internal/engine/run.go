@@ -30,6 +30,7 @@ type run struct {
 	schema      atomic.Pointer[gateway.State] // the part that only a migration changes
 	version     atomic.Uint64
 	late        atomic.Int64 // sched.Queue.Late
+	behind      atomic.Int64 // sched.Queue.Behind
 	opening     atomic.Int64 // tasks that wait to open queries
 	slowedTicks atomic.Int64 // when a tick last had to wait for the workers
 	ticked      atomic.Int64 // when the last tick was taken
@@ -143,6 +144,7 @@ func (r *run) dispatch() {
 	queue := r.hub.Queue()
 	backlog := queue.Backlog()
 	r.late.Store(int64(queue.Late()))
+	r.behind.Store(int64(queue.Behind()))
 	r.opening.Store(int64(queue.Waiting(sched.Opening, sched.Arriving)))
 	if backlog == 0 {
 		return

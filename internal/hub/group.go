@@ -226,8 +226,8 @@ func (g *Group) StateChanged() {
 
 func (g *Group) enqueue(class sched.Class) {
 	switch q := &g.hub.queue; {
-	case g.state == live && g.patcher.news.expired:
-		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now-q.Late())
+	case g.state == live && g.patcher.news.expired && !g.patcher.socket.Busy():
+		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now)
 	case g.state != left:
 		q.Add(&g.task, g.Payer(class), class, q.Now)
 	}

@@ -2,8 +2,8 @@ package hub
 
 import "time"
 
-// lagSurvey tells each client how far behind it is itself. The node's own measure (sched.Queue.Late) leaves out the waits of
-// users who are in debt, so that attackers cannot raise it. On an overloaded node that is nearly everybody.
+// lagSurvey tells each client how far behind it is itself. The node's own measure (sched.Queue.Behind) is a mean, and leaves
+// out the waits of users who are in debt, so that attackers cannot raise it.
 type lagSurvey struct {
 	at      time.Duration // of its last look
 	place   int           // in the hub's list of groups
@@ -30,11 +30,11 @@ func (s *lagSurvey) poll(h *Hub, later time.Duration) time.Duration {
 	return later
 }
 
-// publish leaves out how late the node is, since the gateway adds that for every client.
+// publish leaves out how far behind the node is, since the gateway adds that for every client.
 func (s *lagSurvey) publish(g *Group, waited time.Duration) {
 	var lag time.Duration
 	if waited >= surveyRound {
-		lag = max(waited-g.hub.queue.Late(), 0)
+		lag = max(waited-g.hub.queue.Behind(), 0)
 	}
 	if g.lag != nil && g.lag.Load() != int64(lag) {
 		s.lagging += int(bit(lag > 0) - bit(g.lag.Swap(int64(lag)) > 0))

@@ -55,9 +55,42 @@ func TestAClientIsToldHowFarBehindItIsItself(t *testing.T) {
 	before := d.patches
 	pass(4 * time.Second)
 	d.expect("its patches meanwhile", d.patches-before, 0)
-	told := time.Duration(d.group.lag.Load()) + d.Queue().Late()
+	told := time.Duration(d.group.lag.Load()) + d.Queue().Behind()
 	atMost(t, "the error in what it is told", (4*time.Second - told).Abs(), surveyRound+surveyEvery)
-	atMost(t, "how late the node is for others", d.Queue().Late(), 100*time.Millisecond)
+	atMost(t, "how late the node is for others", d.Queue().Behind(), 100*time.Millisecond)
 	d.wait(2 * surveyRound)
 	d.expect("its lag once it has been served", d.group.lag.Load(), 0)
+}
+
+// The workers have a thousandth of a core, so nobody gets as much as its share. Each user has ten repairs waiting, of which each
+// takes a turn of its own.
+func TestAnOverloadedNodeSaysHowLongTasksWaitAndDropsOnTime(t *testing.T) {
+	const users, views, slowness = 400, 10, 1000
+	n := newNode(t, func(c *Config) { c.Grace = time.Second })
+	n.notices(users * views)
+	var d *device
+	for person := range users {
+		d = n.connect(person)
+		for i := range views {
+			d.open(notice, person*views+i)
+		}
+	}
+	n.wait(time.Minute)
+	pass := func(span time.Duration) {
+		for end := n.now() + span; n.now() < end; {
+			before := n.work()
+			n.step()
+			n.SetTime(n.now() + slowness*(n.work()-before+sched.TaskPrice))
+		}
+	}
+	n.advance(n.ops(row.Update, "notice", users*views, func(i int) []int { return []int{i, -1} })...)
+	pass(8 * time.Second)
+	atMost(t, "the error in how far behind it says that it is", (8*time.Second - n.Queue().Behind()).Abs(), 3500*time.Millisecond)
+	for id := range uint32(3) {
+		d.close(id)
+		pass(1100 * time.Millisecond)
+		n.expect("a query whose grace period has just ended", d.states[id].State, protocol.Dropped)
+	}
+	n.wait(time.Second)
+	n.expect("how far behind it is in the end", n.Queue().Behind(), time.Duration(0))
 }

@@ -15,7 +15,7 @@ type user struct {
 	// and patches. So a user whose new query is costly still hears of each commit at once, even on a node that is full.
 	sched.Account
 	upkeep sched.Account
-	// A third pays for the patch that ends a grace period, which is due at a time whatever the user owes. Taking rows away
+	// A third pays for the patch that ends a grace period, which is due at a time whatever else waits. Taking rows away
 	// costs less than sending them did.
 	drops    sched.Account
 	dropping sched.Client
@@ -48,7 +48,7 @@ func (us *users) join(name string) *user {
 		if u = (&user{name: name}); us.byName == nil {
 			us.byName = map[string]*user{}
 		}
-		us.byName[name], u.dropping.Account = u, &u.drops
+		us.byName[name], u.dropping.Account, u.drops.Prompt = u, &u.drops, true
 	}
 	return u
 }

@@ -11,6 +11,8 @@ type Account struct {
 	// paidUntil is when the user's own share of the processor will have paid for all the work done for it so far.
 	// None of its tasks is due before then. A task that is not yet due still runs if no other is due sooner.
 	paidUntil time.Duration
+	// inDebtUntil is what paidUntil was when it last lay in the future. A task's wait up to then is the user's own doing.
+	inDebtUntil time.Duration
 	// reserve is what the user may yet have done, beyond its share, ahead of the users who have spent their own reserves.
 	reserve Bucket
 	// busyWork is the work done for the user since it last had no task. Once that is more than its credit covers, the user
@@ -22,6 +24,8 @@ type Account struct {
 	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting
 	counted       bool               // in Queue.backlogged
 
+	// Prompt says that the account's tasks come before all others for as long as it has no debt.
+	Prompt bool
 	// Memory is the bytes that the node holds for this user. What several users share is counted for only one of them.
 	Memory int
 	// Routing limits how often changes may be matched to this user's views. That work cannot wait in the queue, since
@@ -48,6 +52,8 @@ func (a *Account) covers(now, cost time.Duration) bool {
 	return max(a.paidUntil, now-credit)+cost*usersPerCore <= now
 }
 
+func (a *Account) isPrompt(now time.Duration) bool { return a.Prompt && a.paidUntil <= now }
+
 func (a *Account) backlogged() bool { return a.busyWork*usersPerCore > credit }
 
 // Client is the tasks of one of a user's clients. The account decides when the user has its turn, and the user's clients
@@ -67,7 +73,7 @@ func (c *Client) Prefetch() { mapped.Prefetch(c.Account, 2) }
 // owesLess reports whether a task would be due sooner for this client than for another.
 func (c *Client) owesLess(now time.Duration, other *Client) bool {
 	if c.Account != other.Account {
-		return c.Debt(now) < other.Debt(now)
+		return c.Debt(now) < other.Debt(now) || c.isPrompt(now)
 	}
 	return max(c.paidUntil, now) < other.paidUntil
 }
@@ -91,7 +97,9 @@ func (c *Client) charge(now, cost time.Duration, contended bool, backlogged int)
 	} else {
 		a.billedUntil = now
 	}
-	a.paidUntil = min(max(a.paidUntil, now-credit)+share, most)
+	if a.paidUntil = min(max(a.paidUntil, now-credit)+share, most); a.paidUntil > now {
+		a.inDebtUntil = a.paidUntil
+	}
 	c.paidUntil = min(max(c.paidUntil, now-credit)+share, most)
 }
 

@@ -97,7 +97,8 @@ type Queue struct {
 	paused     int // tasks
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
-	starting   *Run // while its job's Start runs, and for good if that panics
+	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
+	starting   *Run          // while its job's Start runs, and for good if that panics
 	spare      []*Run
 }
 
@@ -202,6 +203,7 @@ func (q *Queue) Next() *Run {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
 		t := q.accounts[0].value.clients.heap[0].value.next()
+		q.noteWait(t)
 		if leader := q.leaders.turn(t, q.Now, q.Deadline); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
 			q.reorder(t.payer)
@@ -278,6 +280,9 @@ func (q *Queue) release(r *Run) {
 	} else if t.payer.tasks == 0 {
 		t.payer.busyWork = 0
 	}
+	if q.Late() == 0 {
+		q.overdue = 0 // it has caught up
+	}
 }
 
 func (q *Queue) list(t *Task) {
@@ -315,10 +320,13 @@ func (q *Queue) reorder(c *Client) {
 	} else {
 		a.clients.remove(&c.place)
 	}
-	if len(a.clients.heap) > 0 {
-		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a)
-	} else {
+	switch {
+	case len(a.clients.heap) == 0:
 		q.accounts.remove(&a.place)
+	case a.isPrompt(q.Now):
+		q.accounts.set(&a.place, q.Now-q.Late()-1, a)
+	default:
+		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a)
 	}
 	if counts := a.place != 0 && a.backlogged(); counts && !a.counted {
 		q.backlogged, a.counted = q.backlogged+1, true
@@ -345,7 +353,22 @@ func (q *Queue) Backlog() (work time.Duration) {
 	return work
 }
 
-// Late returns for how long the first task has been overdue. This is the node's one measure of pressure. Users who are
+func (q *Queue) noteWait(t *Task) {
+	if t.state == fresh && !t.payer.Prompt {
+		q.overdue += (max(q.Now-max(t.due, t.payer.inDebtUntil), 0) - q.overdue) / 64
+	}
+}
+
+// Behind returns how long the tasks of users within their share wait beyond their due times. On an overloaded node that is
+// several times Late, since each of a user's tasks waits for a turn of its own.
+func (q *Queue) Behind() time.Duration {
+	if late := q.Late(); late > 0 {
+		return max(late, q.overdue)
+	}
+	return 0
+}
+
+// Late returns for how long the first user's turn has been overdue. This is the node's measure of pressure. Users who are
 // over their share cannot raise it, because their tasks are not yet due.
 func (q *Queue) Late() time.Duration {
 	if len(q.accounts) == 0 {

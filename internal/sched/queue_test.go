@@ -473,3 +473,17 @@ func TestABucketAllowsItsBurstAndThenItsRate(t *testing.T) {
 		t.Errorf("it allowed %v", got)
 	}
 }
+
+func TestTheWaitsOfDebtorsDoNotPutTheQueueBehind(t *testing.T) {
+	c := newCore(t)
+	for range 100 {
+		for a, i := newUser(), 0; i < 500; i++ {
+			c.add(a, Upkeep, 400*time.Microsecond)
+		}
+	}
+	for began := c.Now; c.step(); {
+		if c.Now-began > 3*time.Second && c.Behind() > 0 {
+			t.Fatalf("after %v it is %v behind", c.Now-began, c.Behind())
+		}
+	}
+}
