@@ -8,6 +8,6 @@
 
 **Tests.** `TestAPatchCountsAgainstItsUserUntilItIsWrittenOrGivenUp`, `TestAUserWhoHasNotReadItsPatchesGetsNoMoreAndHoldsNoTurn` and `TestRowsThatACompleteQueryGainsAreCountedBeforeTheyAreSent`.
 
-**Cost.** Each patch looks up the queries whose views have changed. A query that grows past the budget is refused at once, and not some patches later. The bound is for each user: many accounts can still each hold that much.
+**Cost.** Each patch looks up the queries whose views have changed. A query that grows past the budget is refused at once, and not some patches later. The bound is for each user, and [E31](bug-E31-many-accounts-filled-memory-with-patches.md) adds one for the node.
 
 The gateway's test and the hub's each had one end of the count, so `TestTheGatewaysCountOfUnreadPatchesHoldsAGroupBack` covers the way between them. On a real node, the three attacks now make it grow by 280 to 410 MiB.

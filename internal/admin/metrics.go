@@ -43,7 +43,7 @@ var metrics = []metric{
 	one("busy_hold_seconds", "busy_hold_ms", "How long the changes of a client that gets many are held to share a patch."),
 	one("tasks_waiting", "tasks_waiting", "Tasks that wait for a worker."),
 	one("tasks_late_seconds", "tasks_late_ms",
-		"How long the most urgent task has been overdue. Users who are over their share cannot raise it."),
+		"How long tasks wait beyond their due times. Users who are over their share cannot raise it."),
 	{name: "work_seconds_total", help: "Work done for users, as it was charged to them.", label: "class", stats: map[string]string{
 		"upkeep": "work_upkeep_us", "awaited": "work_awaited_us", "opening": "work_opening_us", "bulk": "work_bulk_us",
 		"arriving": "work_arriving_us", "long": "work_long_us", "background": "work_background_us",

@@ -212,6 +212,15 @@ func TestDamagedCopyIsReplacedByACheckpoint(t *testing.T) {
 	source.want(0, 1, 0)
 }
 
+func TestARestartKeepsTheCopy(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.current()
+	n.Restart(errors.New("the sink has failed"))
+	await(t, "a new run", func() bool { s := n.state(); return s.running && len(s.ends) == 1 })
+	n.awaitCount(w.grow(1))
+	n.want(1, 1, 0)
+}
+
 func TestBehindIgnoresSkew(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
 		now := time.Now()

@@ -117,7 +117,7 @@ export interface Status {
   readonly connection: "connecting" | "online" | "offline" | "stopped";
   /** Why the last socket ended, until the next is online. */
   readonly error?: Problem;
-  /** How long the node had been without news from Postgres, when it last said. */
+  /** How far this client was behind Postgres, when the node last said. */
   readonly behindMs: number;
   /** Writes of all the user's tabs that are not yet settled. */
   readonly pendingWrites: number;
