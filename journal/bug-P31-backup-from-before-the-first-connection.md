@@ -16,5 +16,7 @@ That also holds for a mutator, for a write that was rejected, and for two copies
 updates a row of about 130 bytes, one for each run of the app. Those rows do not expire. A user keeps 1,024: those of a client id's first writes, and then the latest. A backup can repeat a write only once both its run's row and its
 id's row in the ledger are gone, which no bounded ledger can prevent: it then looks just like a device that stayed offline.
 
+**Found later.** The Go client measured a restored write together with its origin, and so gave up one that was within 40 bytes of the limit. See `TestTheLargestWriteSurvivesARestore`.
+
 **What lost.** A node could derive the id from a seed that the device stores. But an id holds its time of issue, on which expiry rests. With the device's time in it, a wrong clock would expire new writes.
 With the node's, Postgres would have to be asked at each first hello, so no new client could read while it is down.

@@ -106,7 +106,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		c.writes.remember(id)
 	}
 	for i, w := range s.Pending {
-		if _, err := measure(w); err != nil {
+		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.
 			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}
 		}

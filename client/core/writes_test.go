@@ -224,3 +224,16 @@ func TestWritesThatNoNodeHasSeenAreNotSentAsAnotherUser(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLargestWriteSurvivesARestore(t *testing.T) {
+	h := newHarness(t)
+	h.config.Stored = true
+	for size := maxBodyBytes; h.Status().Pending == 0; size-- {
+		_, _ = h.Mutate("m", []byte(`"`+strings.Repeat("x", size)+`"`)) // until it fits
+	}
+	h.take()
+	h.crash()
+	if w := h.writes.pending[0]; w.Mutator != "m" {
+		t.Errorf("it was restored as %+v", w.Ops)
+	}
+}
