@@ -115,6 +115,7 @@ func TestUninstallRemovesNothingWhileTheAppWouldLoseAnObject(t *testing.T) {
 		{"CREATE TABLE levada.note (id int)", "levada.note", "DROP TABLE"}, // Levada has a function of this name
 		{"CREATE SEQUENCE levada.ids", "levada.ids", "DROP SEQUENCE"},      // and a setting of this
 		{"CREATE FUNCTION levada.ledger() RETURNS int RETURN 1", "levada.ledger", "DROP FUNCTION"},
+		{"CREATE FUNCTION levada.note(int) RETURNS int RETURN 1", "levada.note(integer)", "DROP FUNCTION"},
 		{"CREATE TYPE levada.mood AS ENUM ('good')", "levada.mood", "DROP TYPE"},
 		{"CREATE VIEW public.devices AS SELECT client FROM levada.ledger", "public.devices", "DROP VIEW"},
 	} {

@@ -17,4 +17,4 @@ Both messages give the statement that mends it.
 
 **A hole in that fix.** The command took every name that followed `levada.` in the scripts, whatever it named. So it still dropped an app's table called `note` or `report`, since Levada has functions of those names.
 It now takes only what the scripts declare, and each name only for its own kind of object. The first test has three more cases, and failed at the table `note` before.
-A function of the app's that is in the schema and has the name of one of Levada's functions is still dropped.
+A function of the app's that had the name of one of Levada's, with other arguments, was still dropped (U51). Where two functions have one name the command now leaves both, so Postgres refuses. The first test has that case too.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **A forged backfill.** A message that began like a backfill's was still read whole, and took twice its size in memory. Now it must also name the current epoch, which such a role cannot look up in Postgres
-(`TestOnlyTheEpochsOwnBackfillIsReadWhole`). Somebody who is also a user of the app can learn the epoch, and so still take that memory for a moment. Revoke `EXECUTE` on `pg_logical_emit_message` from roles that you do not trust.
+(`TestOnlyTheEpochsOwnBackfillIsReadWhole`). Somebody who is also a user of the app could learn the epoch, which was [U50](bug-U50-forged-backfill.md).

@@ -13,3 +13,7 @@ for a moment, so its entry remembers its leaves.
 
 **Still open.** Rows that a partition had when it was attached are not in the stream, and once it is gone the catalog has no trace of it. The versions before the first write to it lack them, and the later ones are right.
 Hiding every partitioned table whenever a tailer starts would not close that, since it can also happen between two looks of a running one. The event trigger does.
+
+**Why no fix is possible without it.** Take two histories between the same two looks. In one, a table with rows is made, attached and dropped. In the other it is made and dropped, and attached to a table that is not synced, or to none.
+`pgoutput` sends nothing for either, since no published row changes. Attaching leaves the parent's rows in `pg_class` and `pg_publication_rel` alone, because `relhassubclass` is already set, and the partition's own rows are deleted, which no snapshot of ours can read.
+So the stream and the catalog are the same in both, while the right versions differ. Postgres's counters of deleted catalog rows are no evidence either: they come seconds late, and name no table. To be safe, a tailer would have to hide every partitioned table at every look.

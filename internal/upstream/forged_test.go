@@ -3,10 +3,13 @@ package upstream
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 func TestOnlyTheEpochsOwnBackfillIsReadWhole(t *testing.T) {
@@ -19,6 +22,31 @@ func TestOnlyTheEpochsOwnBackfillIsReadWhole(t *testing.T) {
 		kept, err := io.Copy(io.Discard, newTrimmer(bytes.NewReader(message), func(t *trimmer) { trimChange(t, "ours") }))
 		if err != nil || kept > size != whole {
 			t.Errorf("of a message with the prefix %q, %d bytes were kept (%v)", prefix, kept, err)
+		}
+	}
+}
+
+// Any user of the app can learn the epoch, and any role can send a message.
+func TestAForgedBackfillThatNamesTheEpochIsNotReadWhole(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	s, err := f.db.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), true, false)
+	f.must(err)
+	defer s.conn.Close()
+	s.epoch, s.second = f.tail.Epoch().ID, false
+	go repeat(t.Context(), statusInterval, func() error { return s.sendStatus(0) })
+	prefix := "levada.fill " + s.epoch + " 1"
+	emit := fmt.Sprintf("select pg_logical_emit_message(true, '%s', repeat('x', %d))", prefix, maxValueBytes+1)
+	f.exec("insert into levada.fill (epoch, birth, name) values ('', 0, '');"+emit, "insert into t values (7);"+emit)
+	for _, whole := range []bool{true, false} {
+		var message []byte
+		for !bytes.Contains(message, []byte(prefix)) {
+			message, err = s.next(false)
+			f.must(err)
+		}
+		if len(message) > maxValueBytes != whole {
+			t.Errorf("%d bytes were kept", len(message))
 		}
 	}
 }

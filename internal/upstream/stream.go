@@ -43,6 +43,32 @@ type stream struct {
 	bulk    bool
 	second  bool
 	epoch   string // whose backfills are read whole; set before the first message
+
+	fillTable   uint32 // the OID of levada.fill
+	backfilling bool   // the open transaction has changed that table, which no forger can
+}
+
+// trim rewrites a long message. The frontend asks for it only after next has returned the message before.
+func (s *stream) trim(t *trimmer) {
+	if s.backfilling {
+		trimChange(t, s.epoch)
+	} else {
+		trimChange(t, "")
+	}
+}
+
+// follow keeps backfilling true to a message of pgoutput.
+func (s *stream) follow(message []byte) {
+	switch w := (binaryReader{rest: message}); w.byte() {
+	case 'B':
+		s.backfilling = false
+	case 'R':
+		if oid := w.uint32(); string(w.text()) == "levada" && string(w.text()) == "fill" {
+			s.fillTable = oid
+		}
+	case 'I', 'U':
+		s.backfilling = s.backfilling || w.uint32() == s.fillTable
+	}
 }
 
 // openStream takes the slot, or for a second Tail a copy of it.
@@ -52,7 +78,7 @@ func (db *DB) openStream(ctx context.Context, slot string, second, text bool) (*
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = r
-		return pgproto3.NewFrontend(newTrimmer(s, func(t *trimmer) { trimChange(t, s.epoch) }), w)
+		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
@@ -99,6 +125,7 @@ func (s *stream) next(bulk bool) ([]byte, error) {
 			return nil, fmt.Errorf("reading the slot: %w", err)
 		case *pgproto3.CopyData:
 			if len(message.Data) > header && message.Data[0] == walData {
+				s.follow(message.Data[header:])
 				return message.Data[header:], nil
 			}
 		case *pgproto3.ErrorResponse:

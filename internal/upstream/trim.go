@@ -130,7 +130,7 @@ func (t *trimmer) text(most int) (kept []byte) {
 	return kept
 }
 
-// trimChange rewrites a message of the replication stream of an epoch.
+// trimChange rewrites a message of the replication stream. The epoch is empty unless a backfill's message may come.
 func trimChange(t *trimmer, epoch string) {
 	const walHeader = 1 + 3*8
 	t.copy(walHeader)
@@ -150,8 +150,8 @@ func trimChange(t *trimmer, epoch string) {
 	case 'M':
 		t.copy(1 + 8)
 		prefix := t.text(maxPrefixBytes)
-		// levada.fill_next has bounded its own, and a role that may not read Levada's tables cannot look up the epoch.
-		if !bytes.HasPrefix(prefix, []byte("levada.fill "+epoch+" ")) {
+		// levada.fill_next has bounded its own.
+		if epoch == "" || !bytes.HasPrefix(prefix, []byte("levada.fill "+epoch+" ")) {
 			t.value(maxValueBytes)
 		}
 	}

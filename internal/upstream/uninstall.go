@@ -48,6 +48,7 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error, 
 var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if (?:not )?exists)? levada\.(\w+)`)
 
 // dropSQL returns the statements that drop the objects of the schema levada that a script declares, and then the schema.
+// Levada has one function of each name, so if there are two, both are left.
 // Only the functions of Levada's triggers take anything with them, so Postgres refuses if the app would lose an object.
 func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, err error) {
 	names := map[string][]string{} // by kind, since a table of the app's may have the name of one of Levada's functions
@@ -57,7 +58,8 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 	err = conn.QueryRow(ctx, `
 		with function as (
 			select oid::regprocedure::text as name, prorettype in ('trigger'::regtype, 'event_trigger'::regtype) as fired
-			from pg_proc where pronamespace = to_regnamespace('levada') and proname = any ($1)),
+			from pg_proc where pronamespace = to_regnamespace('levada') and proname = any ($1)
+				and (select count(*) = 1 from pg_proc p where (p.pronamespace, p.proname) = (to_regnamespace('levada'), pg_proc.proname))),
 		relation as (
 			select oid::regclass::text as name, relkind
 			from pg_class where relnamespace = to_regnamespace('levada')
