@@ -16,6 +16,7 @@ import (
 
 const (
 	dialTimeout  = 3 * time.Second
+	maxSlowDials = 2               // each of so many dials that time out doubles the time of the next, or a crowd's would all be in vain
 	defaultBeat  = 3 * time.Second // until a welcome says otherwise
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
@@ -80,6 +81,7 @@ type Link struct {
 	dialed  uint64 // the sockets so far
 
 	failures   int  // sockets that ended since one was last proven
+	slowDials  int  // dials that timed out since one last got through, up to maxSlowDials
 	directed   bool // a node has named another since the client was last live
 	handedOver bool // the present socket took over from a live one, and has yet to have its first patch
 	liveSince  time.Time
@@ -172,11 +174,14 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 		l.spareFailed(now)
 	}
 	if l.present.phase != Waiting && due(l.present.deadline, now) {
+		if l.present.phase == Dialing {
+			l.slowDials = min(l.slowDials+1, maxSlowDials)
+		}
 		l.shun()
 		l.Leave(now, ErrSilent)
 	}
 	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
-		l.present = l.newSocket(now, l.present.at)
+		l.present = l.newSocket(now.Add(dialTimeout<<l.slowDials), l.present.at)
 		l.present.helloInDial = l.EarlyHello && !l.dialFailed
 		l.out.Dial, l.out.SendHello = l.Addr(), l.present.helloInDial
 		if l.failures == 0 && len(l.addrs) > 1 { // later dials come in crowds, and are patient
@@ -188,9 +193,9 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 	}
 }
 
-func (l *Link) newSocket(now time.Time, at int) socket {
+func (l *Link) newSocket(deadline time.Time, at int) socket {
 	l.dialed++
-	return socket{number: l.dialed, at: at, phase: Dialing, deadline: now.Add(dialTimeout)}
+	return socket{number: l.dialed, at: at, phase: Dialing, deadline: deadline}
 }
 
 // Connected reports that a dial succeeded.
@@ -205,7 +210,7 @@ func (l *Link) Connected(now time.Time, number uint64) {
 }
 
 func (l *Link) beginHandshake(now time.Time) {
-	l.present.phase, l.present.deadline = Handshaking, now.Add(l.patience())
+	l.present.phase, l.present.deadline, l.slowDials = Handshaking, now.Add(l.patience()), 0
 	l.out.SendHello = l.out.SendHello || !l.present.helloInDial
 }
 

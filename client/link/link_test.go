@@ -86,6 +86,23 @@ func TestASlowFirstDialRacesASecond(t *testing.T) {
 	}
 }
 
+func TestADialThatTimesOutGivesTheNextMoreTime(t *testing.T) {
+	r := newRig(t, "a")
+	want := func(seconds time.Duration) {
+		t.Helper()
+		if wait := r.until(func(e Effects) bool { return e.Hangup != nil }); wait != seconds*time.Second {
+			t.Errorf("a dial was given %v, and not %d s", wait, seconds)
+		}
+		r.until(func(e Effects) bool { return e.Dial != "" })
+	}
+	for _, seconds := range []time.Duration{3, 6, 12, 12} {
+		want(seconds)
+	}
+	r.Disconnected(r.now, r.connected(r.last.Socket).Socket, io.EOF)
+	r.until(func(e Effects) bool { return e.Dial != "" })
+	want(3)
+}
+
 func TestAnActiveClientLeavesASilentNodeAfterTwoSeconds(t *testing.T) {
 	r := liveRig(t, "a", "b", "c")
 	tried := map[string]bool{r.Addr(): true}

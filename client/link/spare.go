@@ -68,7 +68,7 @@ func (l *Link) move(now time.Time, try string) {
 // dialSpare goes to the present address only if there is no other. That one may be a load balancer's.
 func (l *Link) dialSpare(now time.Time, try string) {
 	at := l.suggested(try, 1+l.spare.failures%max(len(l.addrs)-1, 1))
-	l.spare.socket, l.out.DialSpare = l.newSocket(now, at), l.addrs[at]
+	l.spare.socket, l.out.DialSpare = l.newSocket(now.Add(dialTimeout), at), l.addrs[at]
 }
 
 func (l *Link) spareConnected(now time.Time) {

@@ -70,6 +70,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")
 	flags.BoolVar(&options.TLS, "tls", false, "clients connect over TLS")
+	flags.BoolVar(&options.RSA, "rsa", false, "with --tls, the certificate's key is RSA-2048, which costs more than ECDSA")
 	flags.BoolVar(&options.DeclaredOnly, "declared-only", false,
 		"keep the nodes' default of refusing undeclared queries, even beside a scenario that makes some up")
 	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")

@@ -1,5 +1,6 @@
 // Package balance decides how many clients a node should send to others, and to which: a few when it has more than its
-// share (balance.go), and all when it is in trouble that the others are not in (health.go).
+// share (balance.go), some of those that wait for it (surplus.go), and all when it is in trouble that the others are
+// not in (health.go).
 //
 // Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
 // The package is pure, and one goroutine at a time may use each of its types.
@@ -41,7 +42,12 @@ type Load struct {
 	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
 	HasCopy  bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
 	Open     bool   `json:"open"`               // it is ready, fresh and not draining
+
+	Handshakes int `json:"handshakes,omitempty"` // the connections that wait for TLS, and are not yet among its clients
 }
+
+// room returns how many more clients the node may be sent.
+func (l Load) room() int { return int(full*float64(l.Limit)) - l.Clients }
 
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
@@ -59,6 +65,8 @@ type Peers struct {
 	target Load      // the emptiest node, as it stood when clients were last sent to it
 	pause  time.Duration
 	resume time.Time
+
+	sent sending
 }
 
 type report struct {

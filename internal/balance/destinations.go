@@ -50,7 +50,7 @@ func (p *Peers) shorterQueues(mine Load, now time.Time) Destinations {
 		if float64(mine.Waiting) < max(theirs, longQueue) {
 			return 0
 		}
-		return min(int(full*float64(l.Limit))-l.Clients, mine.Waiting)
+		return min(l.room(), mine.Waiting)
 	})
 }
 
@@ -69,12 +69,12 @@ func (p *Peers) belowShare(mine Load, now time.Time) Destinations {
 	})
 }
 
-// destinations leaves out a node whose report is overdue. It may be the dead one, whose last queue was the shortest of
-// all.
+// isRecent is false if a node's next report is overdue. It may be the dead one, whose last queue was the shortest of all.
+func (p *Peers) isRecent(r report, now time.Time) bool { return now.Sub(r.at) < p.Gap()*5/4 }
+
 func (p *Peers) destinations(mine Load, now time.Time, capacityOf func(Load) int) (to Destinations) {
-	oldest := now.Add(-p.Gap() * 5 / 4)
 	for _, r := range p.heard {
-		if capacity := capacityOf(r.Load); r.Open && capacity > 0 && r.at.After(oldest) {
+		if capacity := capacityOf(r.Load); r.Open && capacity > 0 && p.isRecent(r, now) {
 			host := r.Host
 			if host == mine.Host { // a load balancer's
 				host = ""

@@ -41,7 +41,7 @@ type offer struct {
 	Nonce   string `json:"nonce"` // to be signed by whoever fetches
 	Version uint64 `json:"version"`
 	Busy    bool   `json:"busy,omitempty"`
-	Idle    bool   `json:"idle,omitempty"` // it has no clients
+	Idle    bool   `json:"idle,omitempty"` // it has no clients to spare; see Config.Idle
 }
 
 // checkpointServer gives checkpoints to other nodes, while this one has a copy that follows the log. It answers their

@@ -45,7 +45,7 @@ type Config struct {
 	Secret         string                  // the cluster secret
 	TLS            *tls.Config             // for both ends of a transfer; nil for none
 	CheckpointRate int                     // bytes a second given to another node, 100 MiB by default
-	Idle           func() bool             // if set, reports that the node has no clients for that rate to protect
+	Idle           func() bool             // if set, reports that the rate would protect fewer clients than it holds up
 
 	// Identified, if set, is told the installation's secret before each run of ticks. A restore can bring another.
 	Identified func(secret []byte)

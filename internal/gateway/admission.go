@@ -19,6 +19,7 @@ const (
 	// most of its memory, so doing it for a whole crowd at once would hold up the ticks and all who could be loading.
 	frontTurns = 8
 
+	copyReview     = 20 * time.Millisecond
 	overloadReview = 100 * time.Millisecond
 	overloadRetry  = 5 * time.Second
 
@@ -38,7 +39,8 @@ type admission struct {
 	patience   patience
 	front      *semaphore.Weighted // places of those whose turn is near
 	turns      *semaphore.Weighted
-	backlogged func() bool // connected clients' patches are queuing for the link, or for a core to send them
+	looking    *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
+	backlogged func() bool         // connected clients' patches are queuing for the link, or for a core to send them
 
 	waiting   atomic.Int64
 	behindOwn atomic.Int64 // those of the waiting that wait only for other sockets of their own user
@@ -50,7 +52,7 @@ func newAdmission(cfg Config, backlogged func() bool) *admission {
 	return &admission{
 		engine: cfg.Engine, limits: cfg.Limits, patience: cfg.patience, backlogged: backlogged,
 		front: semaphore.NewWeighted(int64(frontTurns * cfg.Limits.Loading)),
-		turns: semaphore.NewWeighted(int64(cfg.Limits.Loading)),
+		turns: semaphore.NewWeighted(int64(cfg.Limits.Loading)), looking: semaphore.NewWeighted(1),
 	}
 }
 
@@ -70,7 +72,7 @@ func (a *admission) competing() int64 { return a.waiting.Load() - a.behindOwn.Lo
 
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool {
-	return s.admission.competing()+s.counters.handshakesWaiting.Load() > crowd
+	return s.admission.competing()+s.tlsLine.length() > crowd
 }
 
 // refusal tells a client to come back when half of the present line will have gone.
@@ -80,20 +82,25 @@ func (a *admission) refusal() *protocol.Error {
 	return overloaded(min(max(line/2, leastRetry), mostRetry), "%d clients are waiting for this node", waiting)
 }
 
-// takeTurn waits for a turn to load, and returns the function that ends it.
-func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *protocol.Error) {
-	if a.turns.Acquire(ctx, 1) != nil {
+// takeTurn waits for a turn to load, and returns the function that ends it. One user has only a few at once.
+func (a *admission) takeTurn(ctx context.Context, user *userQuota) (loaded func(), refusal *protocol.Error) {
+	if user.loading.Acquire(ctx, 1) != nil {
 		return nil, a.refusal()
 	}
+	if a.turns.Acquire(ctx, 1) != nil {
+		user.loading.Release(1)
+		return nil, a.refusal()
+	}
+	release := func() { a.turns.Release(1); user.loading.Release(1) }
 	for a.engine.State().Overloaded { // those who are here come first
 		if !pause(ctx, overloadReview) {
-			a.turns.Release(1)
+			release()
 			return nil, errOverloaded
 		}
 	}
 	a.giveWay(ctx)
 	a.loading.Add(1)
-	t := &turn{admission: a, start: time.Now()}
+	t := &turn{admission: a, start: time.Now(), release: release}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.overdue = time.AfterFunc(a.patience.turn, t.review)
@@ -114,6 +121,7 @@ func (a *admission) giveWay(ctx context.Context) {
 type turn struct {
 	admission *admission
 	start     time.Time
+	release   func()
 
 	mu      sync.Mutex
 	overdue *time.Timer // nil once the turn has ended
@@ -146,7 +154,7 @@ func (t *turn) end() {
 	mean := a.loadTime.Load() // a sample lost to a race does no harm
 	a.loadTime.Store(mean + (int64(time.Since(t.start))-mean)/16)
 	a.loading.Add(-1)
-	a.turns.Release(1)
+	t.release()
 }
 
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/protocol"
@@ -57,6 +58,22 @@ func TestASlowGroupDoesNotHoldUpAnIdleEngine(t *testing.T) {
 			receive(t, r.joins)
 		}
 	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Millisecond })
+}
+
+func TestOneUserHasOnlyAFewTurnsAtOnce(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		for range 40 {
+			r.greet(helloOf(1))
+		}
+		if synctest.Wait(); len(r.joins) != joiningForUser {
+			t.Fatalf("the user has %d turns", len(r.joins))
+		}
+		receive(t, r.joins).Loaded()
+		r.greet(helloOf(2))
+		if synctest.Wait(); len(r.joins) != joiningForUser+1 {
+			t.Errorf("after one of those has ended, and another user has come, %d are loading", len(r.joins))
+		}
+	}, func(cfg *Config) { cfg.patience.turn = time.Hour })
 }
 
 func TestNoViewsAreOpenedForAClientThatHasGone(t *testing.T) {

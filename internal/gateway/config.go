@@ -47,8 +47,10 @@ type Config struct {
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
-	// NoneReady, if set, reports that no other node has a copy. One that has none either keeps returning clients waiting.
-	NoneReady func() bool
+	// PeersBusy, if set, reports that a client which moves may have to wait for its next node. A drain waits with it.
+	PeersBusy func() bool
+	// Outage, if set, reports that all nodes lost their copies together. One that has none keeps returning clients waiting.
+	Outage func() bool
 
 	patience patience
 	portable bool                 // read and write as on systems other than Linux
@@ -109,6 +111,7 @@ func (l Limits) withDefaults() Limits {
 
 // patience is how long the gateway waits for each thing.
 type patience struct {
+	signature       time.Duration // for a turn to compute a TLS handshake, which is a part of what comes before the upgrade
 	hello           time.Duration // from the upgrade to the end of the hello; as long again for what comes before the upgrade
 	unauthenticated time.Duration // before a connection without a token may be closed to make room
 	message         time.Duration // from a message's first byte to its last, and for the answer to need_content
@@ -121,14 +124,14 @@ type patience struct {
 	held            time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger          time.Duration // for a client to read the last message and hang up
 	drain           time.Duration // over which a draining node sends its clients away, at most
-	move            time.Duration // for any of its clients to move, after which it closes the sockets of the rest
+	move            time.Duration // for any of its clients to move to nodes that are not busy; it then closes the rest
 }
 
 var defaultPatience = patience{
 	hello: 10 * time.Second, unauthenticated: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
 	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, held: 2 * time.Second,
-	move: 5 * time.Second,
+	move: 5 * time.Second, signature: 8 * time.Second,
 }
 
 const (

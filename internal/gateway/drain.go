@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -33,7 +34,7 @@ func (s *Server) Drain(ctx context.Context) {
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	if deadline, ok := ctx.Deadline(); ok {
-		span = min(span, time.Until(deadline)*3/4)
+		span = min(span, time.Until(deadline)/2) // the last to be asked may yet have to wait in a line
 		defer time.AfterFunc(time.Until(deadline)*9/10, stopAsking).Stop()
 	}
 	if s.cfg.HasPeers != nil && s.cfg.HasPeers() {
@@ -47,14 +48,15 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 }
 
-// awaitDepartures returns when every client has left, or none has for a while since all were asked.
+// awaitDepartures returns when every client has left, or the rest seem unable to: since all were asked, none has left for a
+// while in which no other node would have kept it waiting.
 func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
-	left, progress := s.sessions.size(), allAsked
-	for left > 0 && time.Since(progress) < s.cfg.patience.move && pause(ctx, 10*time.Millisecond) {
-		if now := s.sessions.size(); now < left {
-			if left = now; time.Now().After(progress) {
-				progress = time.Now()
-			}
+	left, hoped := s.sessions.size(), allAsked
+	for left > 0 && time.Since(hoped) < s.cfg.patience.move && pause(ctx, 10*time.Millisecond) {
+		before := left
+		left = s.sessions.size()
+		if now := time.Now(); now.After(hoped) && (left < before || s.cfg.PeersBusy != nil && s.cfg.PeersBusy()) {
+			hoped = now
 		}
 	}
 }
@@ -70,9 +72,11 @@ func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit f
 	}
 }
 
-// evacuate asks every client to move, for the first time within span, and again and again until ctx ends.
+// evacuate asks every client to move, for the first time within span, and again and again until ctx ends. Those that
+// wait in line are sent on, or they would be loaded only to move.
 func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 	for reminder := firstReminder; ctx.Err() == nil; reminder = min(2*reminder, slowestReminder) {
+		s.SendOn(math.MaxInt)
 		s.forEachSession(ctx, span, func(c *session) {
 			if ctx.Err() == nil {
 				s.askToMove(c)

@@ -68,6 +68,11 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 		}
 		defer c.server.admission.leave()
 	}
+	stay := func() {}
+	if c.prepared == nil { // or the client has just left another node for this one, and counts as connected
+		stay = c.server.waitingList.add(c.socket, hello.Movable)
+	}
+	defer stay()
 	node, err := c.reach(hello.Position)
 	if err != nil {
 		return resumption{}, err
@@ -93,12 +98,13 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	}
 	defer func() { <-c.reader.meter.user.joining }()
 	defer stepAside()
-	r, err := c.resume(hello, node, stepAside)
+	r, err := c.resume(hello, node, func() { stepAside(); stay() }) // a slow upload is not to be begun again
 	if err != nil {
 		return r, err
 	}
 	stopReadAhead := c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)
-	loaded, refusal := c.server.admission.takeTurn(line)
+	loaded, refusal := c.server.admission.takeTurn(line, c.reader.meter.user)
+	stay()
 	stopReadAhead()
 	stepAside()
 	if refusal != nil {
@@ -129,12 +135,38 @@ func (c *arrival) approach(line context.Context) (stepAside func(), refusal *pro
 
 var errNotReady = unavailable("this node is not ready")
 
+// awaitCopy keeps a client waiting while the other nodes lack a copy too. It would only go from one to another, and
+// cost each a handshake and a hello. One client looks for all, since thousands would take the cores from the copy.
+func (c *arrival) awaitCopy(at protocol.Position) error {
+	cfg, looking := &c.server.cfg, c.server.admission.looking
+	mustWait := func() bool {
+		node := cfg.Engine.State()
+		return node.Renewing || !node.Ready && at.Epoch != "" && cfg.Outage != nil && cfg.Outage()
+	}
+	if !mustWait() {
+		return nil
+	}
+	line, cancel := context.WithTimeout(c.socket.ctx, cfg.patience.line)
+	defer cancel()
+	if looking.Acquire(line, 1) == nil {
+		defer looking.Release(1)
+		for mustWait() && pause(line, copyReview) {
+		}
+	}
+	if c.socket.isClosed() {
+		return errGone
+	}
+	return nil
+}
+
 // reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
 // the position is in another epoch, or was lost.
 func (c *arrival) reach(at protocol.Position) (*standing, error) {
 	cfg := &c.server.cfg
-	began := time.Now()
-	deadline := began.Add(cfg.patience.version)
+	if err := c.awaitCopy(at); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(cfg.patience.version)
 	var rewinds uint64
 	at.Epoch, rewinds = cutRewinds(at.Epoch)
 	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
@@ -143,9 +175,6 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 			node.rewinds = rewinds
 		}
 		switch {
-		case node.Renewing: // each refusal would double the client's back-off
-		case !node.Ready && at.Epoch != "" && time.Since(began) < cfg.patience.line && cfg.NoneReady != nil && cfg.NoneReady():
-			// It would only upload its hello to one node after another.
 		case !node.Ready:
 			return nil, errNotReady
 		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version:

@@ -180,7 +180,7 @@ func TestAReturningClientWaitsWhileNoNodeHasACopy(t *testing.T) {
 		r.await("clients_waiting", 1)
 		anotherIsReady.Store(true)
 		p.expectError(protocol.Unavailable)
-	}, func(cfg *Config) { cfg.NoneReady = func() bool { return !anotherIsReady.Load() } })
+	}, func(cfg *Config) { cfg.Outage = func() bool { return !anotherIsReady.Load() } })
 }
 
 func TestThePatchForABriefContentIsSentOnlyOnceItIsVerified(t *testing.T) {

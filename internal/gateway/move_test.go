@@ -53,6 +53,25 @@ func TestADrainEndsTheSocketsOfThoseWhoDoNotMove(t *testing.T) {
 	}, withPeers)
 }
 
+func TestADrainOutwaitsALineElsewhere(t *testing.T) {
+	// The rest are given their 5 s once the line is gone, and nine tenths of the drain's time at most.
+	for line, want := range map[time.Duration]time.Duration{13 * time.Second: 18 * time.Second, time.Hour: 27 * time.Second} {
+		simulated(t, func(t *testing.T, r *rig) {
+			lineEnds := time.Now().Add(line)
+			r.cfg.PeersBusy = func() bool { return time.Now().Before(lineEnds) }
+			p, _ := r.connect(helloOf(1))
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			var draining sync.WaitGroup
+			defer draining.Wait()
+			draining.Go(func() { r.Drain(ctx) })
+			if took := elapsed(func() { p.expectError(protocol.Draining) }); took.Round(time.Second) != want {
+				t.Errorf("beside a line of %v it was given %v", line, took)
+			}
+		}, withPeers)
+	}
+}
+
 // dialSpare returns how the node answers the upgrade of a spare socket.
 func (r *rig) dialSpare() error {
 	_, _, err := ws.Dialer{}.Upgrade(r.connection(), &url.URL{Host: "node", Path: "/sync", RawQuery: protocol.SpareQuery})

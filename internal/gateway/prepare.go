@@ -68,12 +68,15 @@ func (c *arrival) placeholderID() string { return "prepared-" + strconv.FormatUi
 
 // joinPlaceholder waits for admission like any other arrival.
 func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {
+	stay := c.server.waitingList.add(c.socket, false) // its client is being served meanwhile, so others go first
+	defer stay()
 	stepAside, refusal := c.approach(line)
 	if refusal != nil {
 		return nil, refusal
 	}
 	defer func() { <-c.reader.meter.user.joining }()
-	a.Loaded, refusal = c.server.admission.takeTurn(line)
+	a.Loaded, refusal = c.server.admission.takeTurn(line, c.reader.meter.user)
+	stay()
 	stepAside()
 	if refusal != nil {
 		return nil, refusal

@@ -4,8 +4,10 @@
 // A connection passes through it in this order:
 //
 //   - The connection limiter counts it, and may close it while it has shown no token (connlimit.go).
+//   - With TLS, it waits for a turn to have its keys computed (tls.go, tlsline.go).
 //   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
 //   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, admission.go, resume.go).
+//     Until its turn, it may be sent on to a node with a shorter queue (sendon.go).
 //   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
 //     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
 //   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
@@ -40,8 +42,10 @@ type Server struct {
 	cfg         Config
 	http        *http.Server
 	connLimiter *connLimiter
+	tlsLine     *tlsLine
 	sessions    *sessionTable
 	admission   *admission
+	waitingList waitingList
 	epochs      *epochCheck
 	outbox      *outbox
 	poller      *poller // nil where there is none
@@ -79,6 +83,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg:         cfg,
 		connLimiter: newConnLimiter(cfg.Limits.Connections, cfg.patience.unauthenticated),
+		tlsLine:     newTLSLine(cores.Most(), cfg.patience.signature),
 		sessions:    newSessionTable(cfg.Limits),
 		epochs:      newEpochCheck(cfg),
 	}
@@ -133,7 +138,7 @@ func (s *Server) readmit() {
 func (s *Server) Serve(l net.Listener) error {
 	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, limiter: s.connLimiter, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
-		l = newTLSListener(l, s.cfg.TLS, &s.counters)
+		l = newTLSListener(l, s.cfg.TLS, s.tlsLine, &s.counters)
 	}
 	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
 		return err

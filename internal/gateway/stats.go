@@ -15,8 +15,8 @@ type counters struct {
 	receivedMessages, receivedBytes            atomic.Int64
 	withheld                                   atomic.Int64
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
-	steered, earlyHellos                       atomic.Int64
-	handshakesWaiting, handshakesSkipped       atomic.Int64
+	steered, sentOn, earlyHellos               atomic.Int64
+	handshakesSkipped                          atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
 	mu     sync.Mutex
@@ -43,11 +43,12 @@ func (s *Server) Stats() map[string]int64 {
 		"unauthenticated_evicted": evicted,
 		"sockets":                 int64(s.sessions.size()),
 		"clients_waiting":         s.admission.waiting.Load(),
-		"handshakes_waiting":      c.handshakesWaiting.Load(),
+		"handshakes_waiting":      s.tlsLine.length(),
 		"handshakes_skipped":      c.handshakesSkipped.Load(),
 		"clients_loading":         s.admission.loading.Load(),
 		"burst_pace":              int64(s.outbox.pace.bursts.rate(time.Now())),
 		"clients_steered":         c.steered.Load(),
+		"clients_sent_on":         c.sentOn.Load(),
 		"large_message_bytes":     s.unauthenticatedBytes.used.Load() + s.clientBytes.used.Load(),
 		"sockets_queued":          int64(s.outbox.length()),
 		"link_pace":               int64(rate),

@@ -7,35 +7,23 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-
-	"github.com/levada-sync/levada/internal/cores"
 )
 
 // maxReplyBytes bounds what TLS may write by itself between two of our writes, such as answers to key updates.
 const maxReplyBytes = 4 << 10
 
-// coresForHandshake is how many of the node's cores there are for each TLS handshake that may be computed at once.
-const coresForHandshake = 4
-
 var errTooManyReplies = errors.New("the client asks TLS for more answers than it is sent frames")
 
 // tlsListener puts TLS over each connection, with a tlsTransport between the two.
-//
-// It lets only a few handshakes compute their keys and signatures at once. Each takes half a millisecond, and Go shares
-// its cores equally among the goroutines that can run. So the 3,000 handshakes of a dead machine's clients would keep
-// ticks and heartbeats waiting for seconds, and the node's own clients would take it for dead too.
 type tlsListener struct {
 	net.Listener
 	config   *tls.Config
-	turns    chan struct{} // has an element for each handshake that is being computed
+	line     *tlsLine
 	counters *counters
 }
 
-func newTLSListener(l net.Listener, config *tls.Config, c *counters) *tlsListener {
-	secure := &tlsListener{
-		Listener: l, config: config.Clone(), counters: c,
-		turns: make(chan struct{}, max(cores.Most()/coresForHandshake, 1)),
-	}
+func newTLSListener(l net.Listener, config *tls.Config, line *tlsLine, c *counters) *tlsListener {
+	secure := &tlsListener{Listener: l, config: config.Clone(), line: line, counters: c}
 	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
 	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
 	secure.config.GetConfigForClient = secure.takeTurn
@@ -56,10 +44,8 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 // over a client that has given up meanwhile, or a node that fell behind would spend all its time on those.
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Conn.(*tlsTransport)
-	l.counters.handshakesWaiting.Add(1)
-	l.turns <- struct{}{}
-	l.counters.handshakesWaiting.Add(-1)
-	if c.hasTurn.Store(true); peerHasClosed(c.Conn.(*tcpConn)) {
+	hasTurn := l.line.takeTurn()
+	if c.hasTurn.Store(hasTurn); !hasTurn || peerHasClosed(c.Conn.(*tcpConn)) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone
 	}
@@ -74,7 +60,7 @@ type tlsTransport struct {
 	conn *tls.Conn
 
 	listener *tlsListener
-	hasTurn  atomic.Bool // its handshake has one of the listener's turns
+	hasTurn  atomic.Bool // its handshake has one of the line's turns
 
 	detached   bool
 	descriptor uintptr           // during a call of open
@@ -96,7 +82,7 @@ func tlsTransportOf(conn net.Conn) *tlsTransport {
 // endTurn comes before each read or write of a handshake, so that no turn is spent on waiting for a client.
 func (c *tlsTransport) endTurn() {
 	if c.hasTurn.Swap(false) {
-		<-c.listener.turns
+		c.listener.line.endTurn()
 	}
 }
 

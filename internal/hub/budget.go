@@ -68,7 +68,6 @@ func (a audit) passes(cut func() (registry.Stamp, bool)) (at registry.Stamp, ok 
 	g := a.group
 	for at, ok = cut(); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = cut() {
 		if a.postponed {
-			g.arrival.endLoading() // or it would keep other users' clients from their turn
 			g.patcher.awaitSocket()
 			return at, false
 		}

@@ -181,6 +181,19 @@ func TestAUserWhoHasNotReadItsPatchesGetsNoMoreAndHoldsNoTurn(t *testing.T) {
 	n.expect("its rows once it has read", hoarder.rows(), 1000)
 }
 
+func TestAnArrivalWhoseSocketIsBlockedHoldsNoTurn(t *testing.T) {
+	n := newNode(t)
+	n.notices(10)
+	d := n.connect(1)
+	d.busy = true
+	d.open(valued, 3)
+	n.wait(0)
+	n.expect("its patches and ended turns", []int{d.patches, d.loaded}, []int{0, 1})
+	d.busy = false
+	n.wait(time.Second)
+	n.expect("and once it has read", []int{d.patches, d.loaded}, []int{1, 1})
+}
+
 func TestAGroupThatTakesOverFromAStandInPaysOnce(t *testing.T) {
 	n := newNodeOf(t, openRules, trackerTables())
 	n.project(0, 900)

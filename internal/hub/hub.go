@@ -114,7 +114,7 @@ type Arrival struct {
 	Socket group.Socket
 	Serial uint64              // higher for a socket that was accepted later
 	Record func(*group.Record) // takes a record to store
-	// Loaded is called once: at the first patch, when the group ends, or when it waits because its user has taken so much.
+	// Loaded is called once: at the first patch, when the group ends, or when it waits for its socket or its user's share.
 	Loaded func()
 	Drops  *Drops // optional
 	// Unsent, if set, counts the bytes of the user's patches that still wait for their sockets.

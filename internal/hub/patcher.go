@@ -125,7 +125,9 @@ func (p *patcher) mayPatch() bool {
 	return false
 }
 
+// awaitSocket also ends a loading group's turn, or a client that does not read would keep others from theirs.
 func (p *patcher) awaitSocket() {
+	p.group.arrival.endLoading()
 	p.timer.heldBySocket()
 	p.hub.patchAlarms.Set(&p.alarm, p.hub.now()+busyRetry, p.group)
 }
@@ -137,7 +139,6 @@ func (p *patcher) awaitsOtherSockets() bool {
 	if p.group.usage.counted <= fewBytes || p.unsent == nil || p.unsent.Load() <= int64(p.hub.config.Limits.UserBytes) {
 		return false
 	}
-	p.group.arrival.endLoading() // or it would keep other users' clients from their turn
 	p.awaitSocket()
 	return true
 }

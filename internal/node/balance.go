@@ -39,7 +39,7 @@ type balancer struct {
 	steered       int64 // up to the last round
 	strainedUntil time.Time
 	started       time.Time
-	hadNone       bool // at some time since the others could have reported to it, none of them had a copy
+	noneHadCopy   time.Time // when no other node last had a copy; zero if both this one and another have had one since
 }
 
 // advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
@@ -98,21 +98,24 @@ func (b *balancer) hear(load balance.Load) {
 
 // noteCopies follows each report. Its own report shows a node that the log would also have brought it the others'.
 func (b *balancer) noteCopies(own bool) {
-	switch anyHas := b.peers.AnyHasCopy(); {
-	case anyHas && !b.hadNone:
-		b.noneReady.Store(nil) // it has only just started
-	case anyHas:
-	case own:
-		b.hadNone = b.hadNone || time.Since(b.started) > firstReportTime
-		b.noneReady.Store(new(time.Now()))
+	now, anyHas := time.Now(), b.peers.AnyHasCopy()
+	if !anyHas && now.Sub(b.started) > firstReportTime {
+		b.noneHadCopy = now
+	} else if anyHas && b.engine.State().Ready {
+		b.noneHadCopy = time.Time{}
+	}
+	if anyHas && b.noneHadCopy.IsZero() {
+		b.outageUntil.Store(nil)
+	} else if own {
+		b.outageUntil.Store(new(now.Add(2 * b.peers.Gap())))
 	}
 }
 
-// noPeerIsReady reports whether no other node is known to have a copy, or none was until a moment ago. This node then
-// usually has its own within seconds, as a checkpoint, and the first node to be ready should not get everybody's clients.
-func (n *Node) noPeerIsReady() bool {
-	at := n.noneReady.Load()
-	return !n.log.Shared() || at != nil && time.Since(*at) < checkpointTime
+// inOutage reports whether no other node is known to have a copy, or none was at some time since this one last had its
+// own. All nodes are then about to get one, and each should keep its share of the clients waiting.
+func (n *Node) inOutage() bool {
+	until := n.outageUntil.Load()
+	return !n.log.Shared() || until != nil && time.Now().Before(*until)
 }
 
 func (b *balancer) look(now time.Time, round bool) {
@@ -124,7 +127,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
-		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready,
+		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready, Handshakes: int(stats["handshakes_waiting"]),
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance
@@ -142,10 +145,19 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
 	}
-	if overflow := b.peers.Overflow(past, now); !b.options.NoBalance && (overflow > 0 || b.overflowing) {
+	overflow := 0
+	if mine.HasCopy && !b.options.NoBalance { // without a copy it has a line on purpose
+		overflow = b.peers.Overflow(past, now)
+	}
+	if overflow > 0 || b.overflowing {
 		b.gateway.Steer(overflow)
 		b.overflowing = overflow > 0
 	}
 	destinations := b.peers.Destinations(past, now)
 	b.gateway.SendTo(func() string { return destinations.Pick(rand.Float64()) })
+	b.copyAwaited.Store(b.peers.AwaitingCopy() > mine.Clients-mine.Waiting)
+	b.othersBusy.Store(b.peers.AnyIsBusy())
+	if round && (mine.HasCopy && !b.options.NoBalance || !mine.HasCopy && now.Sub(b.noneHadCopy) > checkpointTime) {
+		b.peers.SendSurplus(mine, now, b.gateway.SendOn)
+	}
 }

@@ -80,11 +80,15 @@ type Node struct {
 	secret    atomic.Pointer[[]byte] // nil until Postgres has been reached
 	installed chan struct{}          // closed once the database has proved to be this node's
 	draining  atomic.Bool
-	noneReady atomic.Pointer[time.Time] // when it last knew of no other node that has a copy
-	closers   []func()
-	lag       *admin.Lag
-	messages  admin.Messages
-	health    *health
+
+	// The balancer sets these.
+	outageUntil atomic.Pointer[time.Time] // how long inOutage holds without another report; nil if it does not
+	copyAwaited atomic.Bool               // more clients wait at nodes without a copy than this one serves
+	othersBusy  atomic.Bool               // a client that wants to move to another node may have to wait for it
+	closers     []func()
+	lag         *admin.Lag
+	messages    admin.Messages
+	health      *health
 
 	listener, admin net.Listener
 	db              *upstream.DB
@@ -176,7 +180,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(secret []byte) { n.secret.Store(&secret) },
-		Idle:       func() bool { return n.gateway.Stats()["sockets"] == 0 },
+		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {
 		return err
@@ -240,7 +244,7 @@ func (n *Node) openGateway() error {
 			return n.writer.Retire(ctx, write.Socket(w), settled)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoneReady: n.noPeerIsReady,
+		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, PeersBusy: n.othersBusy.Load, Outage: n.inOutage,
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },

@@ -35,7 +35,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.close()
 	failure := make(chan error, 1)
 	feed := newWorkerGroup(failure)
-	n.noneReady.Store(new(time.Now()))
+	n.outageUntil.Store(new(time.Now().Add(checkpointTime)))
 	feed.start(func(context.Context) error {
 		// Without the secret it could only refuse a returning client, which would then upload its hello again.
 		for end := time.Now().Add(secretPatience); n.secret.Load() == nil && time.Now().Before(end); {

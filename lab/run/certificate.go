@@ -1,9 +1,11 @@
 package run
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -13,9 +15,16 @@ import (
 	"time"
 )
 
+func (r *runner) newKey() (crypto.Signer, error) {
+	if r.RSA {
+		return rsa.GenerateKey(rand.Reader, 2048)
+	}
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
 // certify gives the nodes a certificate for loopback, and has the clients trust it.
 func (r *runner) certify() error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := r.newKey()
 	if err != nil {
 		return err
 	}

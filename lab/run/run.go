@@ -44,6 +44,7 @@ type Options struct {
 	LogServers   int
 	Embedded     bool     // the one node holds the log and tails, and records go in the app's database
 	TLS          bool     // between clients and nodes
+	RSA          bool     // the certificate's key is RSA-2048, and not ECDSA
 	DeclaredOnly bool     // even if a scenario makes up queries
 	NodeArgs     []string // further flags of each node
 	Env          []string // for every process of Levada

@@ -72,6 +72,20 @@ test("a node that falls silent is left for another, after 1.6 beats", () => {
   expect(sockets[1]!.url).not.toBe(first.url);
 });
 
+test("a dial that times out gives the next more time, until one gets through", () => {
+  const { sockets, answer } = dial(["a:1"]);
+  const given = () => {
+    const socket = sockets.at(-1)!;
+    const ms = timeUntil(() => socket.closed);
+    timeUntil(() => sockets.at(-1) !== socket);
+    return Math.round(ms / 1000);
+  };
+  expect([given(), given(), given(), given()]).toEqual([3, 6, 12, 12]);
+  answer().onclose!();
+  timeUntil(() => sockets.length === 6);
+  expect(given()).toBe(3);
+});
+
 test("a first patch that takes longer than that is given twice the time on each try", () => {
   const { sockets, answer } = dial();
   for (const [tries, patience] of [4800, 9600, 19_200].entries()) {

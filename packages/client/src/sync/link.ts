@@ -10,7 +10,9 @@
 import type { Problem } from "../api.ts";
 import { Wire } from "./wire.ts";
 
+// A dial that times out doubles the time of the next, or all the dials of a crowd would be in vain.
 const DIAL_MS = 3000;
+const MAX_DIAL_MS = 12_000;
 // After this long, a spare races a client's first dial. On a slow network the first still wins.
 const SLOW_DIAL_MS = 500;
 // A spare races an active socket that has been silent for this share of a beat, and another follows one that fails.
@@ -108,6 +110,7 @@ export class Link {
   #next = { idle: false, extraMs: 0 };
   #answered = false;
   #failures = 0;
+  #dialMs = DIAL_MS;
   /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
   #dialFailed = false;
   /** When it last gave up a dial with a hello in it, which may yet reach a node and replace the next socket. */
@@ -189,7 +192,7 @@ export class Link {
       closed: () =>
         connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare),
     });
-    const deadline = performance.now() + DIAL_MS * this.#stretch;
+    const deadline = performance.now() + Math.max(query ? 0 : this.#dialMs, DIAL_MS * this.#stretch);
     const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, deadline };
     return connection;
   }
@@ -206,6 +209,7 @@ export class Link {
 
   #beginHandshake(): void {
     this.#answered = false;
+    this.#dialMs = DIAL_MS;
     this.#present!.deadline = performance.now() + this.patienceMs;
     this.#setTimer();
     if (!this.#present!.helloInDial) this.send(this.#listener.hello());
@@ -389,7 +393,8 @@ export class Link {
       return this.#setTimer(now + LAST_CALL_MS, true);
     if (this.#spare && this.#spare.deadline <= now) this.#spareFailed();
     if (this.#present && this.#present.deadline <= now) {
-      if (this.#present.open && this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
+      if (!this.#present.open) this.#dialMs = Math.min(this.#dialMs * 2, MAX_DIAL_MS);
+      else if (this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
       this.#shun();
       this.hangUp(silent, true);
     }

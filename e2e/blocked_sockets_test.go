@@ -1,15 +1,11 @@
-//go:build knownbugs
-
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/gobwas/ws"
 
@@ -44,40 +40,27 @@ func (w *world) helloThatNeverReads(person int) {
 }
 
 // One account has costly searches of its own rows waiting. Another 33 accounts each have a socket that does not read.
+// Another user must be served before those sockets time out, which would free their turns too.
 func TestBlockedSocketsKeepNoTurnToLoad(t *testing.T) {
-	for _, c := range []struct {
-		name          string
-		costly, stuck bool
-	}{{"only costly searches", true, false}, {"only stuck sockets", false, true}, {"both", true, true}} {
-		t.Run(c.name, func(t *testing.T) {
-			a := privateEntries
-			a.config = strings.Replace(a.config, `"queries": {`, `"queries": {"search": `+entriesMatching(50)+`, `, 1)
-			a.ddl += "INSERT INTO entry SELECT n, 667, 0, repeat('a', 100000) FROM generate_series(1000, 1049) n"
-			w := start(t, a, devcluster.Options{})
-			if c.costly {
-				var queries []string
-				for i := range 500 {
-					queries = append(queries, fmt.Sprintf(`{"id": %d, "query": %s, "params": {"s": "%%%s#_%d"}}`,
-						i, entriesMatching(1+i/10), strings.Repeat("_", 200), i%10))
-				}
-				w.dial().send(hello(667, `, "queries": [`+strings.Join(queries, ",")+`]`))
-				time.Sleep(time.Second)
-			}
-			for i := 0; c.stuck && i < 33; i++ {
-				w.helloThatNeverReads(1000 + i)
-			}
-			worst := time.Duration(0)
-			for person, end := 1, time.Now().Add(12*time.Second); time.Now().Before(end); person++ {
-				ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-				began := time.Now()
-				_, _ = w.connect(person, client.Options{}).open(ownEntries, nil).Complete(ctx)
-				worst = max(worst, time.Since(began).Round(time.Millisecond))
-				cancel()
-				time.Sleep(500 * time.Millisecond)
-			}
-			if t.Logf("the slowest first load of an honest user took %v", worst); worst > 4*time.Second {
-				t.Errorf("an honest user's first load of an empty list took %v", worst)
-			}
-		})
+	const blocked = 33
+	a := privateEntries
+	a.config = strings.Replace(a.config, `"queries": {`, `"queries": {"search": `+entriesMatching(50)+`, `, 1)
+	a.ddl += "INSERT INTO entry SELECT n, 667, 0, repeat('a', 100000) FROM generate_series(1000, 1049) n"
+	w := start(t, a, devcluster.Options{})
+	var queries []string
+	for i := range 500 {
+		queries = append(queries, fmt.Sprintf(`{"id": %d, "query": %s, "params": {"s": "%%%s#_%d"}}`,
+			i, entriesMatching(1+i/10), strings.Repeat("_", 200), i%10))
+	}
+	node := w.Nodes[0]
+	w.dial().send(hello(667, `, "queries": [`+strings.Join(queries, ",")+`]`))
+	w.until("the searches wait", func() bool { return w.stat("groups", node) == 1 && w.stat("clients_loading", node) == 0 })
+	for i := range blocked {
+		w.helloThatNeverReads(1000 + i)
+	}
+	w.until("all the blocked sockets have had a turn", func() bool { return w.stat("groups", node) > blocked })
+	_, err := w.connect(1, client.Options{}).open(ownEntries, nil).Complete(w.ctx())
+	if w.must(err); w.stat("closed_slow", node) > 0 {
+		t.Error("an honest user's first load of an empty list waited for the blocked sockets to time out")
 	}
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -24,6 +22,7 @@ const bookEntriesSince = `{"from": "entry", "where": ["id", ">", {"param": "sinc
 // A node is drained while the other is still loading earlier arrivals, as in a rolling restart. That line is through
 // well within the 25 s that a drain may take, so nobody need be disconnected.
 func TestADrainOutwaitsAnotherNodesLine(t *testing.T) {
+	needsIdleCores(t)
 	for _, line := range []time.Duration{2 * time.Second, 13 * time.Second} {
 		t.Run(fmt.Sprint("a line of ", line), func(t *testing.T) {
 			w := start(t, bookOfEntries, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -12,6 +10,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"flag"
 	"math/big"
 	"net"
 	"os"
@@ -24,9 +23,18 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
+var timedCrowds = flag.Bool("crowds", false, "also run the crowds that are judged by the clock, which need four idle cores")
+
+func needsIdleCores(t *testing.T) {
+	if !*timedCrowds {
+		t.Skip("it is judged by the clock, so it runs only with -crowds")
+	}
+}
+
 // A node with one core serves some thousands of idle clients over TLS, crashes, and is started again at once. All its clients
 // must come back, whichever of the two usual kinds of certificate it has.
 func TestACrowdGetsThroughItsHandshakesAfterACrash(t *testing.T) {
+	needsIdleCores(t)
 	small, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	large, _ := rsa.GenerateKey(rand.Reader, 2048)
 	t.Run("ECDSA P-256", func(t *testing.T) { restartUnderHandshakes(t, small) })

@@ -1,9 +1,8 @@
-//go:build knownbugs
-
 package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,9 +20,40 @@ INSERT INTO paper SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 
 const archivedPagesSince = `{"from": "paper", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "pages"]}`
 
+// The line is kept long until some of it is sent on, however quick the machine is. These clients know no other node, so
+// they come back, and must be served all the same.
+func TestANodeSendsAPartOfItsLineToAnIdleNode(t *testing.T) {
+	const line = 600
+	w := start(t, pageArchive, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {
+		p.Env = append(p.Env, "GOMAXPROCS=1")
+	}})
+	busy, arrived := w.Nodes[0], 0
+	var waiting []*user
+	allServed := func() bool {
+		waiting = slices.DeleteFunc(waiting, func(u *user) bool {
+			served := u.Snapshot().Live
+			if served {
+				u.Close()
+			}
+			return served
+		})
+		return len(waiting) == 0
+	}
+	w.until("some are sent on", func() bool {
+		for allServed(); len(waiting) < line; arrived++ {
+			u := w.connect(arrived+1, client.Options{Addrs: []string{busy.Addr}})
+			u.open(archivedPagesSince, client.Values{"since": arrived})
+			waiting = append(waiting, u)
+		}
+		return w.stat("clients_sent_on", busy) > 0
+	})
+	w.until("all are served", allServed)
+}
+
 // After a new epoch, or a restart of all nodes, one node is ready first, and every client finds it. The others are ready a
 // little later. They must then share the clients that still wait, and not stand idle beside that line.
 func TestWaitingClientsSpreadToANodeThatIsReadyLater(t *testing.T) {
+	needsIdleCores(t)
 	const people, watched = 6000, 10 * time.Second
 	w := start(t, pageArchive, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {
 		p.Env = append(p.Env, "GOMAXPROCS=1")

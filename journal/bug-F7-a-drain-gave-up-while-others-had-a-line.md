@@ -1,0 +1,14 @@
+# F7. A drain gave up while the other nodes had a line
+
+**How it showed.** A node was drained while the other had a line of 10 s. All its 42 clients were disconnected after 5.2 s, although the drain could have taken 25.
+
+**Cause.** A drain closes the remaining sockets when nobody has left for 5 s, so that clients that know no other node do not hold it up. It could not tell those from clients whose spare sockets wait in a line.
+
+**Fix.** Those 5 s now count only while no other node reports waiting clients or handshakes, is strained, or lacks a copy (`AnyIsBusy` in internal/balance). A drain also asks all its clients within half of its time,
+where it took three quarters, so that the last have time for a line.
+
+**Tests.** `TestADrainOutwaitsALineElsewhere` and `TestADrainKnowsWhetherItsClientsMayHaveToWait`. The first case is judged by the clock, and so is not in CI: `go test ./e2e -crowds -run TestADrainOutwaitsAnotherNodesLine`. None of the 42 was disconnected now.
+
+**What a drain cannot do.** `--drain` says how long the process may live. If the other nodes cannot load its clients in that time, the rest are disconnected; those with a spare socket in a line keep their places there.
+
+**Cost.** Beside busy nodes, one client that cannot move makes a drain last 22.5 s, where it lasted 5.
