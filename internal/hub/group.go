@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ type Group struct {
 	claims  query.Values
 	// generation counts the changes of its claims or schema, each of which voids the compilations under way.
 	generation int
+	passedOver time.Duration // since when patches have kept it from compiling, or 0
 
 	arrival    *arrival // until its first patch
 	client     string
@@ -263,17 +265,32 @@ func (g *Group) Start() sched.Step {
 	var step sched.Step
 	if g.state == rehearsing && g.queries.count.unready == 0 {
 		g.arrival.endLoading()
-	} else if g.state != rehearsing {
+	} else if g.state != rehearsing && !g.compilesFirst() {
 		step = g.patcher.startPatch()
+	} else if g.state == live && g.patcher.timer.due != 0 {
+		g.patcher.enqueue()
 	}
 	switch {
-	case g.queries.count.compiling == 0 || g.schema.mustMove || g.state == left:
+	case !g.mayCompile():
+		g.passedOver = 0
 	case step == nil:
-		step = g.startCompiling()
+		step, g.passedOver = g.startCompiling(), 0
 	default:
+		g.passedOver = cmp.Or(g.passedOver, g.hub.now(), 1)
 		g.enqueue(g.bindingClass())
 	}
 	return step
+}
+
+func (g *Group) mayCompile() bool {
+	return g.queries.count.compiling > 0 && !g.schema.mustMove && g.state != left
+}
+
+// compilesFirst reports whether the group's patch has to wait for one turn. On an overloaded node it has news at every turn, and
+// would otherwise never compile a query.
+func (g *Group) compilesFirst() bool {
+	const longestWait = time.Second
+	return g.passedOver != 0 && g.hub.now()-g.passedOver >= longestWait && g.mayCompile() && !g.patcher.news.expired
 }
 
 // review moves each subscription as far as the state of its views allows.

@@ -94,3 +94,24 @@ func TestAnOverloadedNodeSaysHowLongTasksWaitAndDropsOnTime(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("how far behind it is in the end", n.Queue().Behind(), time.Duration(0))
 }
+
+// The node is so busy that a commit comes between any two turns of the client's group.
+func TestAGroupThatHasNewsAtEveryTurnStillCompiles(t *testing.T) {
+	n := newNode(t)
+	n.notices(2)
+	d := n.connect(1)
+	d.open(notice, 0)
+	n.wait(time.Second)
+	var id uint32
+	before := d.patches
+	for turn := range 10 {
+		n.stuck = func(run *sched.Run) bool { return !viewWork(run) }
+		if n.commit(n.op(row.Update, "notice", 0, 100+turn)); turn == 0 {
+			id = d.open(notice, 1)
+		}
+		n.SetTime(n.now() + time.Second)
+		n.commit(n.op(row.Update, "notice", 0, 200+turn))
+		n.unstick()
+	}
+	n.expect("the new query, and whether patches went on", []any{d.states[id].State, d.patches > before+5}, []any{protocol.Complete, true})
+}
