@@ -165,3 +165,16 @@ func TestGitIgnoresANodesFolder(t *testing.T) {
 		t.Errorf("git would add:\n%s", listed)
 	}
 }
+
+// levada dev starts its node in the same way.
+func TestANodesCommandLineDoesNotShowItsPostgresURL(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", w.Nodes[0].PID()))
+	if err != nil {
+		t.Skip("this system has no /proc")
+	}
+	if !strings.Contains(string(line), "--config") || strings.Contains(string(line), "postgres://") {
+		t.Errorf("any user of the machine can see %s", line)
+	}
+}

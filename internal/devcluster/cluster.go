@@ -217,7 +217,8 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	if err := os.WriteFile(c.ConfigFile, config, 0o600); err != nil {
 		return err
 	}
-	apply := exec.CommandContext(ctx, c.options.Binary, "apply", "--upstream", c.Upstream, "--config", c.ConfigFile)
+	apply := exec.CommandContext(ctx, c.options.Binary, "apply", "--config", c.ConfigFile)
+	apply.Env = append(os.Environ(), "LEVADA_UPSTREAM="+c.Upstream)
 	if said, err := apply.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, said)
 	}

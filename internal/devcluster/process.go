@@ -93,8 +93,13 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer output.Close()
-	cmd := exec.Command(p.binary, p.arguments()...)
-	cmd.Env = append(os.Environ(), p.Env...)
+	args, env := p.arguments(), append(os.Environ(), p.Env...)
+	for i := slices.Index(args, "--upstream"); i >= 0; i = slices.Index(args, "--upstream") {
+		// Every user of the machine can read a command line, and the URL may have a password.
+		args, env = slices.Concat(args[:i], args[i+2:]), append(env, "LEVADA_UPSTREAM="+args[i+1])
+	}
+	cmd := exec.Command(p.binary, args...)
+	cmd.Env = env
 	cmd.Stdout, cmd.Stderr = output, output
 
 	r := &run{exited: make(chan struct{})}

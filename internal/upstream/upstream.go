@@ -143,6 +143,10 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	config := pool.ConnConfig
+	if before, _, found := strings.Cut(url, "@"); found && strings.Count(before, "/") > 2 && !strings.Contains(before, "?") &&
+		strings.Contains(config.Database, "@") { // the rest of the password would be logged as the database's name
+		return nil, fmt.Errorf(`%w: the URL has a "/" before its "@"; in a password or a name, write %%2F for "/" and %%40 for "@"`, ErrSetup)
+	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	pghosts.SkipSilent(&config.Config)
 	config.DialFunc = watching(config.DialFunc)

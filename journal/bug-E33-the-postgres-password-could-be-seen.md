@@ -1,0 +1,9 @@
+# E33. The Postgres password could be seen in two places
+
+**How it showed.** `levada dev` gave its node the URL on the command line, which `ps` shows to every user. And `postgres://u:123/SECRET@host/db` parses as the host `u`, the port 123 and the database `SECRET@host/db`, which each failed connection logged.
+
+**Fix.** The URL goes to child processes in their environment. A URL with a `/` before its first `@` is refused, with the remedy and without its text.
+
+**Tests.** `TestANodesCommandLineDoesNotShowItsPostgresURL` and `TestAPasswordWithASlashIsNotTakenForTheDatabasesName`.
+
+**Cost.** In a URL with no user, an `@` in the database's name must be written `%40`.
