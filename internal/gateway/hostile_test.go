@@ -206,6 +206,19 @@ func TestAUserCannotJoinWithoutEnd(t *testing.T) {
 	}, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
 }
 
+func TestAResumeThatIsNeverFinishedCountsAsAJoin(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		for range 4 {
+			p := r.greet(resuming("", "ab", "", ""))
+			expect[*protocol.Welcome](p)
+			expect[*protocol.NeedContent](p)
+			p.Close()
+			r.await("sockets", 0)
+		}
+		r.greet(helloOf(1)).expectError(protocol.Overloaded)
+	}, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
+}
+
 func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
 	everyWay(t, func(t *testing.T, r *rig) {
 		_, deaf := r.connect(helloOf(1))
