@@ -8,8 +8,8 @@ import (
 )
 
 // attackAccounts tells apart two kinds of healthy client in a run with attackers. A workload gives some users several
-// clients, so a healthy one may be signed in to an attacker's account, and a node limits accounts. Every wait still counts
-// in the run's figures. Only the attackers of this load process are known. Any goroutine may use it.
+// clients, so a healthy one may be signed in to an attacker's account, and a node limits accounts. Every wait and refusal still
+// counts in the run's figures. Only the attackers of this load process are known. Any goroutine may use it.
 type attackAccounts struct {
 	began atomic.Pointer[attackStart]
 }
@@ -31,6 +31,13 @@ func (a *attackAccounts) begin(at measure.Time, users []*user) {
 	}
 	if len(subs) > 0 {
 		a.began.Store(&attackStart{at, subs})
+	}
+}
+
+// refused counts a healthy client's refusal as an event too, if an attacker has its account.
+func (a *attackAccounts) refused(tally *measure.Tally, sub []byte) {
+	if start := a.began.Load(); start != nil && start.subs[string(sub)] {
+		tally.Event("a healthy client on an attacker's account had a query refused")
 	}
 }
 

@@ -94,6 +94,7 @@ func (u *user) answered(p *protocol.Patch, at measure.Time) {
 		case s.State == protocol.Refused && u.scenario != nil && u.scenario.mayBeRefused:
 		case s.State == protocol.Refused:
 			u.crowd.miss(measure.Refused, at, fmt.Sprintf("%s: %s: %s", u.queryName(s.ID), s.Code, s.Message))
+			u.crowd.timeline.attack.refused(u.crowd.tally, u.claims["sub"])
 		case !waiting || u.arrival.loaded != nil:
 		case s.State == protocol.Complete:
 			u.waited(measure.Open, o.due, at)
