@@ -64,6 +64,10 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 		d.warn("Postgres's row-level security does not apply to what Levada syncs: "+
 			"make sure that the rules of %s hide and protect what their policies do", strings.Join(e.RowSecurity, ", "))
 	}
+	if e.PublicIsOpen {
+		d.warn("any role can put a function in the way of one that your triggers call, and so run it as whoever writes: " +
+			"run REVOKE CREATE ON SCHEMA public FROM PUBLIC")
+	}
 	if !e.Triggered {
 		d.warn("this role may not create an event trigger, so each commit waits for a look at the catalog: " +
 			"accept that (docs/postgres.md), or run the statement that a node logs at start as a superuser")

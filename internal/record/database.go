@@ -18,6 +18,7 @@ func parseURL(url string) (*pgxpool.Config, error) {
 		return nil, fmt.Errorf("the URL of the record database: %w", err)
 	}
 	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
+	settings.ConnConfig.RuntimeParams["search_path"] = "pg_catalog, pg_temp"              // others may put functions in public
 	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
 	pghosts.SkipSilent(&settings.ConnConfig.Config)
 	return settings, nil

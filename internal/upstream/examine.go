@@ -54,6 +54,8 @@ type Examination struct {
 	Cascades map[uint32][]string
 	// RowSecurity names the synced tables that have row-level security, which Levada bypasses.
 	RowSecurity []string
+	// PublicIsOpen says that every role may create objects in the schema public.
+	PublicIsOpen bool
 
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
@@ -109,8 +111,9 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		current_setting('max_replication_slots')::int - (select count(*) from pg_replication_slots),
 		current_setting('max_connections')::int - (select count(*) from pg_stat_activity where datid is not null),
 		(select coalesce(clock_timestamp() - min(xact_start), '0')
-			from pg_stat_activity where backend_xid is not null)`,
-		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite)
+			from pg_stat_activity where backend_xid is not null),
+		coalesce(has_schema_privilege('public', to_regnamespace('public'), 'CREATE'), false)`,
+		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite, &e.PublicIsOpen)
 }
 
 // MeanSize returns how many bytes Postgres stores for a column of a synced table, on average over the first rows.

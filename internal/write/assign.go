@@ -7,6 +7,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
+var isJSONNull = "::text" + builtin("~") + "'^[[:space:]]*null'"
+
 // assigned is what an update stores in a given column. A stored value can have more to it than a plain literal says: an
 // array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without a length.
 // Such a value stays if it reads as the given one, so that saving a row back does not change it.
@@ -17,18 +19,18 @@ func (b *opBuilder) assigned(column int) string {
 	var same string
 	switch t := b.table.Type(column); {
 	case t.Name == "bpchar" && t.Width == 0:
-		same = "to_jsonb(" + stored + "::text) = to_jsonb(" + given + ")" // only the cast drops spaces
+		same = toJSONB(stored+"::text") + eq + toJSONB(given) // only the cast drops spaces
 	case t.Kind == row.JSON && slices.Contains(b.keep, b.table.Columns[column].Name):
-		same = given + " IS NULL AND " + stored + "::text ~ '^[[:space:]]*null'"
+		same = given + " IS NULL AND " + stored + isJSONNull
 		if t.Name == "jsonb" {
-			same += " OR " + stored + " = " + given
+			same += " OR " + stored + eq + given
 		}
 	case t.Kind != row.Array:
 		return given
 	case t.Elem.Kind != row.JSON:
-		same = stored + "::text = array_dims(" + stored + ") || '=' || " + given + "::text" // as in [0:1]={1,2}
+		same = stored + "::text" + eq + "pg_catalog.format('%s=%s', pg_catalog.array_dims(" + stored + "), " + given + ")" // as in [0:1]={1,2}
 		if t.Elem.Name == "bpchar" {
-			same += " OR to_jsonb(" + stored + "::text[]) = to_jsonb(" + given + ")"
+			same += " OR " + toJSONB(stored+"::text[]") + eq + toJSONB(given)
 		}
 	case !slices.Contains(b.listed, column):
 		return given
@@ -43,13 +45,14 @@ func (b *opBuilder) listsTheSame(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	element := b.table.Type(column).Elem.Name
 	if !slices.Contains(b.keep, b.table.Columns[column].Name) {
-		return "pg_catalog.to_" + element + "(" + stored + ")::text = pg_catalog.to_" + element + "(" + given + ")::text"
+		return "pg_catalog.to_" + element + "(" + stored + ")::text" + eq + "pg_catalog.to_" + element + "(" + given + ")::text"
 	}
-	same := "pg_catalog.to_jsonb(" + stored + ") = pg_catalog.to_jsonb(" + given + ")"
+	same := toJSONB(stored) + eq + toJSONB(given)
 	if element == "jsonb" {
 		return same
 	}
-	unfit := "pg_catalog.concat(" + stored + ", " + given + ") ~* 'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'" // jsonb refuses some of what json takes
+	// jsonb refuses some of what json takes.
+	unfit := "pg_catalog.concat(" + stored + ", " + given + ")" + builtin("~*") + "'u0000|ud[89a-f]|[0-9]e[+-]?[0-9]{4}'"
 	return "CASE WHEN " + unfit + " THEN false ELSE " + same + " END"
 }
 
@@ -61,8 +64,8 @@ func (b *opBuilder) refuseUnsure() {
 	}
 	for _, unsure := range b.unsure {
 		stored, given := b.row.column(unsure.column), b.value(unsure.column)
-		b.add(" WHEN (", has(given, " IS NULL"), " AND ", has(stored, "::text ~ '^[[:space:]]*null'"),
-			" OR pg_catalog.array_ndims(", stored, ") > 1 AND ", has(given, "::text LIKE '[%'"), ")",
+		b.add(" WHEN (", has(given, " IS NULL"), " AND ", has(stored, isJSONNull),
+			" OR pg_catalog.array_ndims(", stored, ")", builtin(">"), "1 AND ", has(given, "::text"+builtin("~~")+"'[%'"), ")",
 			" AND (", b.listsTheSame(unsure.column), ") IS NOT TRUE AND ")
 		b.cond(unsure.readable, b.row)
 		b.add(" THEN ", b.refusal(rejectOp(b.number, protocol.BadWrite, "column %q has a JSON null or several dimensions, "+

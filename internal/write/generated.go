@@ -107,9 +107,10 @@ func (b *opBuilder) noteID() {
 func (ids *temporaryIDs) report(t ticket) statement {
 	inserted, _ := json.Marshal(ids.inserted) // cannot fail
 	return statement{
-		sql: `SELECT` + mark + `levada.keep_result($1, $2, json_build_object('ids',
-			json_agg(json_build_array(pair->>0, levada.real_id(pair->>1)::text) ORDER BY place))::text)
-			FROM json_array_elements($3) WITH ORDINALITY AS inserted (pair, place)`,
+		sql: `SELECT` + mark + `levada.keep_result($1, $2, pg_catalog.json_build_object('ids',
+			pg_catalog.json_agg(pg_catalog.json_build_array(name, levada.real_id(temporary)::text) ORDER BY place))::text)
+			FROM pg_catalog.json_array_elements($3) WITH ORDINALITY AS inserted (pair, place),
+				pg_catalog.json_array_element_text(pair, 0) name, pg_catalog.json_array_element_text(pair, 1) temporary`,
 		args: [][]byte{[]byte(t.client), strconv.AppendUint(nil, t.id, 10), inserted},
 	}
 }

@@ -112,7 +112,7 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 	for i, c := range t.Columns {
 		if c.Type.Kind == row.JSON { // the record would take its text for a string
 			name := "E'" + strings.NewReplacer(`\`, `\\`, "'", "''").Replace(c.Name) + "'"
-			s.values[i], record = "(p.packed ->> "+name+")::"+c.Type.Name, record+" - "+name
+			s.values[i], record = "(p.packed"+builtin("->>")+name+")::"+c.Type.Name, record+builtin("-")+name
 		}
 	}
 	name := tableName(t)

@@ -1,3 +1,6 @@
+-- Levada's sessions have only pg_catalog in their search path, and so do the functions that an app's backend calls. From
+-- levada.enter on, a write has the app's path. A function that is called then sets its own, or has a body that is bound here.
+
 -- A client id that was issued before the horizon may have had a row that was collected, so it may not start one. The
 -- horizon only moves forward, and before any row is deleted; so nodes need not agree on how long rows are kept.
 CREATE TABLE IF NOT EXISTS levada.horizon (one boolean PRIMARY KEY DEFAULT true CHECK (one), at timestamptz NOT NULL);
@@ -168,7 +171,8 @@ END $$;
 
 -- expect ends the transaction unless the verdict lets the write go on. That is what allows a node to send a whole
 -- write without waiting for any answer.
-CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF verdict IN ('ok', 'unchecked') THEN
     RETURN verdict;
@@ -176,7 +180,8 @@ BEGIN
   RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: ' || verdict;
 END $$;
 
--- path_of returns the search path that a role has in this database, without the schema levada. The session's usual path
+-- path_of returns the search path that a role has in this database, without the schema levada, and without
+-- pg_catalog, which so comes first. The session's usual path
 -- comes first if it was set for Levada's own role, since the app may run as another role than its tables' owner.
 CREATE OR REPLACE FUNCTION levada.path_of(who regrole, usual text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -192,7 +197,7 @@ BEGIN
     SELECT coalesce(string_agg(name, ', ' ORDER BY place), '')
     FROM regexp_matches(path, '(?:"[^"]*")+|[^,[:space:]]+', 'g') WITH ORDINALITY AS parts (part, place),
       LATERAL (SELECT CASE WHEN part[1] IN ('"$user"', '$user') THEN who::text ELSE part[1] END) AS named (name)
-    WHERE name NOT IN ('levada', '"levada"'));
+    WHERE name NOT IN ('levada', '"levada"', 'pg_catalog', '"pg_catalog"'));
 END $$;
 
 -- enter ends the transaction if the first of the tables has other types than the node knows, or if policies would hide
@@ -231,7 +236,8 @@ END $$;
 
 -- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
 -- enough operations for the small ones to matter.
-CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF bytes < 256 THEN
     RETURN;
@@ -314,7 +320,8 @@ EXCEPTION WHEN OTHERS THEN
 END $$;
 
 -- note_id keeps, until the transaction ends, the id that Postgres made in place of a temporary one.
-CREATE OR REPLACE FUNCTION levada.note_id(temporary text, id bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION levada.note_id(temporary text, id bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config('levada.ids', concat(current_setting('levada.ids', true), ',', temporary, ':', id), true);
 END $$;
@@ -325,7 +332,8 @@ RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), 
 
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
 -- a string, so that jsonb neither expands its numbers nor refuses its escapes.
-CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';

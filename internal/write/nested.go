@@ -19,20 +19,20 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 			part += "::int8[]" // as its operands are
 		}
 		// The CASE gives the operands the column's type. Without one, ltree[] would meet an operator of ltree's own.
-		b.add(part, map[bool]string{true: " @> ", false: " && "}[all],
+		b.add(part, builtin(map[bool]string{true: "@>", false: "&&"}[all]),
 			"CASE WHEN false THEN ", part, " ELSE ", b.operands(t.Elem, c.Values), " END")
 		return
 	}
 	for _, key := range c.Nested.Path {
-		part += " -> " + b.arg(append([]byte{}, key...)) + "::text"
+		part += builtin("->") + b.arg(append([]byte{}, key...)) + "::text"
 	}
-	part = "nullif(" + part + ", 'null')"
+	part = "(CASE WHEN " + part + ne + "'null'::jsonb THEN " + part + " END)"
 	when := func(kind, then string) string {
-		return "(CASE WHEN jsonb_typeof(" + part + ") = '" + kind + "' THEN " + then + " END)"
+		return "(CASE WHEN pg_catalog.jsonb_typeof(" + part + ")" + eq + "'" + kind + "' THEN " + then + " END)"
 	}
 	if op.TakesElements() {
 		quantifier := map[bool]string{true: "ALL(", false: "ANY("}[all]
-		b.add(when("array", "coalesce("+part+" @> "+quantifier+b.operands(row.Scalar, c.Values)+"::jsonb[]), false)"))
+		b.add(when("array", "coalesce("+part+builtin("@>")+quantifier+b.operands(row.Scalar, c.Values)+"::jsonb[]), false)"))
 		return
 	}
 	// What remains is an ordinary test, of a table whose only column is the part.
@@ -44,7 +44,7 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 			b.add(when("boolean", "false")) // booleans have no order
 			return
 		case of.Kind == row.Text:
-			part = when("string", part+" #>> '{}'")
+			part = when("string", part+builtin("#>>")+"'{}'")
 		default:
 			part = when("number", part+"::numeric")
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -107,7 +108,11 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))
 	}
-	return grants.appendEnd(statements), nil
+	statements = grants.appendEnd(statements)
+	if invariants.Enabled {
+		mustBeQualified(statements[1:])
+	}
+	return statements, nil
 }
 
 func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation, *protocol.Error) {
@@ -273,10 +278,11 @@ func (b *opBuilder) list(columns []int, separator string, item func(column int) 
 func (b *opBuilder) whereKey() {
 	b.add(" WHERE ")
 	b.list(b.table.Key, " AND ", func(column int) string {
-		if b.table.Type(column).Kind == row.Enum {
-			return b.row.exact(column) + " = " + b.value(column)
+		t := b.table.Type(column)
+		if t.Kind == row.Enum {
+			return b.row.exact(column) + eq + b.value(column)
 		}
-		return b.row.column(column) + ownOperator(b.table.Type(column), " = ") + b.value(column)
+		return asOwn(t, b.row.column(column)) + ownOperator(t, "=") + asOwn(t, b.value(column))
 	})
 }
 
@@ -362,8 +368,9 @@ func (b *opBuilder) checkUpsertedFresh() {
 		b.checkFresh(b.unwanted)
 		return
 	}
-	b.add("CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attidentity = 'a' AND attrelid = ",
-		b.arg([]byte(b.name)), "::text::regclass::oid AND attname = ANY(", b.arg(arrayText(&row.Type{Kind: row.Text}, serial)), ")) THEN ")
+	b.add("CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attidentity", eq, "'a' AND attrelid", eq,
+		b.arg([]byte(b.name)), "::text::regclass::oid AND attname", eq,
+		"ANY(", b.arg(arrayText(&row.Type{Kind: row.Text}, serial)), ")) THEN ")
 	b.checkFresh(rejectOp(b.number, protocol.BadWrite, "a generated column cannot be written"))
 	b.add(" ELSE ")
 	b.checkFresh(nil)
@@ -430,11 +437,12 @@ func (b *opBuilder) differs(column int) string {
 	case t.Kind == row.Array && t.Elem.Name == "bpchar": // without the padding, which clients never see
 		was, now = was+"::text[]", now+"::text[]"
 	case !t.Ordered(): // json has no equality, in an array or alone, and jsonb refuses some of what it takes
-		return "CASE WHEN " + was + "::text = " + now + "::text THEN false" +
-			" ELSE to_jsonb(" + was + ") IS DISTINCT FROM to_jsonb(" + now + ") END"
+		return "CASE WHEN " + was + "::text" + eq + now + "::text THEN false ELSE " + distinct(toJSONB(was), toJSONB(now)) + " END"
 	}
-	return was + " IS DISTINCT FROM " + now
+	return distinct(was, now)
 }
+
+func toJSONB(value string) string { return "pg_catalog.to_jsonb(" + value + ")" }
 
 // updatedSetting holds, until the transaction ends, the number of the last upsert that found its row.
 const updatedSetting = "'levada.updated'"
@@ -448,7 +456,7 @@ func (b *opBuilder) checkAfter() {
 	case update:
 		b.verdict(b.stored.After, b.row, sqlOK)
 	default:
-		b.add("CASE WHEN current_setting(", updatedSetting, ", true) = ", b.numberArg(), " THEN ")
+		b.add("CASE WHEN pg_catalog.current_setting(", updatedSetting, ", true)", eq, b.numberArg(), " THEN ")
 		b.verdict(b.stored.After, b.row, sqlOK)
 		b.add(" ELSE ")
 		b.verdict(b.fresh, b.row, sqlOK)
@@ -543,13 +551,13 @@ func (b *opBuilder) upsert() {
 	}
 	b.add(" WHERE (levada.expect(")
 	b.onceNoted(b.checkStored)
-	b.add(") IS NULL) <> ", strconv.FormatBool(b.changes()))
+	b.add(") IS NULL)", ne, strconv.FormatBool(b.changes()))
 	b.returning(b.fresh)
 }
 
 // noteUpdated tells checkAfter, if there will be one, which of an upsert's two rules applies.
 func (b *opBuilder) noteUpdated() {
 	if b.readsOwnTable() {
-		b.add(", set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
+		b.add(", pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
 	}
 }

@@ -57,15 +57,16 @@ func (b *opBuilder) withinBounds() string {
 		return sqlOK
 	}
 	table := b.arg([]byte(b.name)) + "::text::regclass::oid"
-	verdict := "CASE WHEN EXISTS (WITH RECURSIVE reached(id) AS (SELECT " + table +
-		" UNION SELECT tgconstrrelid FROM pg_catalog.pg_trigger JOIN reached ON tgrelid = id" +
-		` WHERE tgfoid = 'pg_catalog."RI_FKey_cascade_del"'::regproc)` +
-		" SELECT FROM reached WHERE id NOT IN (SELECT to_regclass(t)::oid FROM unnest(" + b.arg(b.bounds.deletable) +
-		"::text[]) t WHERE to_regclass(t) IS NOT NULL)) THEN " +
+	verdict := "CASE WHEN EXISTS (WITH RECURSIVE reached (id) AS (SELECT " + table +
+		" UNION SELECT tgconstrrelid FROM pg_catalog.pg_trigger JOIN reached ON tgrelid" + eq + "id" +
+		" WHERE tgfoid" + eq + `'pg_catalog."RI_FKey_cascade_del"'::regproc)` +
+		" SELECT FROM reached WHERE NOT EXISTS (SELECT FROM pg_catalog.unnest(" + b.arg(b.bounds.deletable) +
+		"::text[]) t WHERE pg_catalog.to_regclass(t)::oid" + eq + "id)) THEN " +
 		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete"))
 	if b.bounds.columns > 0 {
-		verdict += " WHEN (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = " + table +
-			" AND attnum > 0 AND NOT attisdropped AND attgenerated = '') > " + strconv.Itoa(b.bounds.columns) + " THEN " +
+		verdict += " WHEN (SELECT pg_catalog.count(attnum) FROM pg_catalog.pg_attribute WHERE attrelid" + eq + table +
+			" AND attnum" + builtin(">") + "0 AND NOT attisdropped AND attgenerated" + eq + "'')" +
+			builtin(">") + strconv.Itoa(b.bounds.columns) + " THEN " +
 			b.refusal(b.overreaches("deleting the row and inserting it again would reset its unsynced columns"))
 	}
 	return verdict + " ELSE " + sqlOK + " END"

@@ -122,6 +122,9 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	pghosts.SkipSilent(&config.Config)
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.RuntimeParams["application_name"] = applicationName
+	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
+		return c.Exec(ctx, "SET search_path = "+trustedPath).Close()
+	}
 	return config, nil
 }
 

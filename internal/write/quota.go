@@ -97,7 +97,7 @@ var errOverQuota = errors.New("the user has put too much in the log")
 // runPaced runs a write's statements once its user is within its quota, and charges for the rows that they leave behind.
 // Their size is known only afterwards, so the quota is checked at the last moment, when few of the user's writes are running.
 func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
-	a.statements = append(a.statements, statement{sql: "SELECT current_setting('levada.written', true)"})
+	a.statements = append(a.statements, statement{sql: "SELECT pg_catalog.current_setting('levada.written', true)"})
 	a.admit = func() error {
 		if w.logQuotas.charge(t.owner, 0) > 0 {
 			return errOverQuota

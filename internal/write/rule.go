@@ -61,13 +61,13 @@ func (s subject) column(column int) string {
 func (s subject) exact(column int) string {
 	switch t := s.table.Type(column); {
 	case t.Fold != "":
-		return "(lower(" + s.column(column) + `::text COLLATE "default") COLLATE "C")`
+		return "(pg_catalog.lower(" + s.column(column) + `::text COLLATE "default") COLLATE "C")`
 	case t.Kind == row.Text:
 		return "(" + s.column(column) + `::text COLLATE "C")`
 	case t.Kind == row.Enum:
 		return "coalesce(" + s.column(column) + ", NULL)" // a domain over an enum has no operators of its own
 	}
-	return s.column(column)
+	return asOwn(s.table.Type(column), s.column(column))
 }
 
 // ordered is a column as Levada orders it.
@@ -81,18 +81,9 @@ func (s subject) ordered(column int) string {
 // forLike is a column as a pattern sees it. A cast to text would drop the padding of a char(n).
 func (s subject) forLike(column int) string {
 	if width := s.table.Type(column).Width; width > 0 {
-		return "rpad(" + s.exact(column) + ", " + strconv.Itoa(width) + ")"
+		return "pg_catalog.rpad(" + s.exact(column) + ", " + strconv.Itoa(width) + ")"
 	}
 	return s.exact(column)
-}
-
-// ownOperator names an operator of a type. An extension's schema may not be in the search path, and then a bare = on
-// citext would compare as text.
-func ownOperator(t *row.Type, symbol string) string {
-	if t.Namespace != "" {
-		return " OPERATOR(" + quote(t.Namespace) + "." + strings.TrimSpace(symbol) + ") "
-	}
-	return symbol
 }
 
 // exactOperator names an operator for the expression that exact returns, which for text is of the type text.
@@ -100,7 +91,7 @@ func exactOperator(t *row.Type, symbol string) string {
 	if t.Kind == row.Other {
 		return ownOperator(t, symbol)
 	}
-	return symbol
+	return builtin(symbol)
 }
 
 // operand adds an argument that is compared with a column. An integer that is too wide for the column equals nothing,
@@ -123,14 +114,14 @@ func (b *sqlBuilder) operands(t *row.Type, values []row.Cell) string {
 func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string) {
 	t := s.table.Type(column)
 	if t.Kind == row.Text {
-		b.add(s.column(column), ownOperator(t, " = "), other(false), " AND ")
+		b.add(asOwn(t, s.column(column)), ownOperator(t, "="), other(false), " AND ")
 	}
-	b.add(s.exact(column), exactOperator(t, " = "), other(true))
+	b.add(s.exact(column), exactOperator(t, "="), other(true))
 }
 
 var operators = map[query.Op]string{
-	query.NotEqual: " <> ", query.Less: " < ", query.LessEqual: " <= ", query.Greater: " > ", query.GreaterEqual: " >= ",
-	query.Like: " LIKE ", query.NotLike: " NOT LIKE ", query.ILike: " ILIKE ", query.NotILike: " NOT ILIKE ",
+	query.NotEqual: "<>", query.Less: "<", query.LessEqual: "<=", query.Greater: ">", query.GreaterEqual: ">=",
+	query.Like: "~~", query.NotLike: "!~~", query.ILike: "~~*", query.NotILike: "!~~*",
 	query.IsNull: " IS NULL", query.NotNull: " IS NOT NULL", query.And: " AND ", query.Or: " OR ",
 	query.True: "true", query.False: "false",
 }
@@ -173,7 +164,7 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	switch c.Op {
 	case query.IsNull, query.NotNull:
 		if t.Kind == row.Other { // IS NULL would look into the fields of a composite value
-			b.add("nullif(num_nulls(", s.column(c.Column), "), 1)", operators[c.Op])
+			b.add("CASE WHEN pg_catalog.num_nulls(", s.column(c.Column), ")", eq, "0 THEN 0 END", operators[c.Op])
 		} else {
 			b.add(s.column(c.Column), operators[c.Op])
 		}
@@ -182,11 +173,11 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	case query.In:
 		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.operands(t, c.Values) + ")" })
 	case query.NotIn:
-		b.add(s.exact(c.Column), exactOperator(t, " <> "), "ALL(", b.operands(t, c.Values), ")")
+		b.add(s.exact(c.Column), exactOperator(t, "<>"), "ALL(", b.operands(t, c.Values), ")")
 	case query.Like, query.NotLike:
-		b.add(s.forLike(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
+		b.add(s.forLike(c.Column), builtin(operators[c.Op]), b.operand(t, c.Values[0]))
 	case query.ILike, query.NotILike: // in the column's own collation, as on nodes
-		b.add(s.column(c.Column), operators[c.Op], b.arg(cellText(t, c.Values[0])))
+		b.add(s.column(c.Column), builtin(operators[c.Op]), b.arg(cellText(t, c.Values[0])))
 	default:
 		b.add(s.ordered(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
 	}
@@ -202,12 +193,13 @@ func (b *sqlBuilder) subquery(columns string, q *query.Query, parent subject) su
 	for _, join := range q.On {
 		b.equal(child, join.Child, func(exact bool) string {
 			if of := q.Table.Type(join.Child); of.Kind == row.Timestamp && of.Name != parent.table.Type(join.Parent).Name {
-				return "timezone('UTC', " + parent.column(join.Parent) + ")" // and not the session's zone
+				return "pg_catalog.timezone('UTC', " + parent.column(join.Parent) + ")" // and not the session's zone
 			}
 			if exact {
 				return parent.exact(join.Parent)
 			}
-			return "(SELECT " + parent.column(join.Parent) + ` COLLATE "default")` // yields to the child's collation
+			value := asOwn(q.Table.Type(join.Child), parent.column(join.Parent))
+			return "(SELECT " + value + ` COLLATE "default")` // yields to the child's collation
 		})
 		b.add(" AND ")
 	}

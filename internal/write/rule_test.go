@@ -174,6 +174,7 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 			}
 		}
 		sql, args := selectIDs(c)
+		mustBeQualified([]statement{{sql: sql}})
 		if got := f.rows(sql+" ORDER BY id", args); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Fatalf("%s %q\ngives %v\nwant  %v", sql, args, got, want)
 		}

@@ -138,20 +138,21 @@ func (b *opBuilder) weigh() {
 		var length string
 		switch value := b.row.column(i); {
 		case c.Type.Kind == row.Array: // each element counts for more than its text towards the longest value
-			length = "coalesce(greatest(octet_length(" + value + "::text), 20::int8 * cardinality(" + value + ")), 0)"
+			length = "coalesce(greatest(pg_catalog.octet_length(" + value + "::text), 20::int8" + builtin("*") +
+				"pg_catalog.cardinality(" + value + ")), 0)"
 		case c.Type.Kind == row.Bytes || c.Type.Name == "bpchar":
-			length = "coalesce(octet_length(" + value + ")::int8, 0)"
+			length = "coalesce(pg_catalog.octet_length(" + value + ")::int8, 0)"
 		case slices.Contains([]row.Kind{row.Text, row.JSON, row.Numeric, row.Other}, c.Type.Kind):
-			length = "coalesce(octet_length(" + value + "::text)::int8, 0)"
+			length = "coalesce(pg_catalog.octet_length(" + value + "::text)::int8, 0)"
 		default:
 			continue
 		}
 		if c.Guarded {
-			length = fmt.Sprintf("(%s / %d + 1) * %[2]d", length, hiddenLengthStep)
+			length = fmt.Sprint("(", length, builtin("/"), hiddenLengthStep, builtin("+"), 1, builtin("*"), hiddenLengthStep, ")")
 		}
 		lengths = append(lengths, length)
 	}
 	if len(lengths) > 0 {
-		b.add(", levada.weigh(", strings.Join(lengths, " + "), ")")
+		b.add(", levada.weigh(", strings.Join(lengths, builtin("+")), ")")
 	}
 }

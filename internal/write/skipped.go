@@ -18,10 +18,8 @@ const (
 	rowPlace   = "r.ctid::text"
 	sqlSkipped = "'" + verdictSkipped + "'"
 
-	// rowTouched tests whether this transaction has written the row r since its place was noted. A row that can be seen
-	// while its writer is still in progress is this transaction's own.
-	rowTouched = "CASE WHEN " + rowPlace + " <> " + notedRow + " AND age(r.xmin) <= 0 THEN " +
-		"pg_xact_status((pg_current_xact_id()::text::int8 - age(r.xmin))::text::xid8) = 'in progress' END"
+	// rowTouched tests whether this transaction has written the row r since its place was noted.
+	rowTouched = rowPlace + ne + notedRow + " AND levada.own(r.xmin)"
 )
 
 func noteRow(value string) string {
@@ -30,7 +28,7 @@ func noteRow(value string) string {
 
 // onceNoted adds a verdict on the stored row r, and notes that row's place first.
 func (b *opBuilder) onceNoted(verdict func()) {
-	b.add("CASE WHEN ", noteRow(rowPlace), " <> '' THEN ")
+	b.add("CASE WHEN ", noteRow(rowPlace), ne, "'' THEN ")
 	verdict()
 	b.add(" END")
 }
@@ -38,7 +36,7 @@ func (b *opBuilder) onceNoted(verdict func()) {
 // noteStart adds a test that always holds. It clears the setting, or for an insert notes the row that already has its key.
 func (b *opBuilder) noteStart() {
 	if b.verb != insert || slices.ContainsFunc(b.table.Key, b.lacks) {
-		b.add(noteRow("''"), " = ''")
+		b.add(noteRow("''"), eq, "''")
 		return
 	}
 	b.add("coalesce((SELECT ", noteRow(rowPlace))
@@ -49,9 +47,9 @@ func (b *opBuilder) noteStart() {
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
 // row in its place. The row must then pass the rule.
 func (b *opBuilder) checkSkipped() {
-	b.add("SELECT levada.expect(CASE WHEN ", notedRow, " = ", rowWritten, " THEN ", sqlOK)
+	b.add("SELECT levada.expect(CASE WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
 	if b.verb == upsert {
-		b.add(" WHEN ", notedRow, " = '' THEN ")
+		b.add(" WHEN ", notedRow, eq, "'' THEN ")
 		b.judgeSkippedFresh()
 	}
 	b.add(" ELSE ")
@@ -61,7 +59,7 @@ func (b *opBuilder) checkSkipped() {
 	case remove:
 		b.add("coalesce((SELECT ", sqlSkipped)
 		b.fromRow()
-		b.add(" AND ", rowPlace, " = ", notedRow, "), ", sqlOK, ")")
+		b.add(" AND ", rowPlace, eq, notedRow, "), ", sqlOK, ")")
 	default: // the row was locked, so if it is gone, a trigger has deleted it
 		b.judgeSkipped(b.stored.After, b.changed, sqlOK)
 	}
@@ -96,6 +94,6 @@ func (b *opBuilder) differsOnceRounded(column int) string {
 	if kind := b.table.Type(column).Kind; kind != row.Numeric && kind != row.Timestamp {
 		return b.differs(column)
 	}
-	change := "jsonb_build_object(" + b.arg([]byte(b.table.Columns[column].Name)) + "::text, " + b.value(column) + ")"
-	return b.row.column(column) + " IS DISTINCT FROM (jsonb_populate_record(r.*, " + change + "))." + b.columnName(column)
+	change := "pg_catalog.jsonb_build_object(" + b.arg([]byte(b.table.Columns[column].Name)) + "::text, " + b.value(column) + ")"
+	return distinct(b.row.column(column), "(pg_catalog.jsonb_populate_record(r.*, "+change+"))."+b.columnName(column))
 }
