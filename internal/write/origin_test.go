@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 func TestAnOriginIsSettledOnceUnderAnyID(t *testing.T) {
@@ -45,4 +47,18 @@ func TestAnOriginIsSettledOnceUnderAnyID(t *testing.T) {
 		settle(next, pending{write: event(next.id)})
 	}
 	f.want("SELECT string_agg(run, ' ' ORDER BY run) FROM levada.origin WHERE run <> 'run'", "run0 run2")
+}
+
+func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {
+	f := newFixture(t)
+	w := f.node(Config{MutatorURL: f.serveMutators(), MutatorSecret: "s"}) // which loses its first answers
+	for _, client := range []string{"original", "original", "restored"} {
+		from := ticket{client: client, issued: time.Now(), id: 1, owner: ownerOf("1"), mostRows: 100, origin: "run.1"}
+		p := pending{write: &protocol.Write{ID: 1, Mutator: "add", Args: []byte("0")}, claims: personOne, schema: ruled}
+		if refusal := w.settle(f.Context(), from, p); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	f.want("SELECT count(*) FROM event", "1")
+	f.want("SELECT string_agg(coalesce(rejected->0->>'code', 'saved'), ' ' ORDER BY client) FROM levada.ledger", "saved restored")
 }
