@@ -521,3 +521,4 @@ Add each new entry at the end. The files `bug-ID-*.md` are not listed: each tell
 - [697](697-neighbours-are-no-witnesses.md) Nodes on the same machine are no witnesses
 - [800](800-runs-of-the-black-box-check.md) 800. Runs of the black-box check
 - [801](801-a-review-of-search-and-families.md) 801. A review of search and column families
+- [810](810-the-checks-compared-with-their-past.md) The checks, compared with what they once saw

@@ -37,6 +37,7 @@ var trials = map[string]trial{
 
 	"simulation":           {"./internal/oracle", "-test.run TestRandomCases " + seeds},
 	"aggregate-simulation": {"./internal/oracle", "-test.run TestRandomAggregates " + seeds},
+	"twins":                {"./internal/oracle", "-test.run TestHiddenRows -first {seed}0000 -keep {dir}"},
 
 	// These take no seed, so their three runs differ only in their timing.
 	"changelog-tests": {"./internal/changelog", "-test.run Chain|Tailers|Forked"},
