@@ -29,19 +29,22 @@ The first two and the restart have tests that give them wrong histories, and the
 
 | check | now | planted bug that it caught |
 |---|---|---|
-| The twins did not compare charged sizes, nor the puts and deletes of any step with a refusal. | They compare the bytes against the user's budget after each step. Puts and deletes are left out only for a commit with a refusal, whose order depends on time. They agreed on 11,000 seeds. | `budget-counts-how-a-query-is-split` |
+| The twins did not compare charged sizes, nor the puts and deletes of any step with a refusal. | They compare the bytes against the user's budget after each step. Puts and deletes are left out only for a commit with a refusal, whose order depends on time. | `budget-counts-how-a-query-is-split` |
 | The lab accepted every `overloaded`. | It is needless unless its query was opened 30 s before, less a second, or the node says that memory ran out. A fault excuses nothing. The lab takes the node's word for its memory. | `query-is-put-off-by-an-idle-node` |
 | The simulation allowed a node 200,000 steps without rest. | It allows 10,000. Of 18,000 cases, two took over 1,000 and none 1,250. | A group that queues itself in vain for 15,000 steps |
 | A shown aggregate was never judged. | A complete answer without pending writes is compared with Postgres's, with the order of its groups. The TypeScript client's history test now opens aggregates. | A wrong average in the TypeScript client, and a wrong sum in the Go client |
 
 Shown answers are sampled: of two short runs with a wrong Go client, one found it. A row of literals still cannot tell JSON's `null` from SQL's, nor show a column that a relation hides, since the app cannot either.
 
-**A false alarm.** A run of the films with TypeScript guests failed with 22 violations. The client adds `keep` to an update of a JSON column, and the checker took that for another write than the app's. It now passes over that field.
+**Two false alarms.** The twins agreed on 11,000 seeds, and then differed at seed 7690304. A hidden row had made one step take longer, so a grace period ended in another step. Time is not promised to be equal.
+If twins differ after their clocks have parted, both now run again with the quicker one held back, and must then agree.
+
+A run of the films with TypeScript guests failed with 22 violations. The client adds `keep` to an update of a JSON column, and the checker took that for another write than the app's. It now passes over that field.
 
 ## Cost
 
 Three of the old bounds were back already: 50 reads for a merged scan, one repair for a changed row's children, and no hit in vain from the first change on. A newcomer's wait behind attackers holds beside 10,000 other users again, and a rule that comes to
-look at another column opens no view, where it opened one. The rest are missed. We did no work on speed, and bounded each near its present figure.
+look at another column opens no view, where it opened one. A row of bursts is still bounded by three patches for each client. The rest are missed. We did no work on speed, and bounded each near its present figure.
 
 | | at `18a7216` | now |
 |---|---|---|

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/levada-sync/levada/internal/ivm"
 )
@@ -116,6 +117,8 @@ type Step struct {
 	Noise uint32 `json:"noise,omitempty"`
 	// Pace, with Noise, has all work finished but what is starved, and then so many milliseconds pass.
 	Pace int `json:"pace,omitempty"`
+	// Until, without Noise, has the step last at least until that time. Twins keep their clocks together by it.
+	Until time.Duration `json:"-"`
 }
 
 // What a step does.

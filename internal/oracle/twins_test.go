@@ -109,11 +109,8 @@ func runTwins(c *Case, dir string) (Counts, *Failure) {
 		if failure != nil {
 			return nil, &Failure{"twin " + failure.Kind, fmt.Sprintf("%s\nin\n%s", failure.Detail, twin.JSON())}
 		}
-		for i, heard := range first.Heard {
-			if heard != second.Heard[i] {
-				return nil, &Failure{fmt.Sprint("heard from twin ", kind), fmt.Sprintf(
-					"at step %d:\n%s\nbut\n%s\nwith the steps %s", i, heard, second.Heard[i], encode(twin.Steps))}
-			}
+		if failure := compareTwins([2]Case{*c, *twin}, [2]*Report{first, second}, dir); failure != nil {
+			return nil, &Failure{fmt.Sprint(failure.Kind, " from twin ", kind), failure.Detail}
 		}
 		differs := func(name string) bool { return first.Counts[name] != second.Counts[name] }
 		// A hidden row that mentions the user takes that user off a common view.
@@ -128,6 +125,34 @@ func runTwins(c *Case, dir string) (Counts, *Failure) {
 		}
 	}
 	return first.Counts, nil
+}
+
+// compareTwins fails at the first step in which two runs were heard to differ. Hidden rows may make a step take longer, and a
+// grace period then ends in another step. So if the clocks have parted by then, both run again with the quicker one held back.
+func compareTwins(cases [2]Case, runs [2]*Report, dir string) (failure *Failure) {
+	for step := 0; step < len(runs[0].Heard); step++ {
+		if runs[0].Heard[step] == runs[1].Heard[step] {
+			continue
+		}
+		parted := 0
+		for parted <= step && runs[0].Ends[parted] == runs[1].Ends[parted] {
+			parted++
+		}
+		if parted > step {
+			return &Failure{"heard", fmt.Sprintf("at step %d:\n%s\nbut\n%s\nwith the steps %s",
+				step, runs[0].Heard[step], runs[1].Heard[step], encode(cases[1].Steps))}
+		}
+		until := max(runs[0].Ends[parted], runs[1].Ends[parted])
+		for i := range cases {
+			cases[i].Steps = slices.Clone(cases[i].Steps)
+			cases[i].Steps[parted].Until = until
+			if runs[i], failure = Run(&cases[i], dir, nil); failure != nil {
+				return failure
+			}
+		}
+		step = parted - 1
+	}
+	return nil
 }
 
 // spyCase has one user, rules that hide much, queries that ask about private columns, and mostly small budgets.

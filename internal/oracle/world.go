@@ -44,6 +44,7 @@ type Report struct {
 	Digest uint64 // of all that the clients were told and when; equal for two runs of one case
 	// Heard has, for each step, what the clients were told during it: without times, and however it was split into patches.
 	Heard []string
+	Ends  []time.Duration // of the steps
 
 	history *history
 }
@@ -94,19 +95,20 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		w.addClient(i, claims)
 	}
 	var heard []string
+	var ends []time.Duration
 	for _, step := range c.Steps {
 		w.rand = rand.New(rand.NewPCG(uint64(step.Noise), 0))
 		w.log("step %s", encode(step))
 		w.do(step)
 		switch {
 		case step.Noise == 0:
-			w.calm()
+			w.calmUntil(step.Until)
 		case step.Pace > 0:
 			w.pace(step)
 		default:
 			w.stir()
 		}
-		heard = append(heard, w.takeHeard(step))
+		heard, ends = append(heard, w.takeHeard(step)), append(ends, w.now)
 	}
 	w.calm()
 	if w.lingers {
@@ -118,7 +120,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	}
 	w.finish()
 	w.counts["events"] = w.events
-	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), Heard: heard, history: w.history}, nil
+	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), Heard: heard, Ends: ends, history: w.history}, nil
 }
 
 func (w *world) log(format string, args ...any) {
@@ -255,9 +257,11 @@ func (w *world) stirSocket(s *socket) {
 }
 
 // calm finishes all work. Then every client must be current, though it may have had no patch to say so.
-func (w *world) calm() {
+func (w *world) calm() { w.calmUntil(0) }
+
+func (w *world) calmUntil(earliest time.Duration) {
 	const step, stillSteps, patience = 30 * time.Millisecond, 3, 1000
-	for still, steps := 0, 0; still < stillSteps; steps++ {
+	for still, steps := 0, 0; still < stillSteps || w.now < earliest; steps++ {
 		if steps == patience {
 			fail("stuck", "the clients never became current")
 		}
