@@ -186,7 +186,7 @@ func TestCommitsWaitForEachOfSeveralStandbys(t *testing.T) {
 		}
 		pgtest.Standby(t, primary, "ahead", options)
 		behind := pgtest.Standby(t, primary, "behind", options)
-		f.awaitSQL("sum(servers) = 2 from levada.standby")
+		f.awaitSQL("coalesce(sum(servers), 0) = 2 from levada.standby")
 		f.catchUp()
 		const oneSender = "count(*) = 1 from pg_stat_activity where backend_type = 'walsender' and datid is null"
 
