@@ -24,4 +24,6 @@ note ordinary migrations exactly, and still keep the app's updates working after
 **Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated or rewritten hides its table until that is backfilled.
 A crash before a tailer has seen a `TRUNCATE` starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
 
-**What is left.** If a visible migration is already under way when a hidden one of the same table commits, and itself commits before the next look, the versions between the two commits have the old rows. The later ones are right.
+**What is left (U52).** If a visible migration is already under way when a hidden one of the same table commits, and itself commits before the next look, the versions between the two commits have the old rows. The later ones are right.
+At its start the trigger cannot see the hidden change yet, and at its end its own command may have replaced every row of the catalog that the hidden one wrote. The catalog and the stream are then as if there had been one migration.
+Only joining the commits before every migration into one version would be safe, which is to give up the triggers' exact notes. The test is `TestTwoQueuedRewritesBetweenTwoLooksAreToldApart`.
