@@ -206,7 +206,11 @@ func (g *Group) Payer(class sched.Class) *sched.Client {
 }
 
 func (g *Group) charge(class sched.Class, cost time.Duration) {
-	g.hub.queue.Charge(g.Payer(class), class, cost)
+	payer := g.Payer(class)
+	if g.patcher.news.expired {
+		payer = &g.user.dropping // or work that has come before everybody's would not count against that account
+	}
+	g.hub.queue.Charge(payer, class, cost)
 }
 
 // RowsChanged implements registry.Subscriber.
