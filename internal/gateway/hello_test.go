@@ -345,19 +345,22 @@ func TestARecordIsNotUsedWhereVersionsCannotBeCompared(t *testing.T) {
 }
 
 // The client and its record agree in everything, but both are from the epoch before the node's.
+// A client that lost its last patches can be in an earlier epoch than its record.
 func TestARecordIsNotUsedInAnotherEpoch(t *testing.T) {
-	r := newRig(t, withRecords(t, pgtest.Database(t)))
-	p, g := r.connect(helloOf(1))
-	keys, _ := keysOf("ab")
-	g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: "former"}, Keys: keys, Counts: []uint32{1, 1}})
-	expect[*protocol.Stored](p)
+	for _, recordedIn := range []string{"former", testEpoch} {
+		r := newRig(t, withRecords(t, pgtest.Database(t)))
+		p, g := r.connect(helloOf(1))
+		keys, _ := keysOf("ab")
+		g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: recordedIn}, Keys: keys, Counts: []uint32{1, 1}})
+		expect[*protocol.Stored](p)
 
-	hello := resuming(g.Client, "ab", "", "")
-	hello.Position.Epoch = "former"
-	p = r.greet(hello)
-	receive(t, r.confirms) <- nil
-	expect[*protocol.Welcome](p)
-	expect[*protocol.NeedContent](p)
+		hello := resuming(g.Client, "ab", "", "")
+		hello.Position.Epoch = "former"
+		p = r.greet(hello)
+		receive(t, r.confirms) <- nil
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedContent](p)
+	}
 }
 
 func TestAClientIsSentOnIfTheHistoryChangesAfterItsWelcome(t *testing.T) {
