@@ -80,7 +80,7 @@ mutants: build postgres
 soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
 
-# Checks each promise from outside, against real processes under faults, in about 18 minutes. See lab/blackbox/README.md.
+# Checks each promise from outside, against real processes under faults, in about 15 minutes. See lab/blackbox/README.md.
 SEED ?= 1
 check: node_modules
 	node lab/blackbox/all.mjs $(SEED)

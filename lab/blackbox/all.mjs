@@ -84,10 +84,11 @@ async function lane(k, end = runs.length) {
     children.add(child);
     const status = await new Promise((resolve) => child.on("exit", resolve));
     const figures = status < 2 && status !== null ? JSON.parse(readFileSync(`${out}/result.json`)).figures : undefined, names = Object.keys(figures?.broken ?? {});
-    const good = figures && (plants ? caughtBy.split(" ").some((name) => names.includes(name)) : names.length === 0);
+    const caught = caughtBy?.split(" ").some((name) => names.includes(name));
+    const good = figures && (plants ? caught && !names.includes("no-crash") : names.length === 0); // no plant ends a process
     for (const name of names) (broken[name] ??= []).push(seed + i);
     if (good) rmSync(out, { recursive: true }); else if (figures) failed++; else unjudged++;
-    const said = !figures ? "COULD NOT RUN" : plants ? `${good ? "caught" : "NOT CAUGHT"} (${names.join(", ")})` : good ? "held" : `BROKEN ${names.join(", ")}`;
+    const said = !figures ? "COULD NOT RUN" : plants ? `${good ? "caught" : caught ? "CRASHED" : "NOT CAUGHT"} (${names.join(", ")})` : good ? "held" : `BROKEN ${names.join(", ")}`;
     console.log(`${said}: ${figures ? `${figures.states} states, ${figures.faults} faults; ` : ""}${version && `CHECK_PG=${version} `}run ${args}${good ? "" : `; see ${out}.txt`}`);
   }
 }
