@@ -183,3 +183,31 @@ It was caught, and so was the new `late-delete`, which is made good after 4 s. S
 | `late-row`, `late-aggregate` | 270505, 270506 | The row came 20 ms late, and the starved client showed nothing in that time. | It strikes twice a second, on a device that stays connected. |
 | `double` | 270511 | It strikes at the 100th call of a mutator, and the starved run seems not to have got that far. | It strikes at the 20th. |
 | `lost-save` | 270518 | The seed drew a failover in which the standby had missed nothing. | The standby always misses something. |
+
+## Seed 270605 at `e6063c9`: 15 runs of 22 held
+
+This was the first pass with the new runs, which have the seeds from 270615. It took 14 minutes, with three runs at once on six cores, at a load of 55 to 99.
+
+| seed | run | states | faults | outcome | `harness_loop_p99_ms` |
+|--:|---|--:|--:|---|--:|
+| 270605 | 200 clients | 183,332 | 5 | held | |
+| 270606 | faults in order | 43,579 | 9 | **those five**, and `within-a-second` with 2,646 ms | 356 |
+| 270607 | two at once | 41,751 | 12 | **those five**, and `within-a-second` with 2,275 ms | 264 |
+| 270608 | synchronous standby, TLS | 91,530 | 10 | **`within-a-second`**, with 1,444 ms | 673 |
+| 270609 | three at once, balancer | 35,584 | 15 | **those five**, and `within-a-second` with 1,563 ms | 252 |
+| 270610 | restores | 31,463 | 8 | **those five**, and `within-a-second` with 1,871 ms | 277 |
+| 270611 | migrations | 55,942 | 30 | **those five**, and `within-a-second` with 2,215 ms | 432 |
+| 270612 | one node | 37,702 | 12 | **those five** | 40 |
+| 270613 | chains, any query | 41,250 | 24 | held | |
+| 270614 | failovers | 6,843 | 2 | held | |
+| 270615, 270616 | parts of the cluster cut off, in en_US | 56,970 | 4 | held | |
+| 270617 to 270626 | the ten runs of scenes | 49,937 | 97 | held | |
+
+- **Those five** are `rejected-shown`, `saved-means-committed`, `right-outcome`, `one-version` and `real-ids`, in each run with `--reloads`. **They are the product's fault,** [P41](bug-P41-loaded-before-it-is-shown.md):
+  a client said that it was loaded, and had no pending write, before it showed those that it had stored. The device took those for saved. Every example that the runs printed is of a device with IndexedDB.
+- **`within-a-second` is not decided.** The clients were starved in all six runs.
+
+## The planted bugs, seed 270705 at `010c7a0`: all 27 were caught
+
+Five runs went at once, at a load of up to 76. **In the run of `late-detach`, seed 270729, a process also ended by itself, and we do not know which.** `all.mjs` had removed the record, as of any plant that is caught.
+It now fails such a run, and keeps its record. Four more runs of that seed and plant, one without the plant, and one at 270733 had no crash.
