@@ -32,10 +32,15 @@ small and large kana, wide Latin letters. A key had only two values for a letter
 
 `TestEveryPairOfCommonCharactersHasItsPlaceInTheRootOrder` passes with ICU 60 and 72. It cost 0.6 KB of the bundle, and each node copies Postgres once more.
 
+**Curly quotes.** ICU 78 takes `’` for a `'` with an accent, so `O’Brien` comes before `O'Neil`. ICU 60 and 72 take it for a letter of its own, and have those names the other way round. Phones type that quote every day.
+`levada.quotes_apart` now asks Postgres which it has, a type says so as `quotes_apart`, and nodes and clients have both orders. They differ in ten characters.
+Of 40,000 random texts of quotes and a few letters, some 2,700 neighbours were the other way round against ICU 60 and 72. Of as many texts of other everyday signs and Latin letters, none were.
+The test of all pairs now has the quotes, and `testdata/collation.sha256` a second line for that order. If Postgres's ICU changes sides, the columns are filled again.
+
 **What is open.** Rare Chinese characters and letters of little-used scripts go by their code points, and texts that differ only in control characters can be the other way round. `TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.
 No fixed table can be right, since versions of ICU differ in common characters. We measured what the two other ways would need.
 
-- *Ask at the start which characters this Postgres orders as we do, and refuse to sort a column that holds another.* Against ICU 72 those others include `’` and `“`, and 1,173 of the common Chinese characters. Against ICU 60 they include 350 of 1,852 emoji.
-  So one apostrophe that a phone has typed would stop everybody's list. The test cannot be kept to the rows that a list shows, since a misplaced row is one that it may wrongly leave out.
+- *Ask at the start which characters this Postgres orders as we do, and refuse to sort a column that holds another.* Against ICU 72 those others include 1,173 of the common Chinese characters. Against ICU 60 they include 350 of 1,852 emoji.
+  So one such character would stop everybody's list. The test cannot be kept to the rows that a list shows, since a misplaced row is one that it may wrongly leave out.
 - *Take the weights from Postgres.* SQL gives no weights, only comparisons. Sorting every character gives their ranks, but the order of texts does not follow from those: `ß` is two letters, `l·` is one, and `é` counts only if all letters tie.
   Those would have to be found among pairs and triples of 140,000 characters. Each client would be sent the result, of over 57 KB, and each index would be built again when Postgres's ICU is upgraded. This could mend the bug, and we have not built it.

@@ -15,6 +15,8 @@ type locale struct {
 	Rules    string // that change ICU's order
 	Encoding string // the database's
 	capitals
+
+	QuotesApart bool `json:",omitempty"` // as in row.Type; it is the same for all collations of a database
 }
 
 const providerLibc, providerICU, providerBuiltin = "c", "i", "b"

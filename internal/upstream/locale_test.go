@@ -83,10 +83,11 @@ func TestByteOrderIsMatchedOnlyInAnEncodingThatSortsAsUnicodeDoes(t *testing.T) 
 // outOfOrder returns the neighbours in Postgres's root order that Levada has the other way round.
 func outOfOrder(t *testing.T, texts []string) (pairs [][2]string) {
 	const sql = `select array(select x from unnest($1::text[]) x order by x collate "und-x-icu")`
-	if err := pgtest.Connect(t, pgtest.Database(t)).QueryRow(t.Context(), sql, texts).Scan(&texts); err != nil {
+	url := pgtest.Database(t, `create table t (name text collate "und-x-icu" primary key)`)
+	if err := pgtest.Connect(t, url).QueryRow(t.Context(), sql, texts).Scan(&texts); err != nil {
 		t.Fatal(err)
 	}
-	human := row.Type{Kind: row.Text, Collated: true}
+	human := describeTable(t, url).Type(0)
 	for i := 1; i < len(texts); i++ {
 		if human.Compare(row.Cell(texts[i-1]), row.Cell(texts[i])) > 0 {
 			pairs = append(pairs, [2]string{texts[i-1], texts[i]})
@@ -128,6 +129,7 @@ func TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder(t *testing.T) {
 func TestEveryPairOfCommonCharactersHasItsPlaceInTheRootOrder(t *testing.T) {
 	for _, spans := range []string{
 		" ~\u00a0ÿ", "AZazÀž", "ΆΆΈΊΌΌΎΡΣώ", "Ѐџ", "ぁっァツｦﾂ", "09AFaf０９ＡＦａｆ", "11aaAA①①¹¹₁₁ᵃᵃᴬᴬⓐⓐⒶⒶ𝐚𝐚𝐀𝐀ffiiﬁﬁ..……",
+		" 0;@abAAáá««»»‘‟‹›––——\u05be\u05be\u05f3\u05f4＂＂＇＇", // whose order depends on the version of ICU
 	} {
 		var characters, texts []string
 		for ends := range slices.Chunk([]rune(spans), 2) {

@@ -91,7 +91,7 @@ func (t typeShape) resolve() row.Type {
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
 	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation, Collated: t.Collated}
-	resolved.Lower = t.Locale.lower()
+	resolved.Lower, resolved.QuotesApart = t.Locale.lower(), t.Collated && t.Locale.QuotesApart
 	if kind == row.Text && !t.OwnOrder { // a nondeterministic collation ties texts that Levada tells apart
 		resolved.Unmatched = cmp.Or(t.Locale.unmatched(t.Collated), t.Collation)
 	}

@@ -35,8 +35,8 @@ type element struct {
 	lead byte
 }
 
-// table has the elements of every character.
-type table struct {
+// Order is a version of the root order. It has the elements of every character.
+type Order struct {
 	// A run is letters whose code points are in order. Each lasts until the next one starts.
 	starts    []rune   // ascending
 	places    []uint32 // of the first letter of each
@@ -56,15 +56,41 @@ const spelled = 0x1f200
 // pastAll is the letter of a byte that is not UTF-8. No text in Postgres has one.
 const pastAll = unicode.MaxRune + 2
 
-var loaded = sync.OnceValue(func() *table {
+var (
+	newer = sync.OnceValue(func() *Order { return load(false) })
+	older = sync.OnceValue(func() *Order { return load(true) })
+)
+
+// Root returns the root order. With quotesApart, each curly quote is a letter of its own, as it is up to ICU 72. Otherwise
+// it is a straight quote with an accent, so that "it’s" is beside "it's".
+func Root(quotesApart bool) *Order {
+	if quotesApart {
+		return older()
+	}
+	return newer()
+}
+
+// quotes are the curly ones, and Hebrew's. Where they are letters, they are three runs. quoteRuns puts those in place, and
+// keeps the characters after the last of them where they were.
+const quotes = "‘’‚‛“”„‟\u05f3\u05f4"
+
+var quoteRuns = strings.NewReplacer(`'`, `'‘`, `"`, `"“`, "\u05be", "\u05be\u05f3", "\u05f2", "\u05f2\u05f5")
+
+func load(quotesApart bool) *Order {
 	var given struct{ Runs, Accents, Spellings, Forms string }
 	if err := json.Unmarshal(tableJSON, &given); err != nil {
 		panic(err)
 	}
-	t := &table{accents: []rune(given.Accents), forms: []rune(given.Forms), spellings: map[rune]string{}}
+	t := &Order{accents: []rune(given.Accents), forms: []rune(given.Forms), spellings: map[rune]string{}}
 	for spelling := range strings.SplitSeq(given.Spellings, "|") {
 		c, size := utf8.DecodeRuneInString(spelling)
 		t.spellings[c] = spelling[size:]
+	}
+	if quotesApart {
+		given.Runs = quoteRuns.Replace(given.Runs)
+		for _, c := range quotes {
+			delete(t.spellings, c)
+		}
 	}
 	t.starts = slices.Sorted(slices.Values([]rune(given.Runs)))
 	t.places = make([]uint32, len(t.starts))
@@ -84,9 +110,9 @@ var loaded = sync.OnceValue(func() *table {
 		t.first[c+1] = uint32(len(t.elements))
 	}
 	return t
-})
+}
 
-func (t *table) place(c rune) uint32 {
+func (t *Order) place(c rune) uint32 {
 	run, isStart := slices.BinarySearch(t.starts, c)
 	if !isStart {
 		run--
@@ -94,7 +120,7 @@ func (t *table) place(c rune) uint32 {
 	return t.places[run] + uint32(c-t.starts[run])
 }
 
-func (t *table) letter(place uint32, form byte) element {
+func (t *Order) letter(place uint32, form byte) element {
 	below, inASCII := slices.BinarySearch(t.ascii, place)
 	if inASCII {
 		return element{letter: place, form: form, lead: byte(2*below + 2)}
@@ -111,13 +137,13 @@ func isStable(c rune) bool {
 // casedForms is how many forms have capitals. Those come after all of these, and before any other form.
 const casedForms = 5
 
-func (t *table) formOf(c rune) byte {
+func (t *Order) formOf(c rune) byte {
 	next := sort.Search(len(t.forms)/2, func(i int) bool { return t.forms[2*i] > c })
 	return byte(t.forms[2*next-1] - 'A')
 }
 
 // spell appends the elements of a character. The first form on the way from a character to its letters is theirs.
-func (t *table) spell(dst []element, c rune, upper bool, form byte) []element {
+func (t *Order) spell(dst []element, c rune, upper bool, form byte) []element {
 	parts, listed := t.spellings[c]
 	switch {
 	case listed:
@@ -157,9 +183,9 @@ func isPlain(text []byte) bool {
 	return !slices.ContainsFunc(text, func(b byte) bool { return b > '~' || b < ' ' && (b < '\t' || b > '\r') })
 }
 
-func (t *table) of(c rune) []element { return t.elements[t.first[c]:t.first[c+1]] }
+func (t *Order) of(c rune) []element { return t.elements[t.first[c]:t.first[c+1]] }
 
-func (t *table) appendElements(dst []element, text []byte) []element {
+func (t *Order) appendElements(dst []element, text []byte) []element {
 	for len(text) > 0 {
 		c, size := utf8.DecodeRune(text)
 		if text = text[size:]; isLeadingVowel(c) {
@@ -186,10 +212,10 @@ func (t *table) appendElements(dst []element, text []byte) []element {
 
 // AppendKey adds bytes to dst that sort as the text does. None of them is zero, unless the text has a zero.
 // The key of ASCII text in lower case is as long as the text.
-func AppendKey(dst, text []byte) []byte {
+func (t *Order) AppendKey(dst, text []byte) []byte {
 	const separator, plain = 1, 2 // which is a letter among the accents, and lower case among the cases
 	var room [64]element
-	elements, start := loaded().appendElements(room[:0], text), len(dst)
+	elements, start := t.appendElements(room[:0], text), len(dst)
 	for _, e := range elements {
 		if e.letter == 0 {
 			continue
@@ -218,12 +244,12 @@ func AppendKey(dst, text []byte) []byte {
 
 // MaxKeyLen returns at most how many bytes AppendKey adds for a text. One character can stand for 18 letters, so no
 // small multiple of the text's length will do.
-func MaxKeyLen(text []byte) int {
+func (t *Order) MaxKeyLen(text []byte) int {
 	const separators, forEachElement = 3, 6
 	if isPlain(text) { // which has letters and cases but no accents
 		return 2*len(text) + separators
 	}
-	t, elements := loaded(), 0
+	elements := 0
 	for _, c := range string(text) {
 		if elements++; c < spelled {
 			elements += max(len(t.of(c))-1, 0)
@@ -240,8 +266,7 @@ func trim(key []byte, start int, weight byte) []byte {
 }
 
 // Compare orders two texts as their keys do, but mostly without making those.
-func Compare(a, b []byte) int {
-	t := loaded()
+func (t *Order) Compare(a, b []byte) int {
 	for x, y := a, b; ; {
 		first, n := t.onlyLetter(x)
 		second, m := t.onlyLetter(y)
@@ -256,12 +281,12 @@ func Compare(a, b []byte) int {
 		return 0
 	}
 	var x, y [128]byte
-	return bytes.Compare(AppendKey(x[:0], a), AppendKey(y[:0], b))
+	return bytes.Compare(t.AppendKey(x[:0], a), t.AppendKey(y[:0], b))
 }
 
 // onlyLetter returns the letter of a text's first character, and that character's size. The size is 0 unless the
 // character is plainly one letter, with or without an accent.
-func (t *table) onlyLetter(text []byte) (letter uint32, size int) {
+func (t *Order) onlyLetter(text []byte) (letter uint32, size int) {
 	c, size := utf8.DecodeRune(text)
 	if c >= utf8.RuneError || isLeadingVowel(c) || c == middleDot {
 		return 0, 0

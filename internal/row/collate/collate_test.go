@@ -14,7 +14,7 @@ import (
 
 // testdata/corpus/collation.txt compares the order with Postgres's. The tests here are about its consistency.
 
-// The TypeScript client's test sorts the same texts, and must get the same digest.
+// The TypeScript client's test sorts the same texts, and must get the same digests.
 func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
 	var texts [][]byte
 	for c := rune(1); c < 0x20100; c++ {
@@ -22,15 +22,18 @@ func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
 			texts = append(texts, fmt.Appendf(nil, "%c", c), fmt.Appendf(nil, "a%cB", c), fmt.Appendf(nil, "%cกé", c))
 		}
 	}
-	slices.SortFunc(texts, Compare)
-	want, err := os.ReadFile("../../../testdata/collation.sha256")
-	if got := fmt.Sprintf("%x\n", sha256.Sum256(bytes.Join(texts, []byte("\n")))); err != nil || got != string(want) {
-		t.Errorf("the order has the digest %s, and not %s (%v)", got, want, err)
+	var got string
+	for _, quotesApart := range []bool{false, true} {
+		slices.SortFunc(texts, Root(quotesApart).Compare)
+		got += fmt.Sprintf("%x\n", sha256.Sum256(bytes.Join(texts, []byte("\n"))))
+	}
+	if want, err := os.ReadFile("../../../testdata/collation.sha256"); err != nil || got != string(want) {
+		t.Errorf("the orders have the digests %s, and not %s (%v)", got, want, err)
 	}
 }
 
 func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
-	pieces := strings.Split("a|A|b| |\x01|é|e|\u0301|\u0323|ß|ss|l|·|ŀ|!|ª|ｶ|\u200b|ﬁ|fi|ก|เ|ข|й|и|가|カ|か|中|😀|\ufffd|\U0010ffff", "|")
+	pieces := strings.Split("a|A|b| |\x01|é|e|\u0301|\u0323|ß|ss|l|·|ŀ|!|'|’|“|ª|ｶ|\u200b|ﬁ|fi|ก|เ|ข|й|и|가|カ|か|中|😀|\ufffd|\U0010ffff", "|")
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func() (text []byte) {
 		for range random.IntN(4) {
@@ -38,13 +41,13 @@ func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
 		}
 		return text
 	}
-	for range 200_000 {
-		a, b := draw(), draw()
-		x, y := AppendKey(nil, a), AppendKey(nil, b)
-		if order := Compare(a, b); order != bytes.Compare(x, y) || (order == 0) != bytes.Equal(a, b) || slices.Contains(x, 0) {
+	for i := range 400_000 {
+		a, b, root := draw(), draw(), Root(i%2 == 1)
+		x, y := root.AppendKey(nil, a), root.AppendKey(nil, b)
+		if order := root.Compare(a, b); order != bytes.Compare(x, y) || (order == 0) != bytes.Equal(a, b) || slices.Contains(x, 0) {
 			t.Fatalf("%q and %q compare as %d, and have the keys %x and %x", a, b, order, x, y)
 		}
-		if low, high := Range(a); Compare(slices.Concat(a, b), low) < 0 || Compare(slices.Concat(a, b), high) >= 0 {
+		if low, high := Range(a); root.Compare(slices.Concat(a, b), low) < 0 || root.Compare(slices.Concat(a, b), high) >= 0 {
 			t.Fatalf("%q followed by %q is not from %q up to %q", a, b, low, high)
 		}
 	}
@@ -58,13 +61,13 @@ func BenchmarkOrder(b *testing.B) {
 		x, y := []byte(pair[0]), []byte(pair[1])
 		b.Run("compare "+name, func(b *testing.B) {
 			for b.Loop() {
-				Compare(x, y)
+				Root(false).Compare(x, y)
 			}
 		})
 		b.Run("key "+name, func(b *testing.B) {
 			var key []byte
 			for b.Loop() {
-				key = AppendKey(key[:0], x)
+				key = Root(false).AppendKey(key[:0], x)
 			}
 			b.ReportMetric(float64(len(key))/float64(len(x)), "key/text")
 		})

@@ -19,6 +19,8 @@ const names = languages.split(" ").flatMap((language) => {
   const regions = new Intl.DisplayNames(language, { type: "region", fallback: "none" });
   return codes.flatMap((code) => [named.of(code) ?? [], regions.of(code.toUpperCase()) ?? []].flat());
 });
+// The places of curly quotes depend on the version of Postgres's ICU.
+names.push(...[..."'‘’\"“”"].flatMap((quote) => letters.map((letter) => `O${quote}${letter}`)));
 const rows = [...new Set(names)].map((name, id) => ({ id, name, about: `A few words about ${name}, number ${id}` }));
 
 /** The fewest rows that must be moved to make one list the other. */
