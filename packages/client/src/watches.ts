@@ -84,11 +84,9 @@ class Watch implements Live<Result<unknown>> {
     const counted = this.#aggregates && (verdict ? verdict === true : this.#counted);
     if (counted !== this.#counted) [this.#counted, moves] = [counted, undefined];
     try {
-      if (moves && !this.#failed) this.#view?.update(moves);
-      else this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;
-      // No rows would be a wrong answer to a query that the node has accepted, so let the reason be thrown.
-      if (verdict === true && this.#answered)
-        this.#view ??= replica.asShown(() => new View(new Plan(replica, this.ast, claims)));
+      const accepted = verdict === true;
+      if (moves && !this.#failed && (this.#view || !accepted)) this.#view?.update(moves);
+      else this.#view = this.#answered ? compile(replica, this.ast, claims, counted, accepted) : undefined;
       this.#failed = false;
     } catch (error) {
       this.#failed = true;
@@ -133,12 +131,13 @@ class Watch implements Live<Result<unknown>> {
   }
 }
 
-/** A query that does not fit the replica has no rows here; the node will say why. */
-function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean): View | undefined {
+/** A query that does not fit the replica has no rows here, and the node will say why. If the node has accepted it, this throws. */
+function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean, accepted: boolean) {
   let plan: Plan;
   try {
     plan = new Plan(replica, ast, claims, undefined, [ast, "", complete]);
-  } catch {
+  } catch (error) {
+    if (accepted) throw error;
     return undefined;
   }
   return replica.asShown(() => new View(plan));
