@@ -15,3 +15,6 @@ Describing a table otherwise reads only the catalog's rows. This asks a library,
 **Cost.** Describing a text column that is not in the locale C takes one more statement. Where the library's Unicode is not 15, each such column's type is some hundred bytes longer, and `ilike` copies each text that is not ASCII.
 
 **The limit.** The ranges that are probed hold every capital up to Unicode 17. A later version that puts one elsewhere needs that range in `levada.capitals` and in `replica/equality.ts`.
+
+**What an attack found.** The backend lowercased the operand of a `citext` test by the generated schema, which may be older than the database ([Q71](bug-Q71-the-backend-lowercased-by-its-schema.md)).
+Describing a collation, with its capitals, takes 0.14 ms on Postgres 15 and 18.

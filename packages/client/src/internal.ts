@@ -1,7 +1,7 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
 export { nullsFirst, reference, toLiteral, totalOrder } from "./ast.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
-export { checkJoin, checkSearch, checkTest, checkUse, foldCase, takesElements } from "./replica/equality.ts";
+export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
 export { literalText, parseJson, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, originOf, type Stored } from "./replica/stored.ts";
 export { claimLiterals, writtenLiteral } from "./replica/literal.ts";

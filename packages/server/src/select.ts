@@ -7,7 +7,6 @@ import {
   checkUse,
   claimLiterals,
   fieldsOf,
-  foldCase,
   nullsFirst,
   reference,
   takesElements,
@@ -266,18 +265,19 @@ class Compiler {
       return `${part} IS ${test === "is" ? "NOT " : ""}DISTINCT FROM ${list()}[1]`;
     const string = when("string", `${part} #>> '{}'`);
     const text = `(${string} COLLATE "C")`;
-    if (test === "like" || test === "ilike") return this.#like(string, { kind: "text", name: "text" }, test, literal);
+    if (test === "like" || test === "ilike")
+      return `${string} ${test} ${this.#pattern({ kind: "text", name: "text" }, literal)}`;
     if (!["<", "<=", ">", ">="].includes(test)) throw new TypeError(`there is no test called ${String(test)}`);
     if (typeof literal === "string") return `${text} ${test} ${this.parameters.add(literal)}`;
     const number = this.parameters.add(typeof literal === "number" ? String(literal) : null);
     return `${when("number", `${part}::numeric`)} ${test} ${number}`;
   }
 
-  #like(text: string, type: ColumnType, test: Test, literal: Json): string {
+  #pattern(type: ColumnType, literal: Json): string {
     if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
       throw new TypeError("a pattern must not end with a lone backslash");
     }
-    return `${text} ${test} ${this.parameters.add(toText(type, literal))}`;
+    return this.parameters.add(toText(type, literal));
   }
 
   #resolve(type: ColumnType, operand: Operand, list = false): Json {
@@ -288,10 +288,11 @@ class Compiler {
     return list ? literals : literals[0]!;
   }
 
-  #test(rows: Source, column: string, type: ColumnType, test: Test, given: Json): string {
-    const literal = typeof given === "string" ? foldCase(type, given) : given;
+  #test(rows: Source, column: string, type: ColumnType, test: Test, literal: Json): string {
     // A number too wide for its column is still larger than all that the column holds.
     const value = () => this.parameters.add(toText(type, literal)) + (type.kind === "int" ? "::int8" : "");
+    // Postgres lowercases it, since the schema may be from a database that knows other capitals.
+    const folded = (text: string) => (type.fold ? `(SELECT lower(${text}::text COLLATE "default"))` : text);
     switch (test) {
       case "=":
         return rows.equals(column, value);
@@ -301,7 +302,7 @@ class Compiler {
       case "<=":
       case ">":
       case ">=":
-        return `${rows.ordered(column)} ${test} ${value()}`;
+        return `${rows.ordered(column)} ${test} ${folded(value())}`;
       case "is":
       case "is not":
         if (literal === null)
@@ -313,9 +314,9 @@ class Compiler {
         return rows.equals(column, () => `ANY(${this.parameters.add(list)}${type.kind === "int" ? "::int8[]" : ""})`);
       }
       case "like":
-        return this.#like(rows.forLike(column), type, test, literal);
+        return `${rows.forLike(column)} like ${folded(this.#pattern(type, literal))}`;
       case "ilike": // in the column's own collation, as on nodes
-        return this.#like(rows.column(column), type, test, given);
+        return `${rows.column(column)} ilike ${this.#pattern(type, literal)}`;
       default:
         throw new TypeError(`there is no test called ${String(test)}`);
     }
