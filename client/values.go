@@ -14,7 +14,8 @@ import (
 )
 
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
-// bytea, a time.Duration is a time of day, and floats may be NaN or infinite. Give a date as "2026-01-31".
+// bytea, a time.Duration is a time of day, and floats may be NaN or infinite, except in a JSON column.
+// Give a date as "2026-01-31".
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
 // as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
@@ -53,24 +54,32 @@ func (v Values) written() (literals replica.Values, unsure []string, err error) 
 	return literals, unsure, err
 }
 
-// saysMore reports whether a list says more than a plain literal would: its bounds, or the kind of a null.
+// saysMore reports whether a list says more than a plain literal would: its bounds, the kind of a null, or
+// that a NaN is no string.
 func saysMore(list []any) bool {
 	_, bounded := replica.LowerBound(list)
 	return bounded || slices.ContainsFunc(list, func(item any) bool {
 		raw, _ := item.(json.RawMessage)
 		inner, _ := item.([]any)
-		return item == nil || raw != nil || saysMore(inner)
+		return item == nil || raw != nil || notFinite(item) || saysMore(inner)
 	})
+}
+
+// notFinite reports whether a value is NaN or an infinity, or a list with one in it.
+func notFinite(value any) bool {
+	number, _ := value.(float64)
+	list, _ := value.([]any)
+	return math.IsNaN(number) || math.IsInf(number, 0) || slices.ContainsFunc(list, notFinite)
 }
 
 // spelledArray puts a list in the form {"$array": LIST, "lower": BOUNDS}. The lists inside it are further dimensions if
 // they were read as such. Any others are elements to an array of JSON, and dimensions to any other array.
 func spelledArray(list []any) any {
 	var lower []int
-	dimensions := 1
+	dimensions, numbers := 1, notFinite(list) // which no array of JSON may have
 	for inner, isList := list, true; isList && len(inner) > 0; inner, isList = inner[0].([]any) {
 		bound, known := replica.LowerBound(inner)
-		if lower = append(lower, bound); known {
+		if lower = append(lower, bound); known || numbers {
 			dimensions = len(lower)
 		}
 	}
@@ -105,6 +114,7 @@ func spelled(value any) any {
 }
 
 // exactText is json.Marshal for a value that marshals, but leaves a json.RawMessage as it is, also in a list.
+// It leaves NaN and the infinities without quotes, which is no JSON, so that only a column of another kind takes them.
 func exactText(value any) []byte {
 	if raw, _ := value.(json.RawMessage); raw != nil {
 		return raw
@@ -115,6 +125,9 @@ func exactText(value any) []byte {
 			items[i] = exactText(item)
 		}
 		return fmt.Appendf(nil, "[%s]", bytes.Join(items, []byte(",")))
+	}
+	if notFinite(value) {
+		return []byte(literal(value).(string))
 	}
 	text, _ := json.Marshal(literal(value))
 	return text

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"maps"
+	"math"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -168,4 +169,54 @@ func TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements(t *testing.T) {
 		}
 	}
 	has("9", `{{1,NULL}} {1,NULL} {"lower": [], "$array": []}`)
+}
+
+func TestANumberThatIsNotFiniteIsNoStringInJSON(t *testing.T) {
+	t.Parallel()
+	odd := oddValues
+	odd.ddl += "ALTER TABLE doc ADD ratios float8[], ADD amount numeric"
+	w := start(t, odd, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	nan, low := math.NaN(), math.Inf(-1)
+	for _, holdsTheTable := range []bool{false, true} {
+		if holdsTheTable {
+			u.complete(`{"from": "doc"}`, nil)
+		}
+		for _, values := range []client.Values{
+			{"meta": nan}, {"raw": low}, {"meta": []any{1, nan}}, {"meta": []any{1, []any{[]any{low}}}},
+			{"grid": []any{nan}}, {"grid": []any{[]any{nan}}},
+		} {
+			values["id"] = 3
+			if write, err := u.Write(client.Update("doc", values)); err == nil && write.Wait(w.ctx()) == nil {
+				t.Errorf("%v was saved", values)
+			}
+		}
+		u.save(client.Update("doc", client.Values{"id": 3, "ratio": nan, "amount": low, "meta": "NaN",
+			"ratios": []any{[]any{1.5, nan}, []any{nil, math.Inf(1)}}}))
+		const want = `NaN -Infinity "NaN" {{1.5,NaN},{NULL,Infinity}}`
+		if got := w.value("(SELECT concat_ws(' ', ratio, amount, meta, ratios) FROM doc WHERE id = 3)"); got != want {
+			t.Errorf("Postgres has %s, want %s", got, want)
+		}
+	}
+}
+
+func TestTheRefusalOfAnUnclearArrayTellsNothingOfAHiddenOne(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE doc (id int PRIMARY KEY, grid jsonb[]);
+			INSERT INTO doc VALUES (1, '{"null"}'), (2, '{"null"}'), (3, '{{1},{2}}'), (4, '{1}')`,
+		config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": true, ` + allColumns + `, "write": true,
+			"families": [{"columns": ["grid"], "read": ["id", "=", 1]}]}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	change := func(id int) client.Op {
+		return client.Update("doc", client.Values{"id": id, "grid": json.RawMessage("[null,[3]]")})
+	}
+	u.refuse(protocol.BadWrite, "JSON null", change(1))
+	for id := 2; id <= 4; id++ {
+		u.save(change(id))
+	}
+	if got := w.value(`(SELECT count(*) FROM doc WHERE grid::text = '{NULL,[3]}')`); got != "3" {
+		t.Errorf("%s of the 3 hidden arrays are as they were written", got)
+	}
 }

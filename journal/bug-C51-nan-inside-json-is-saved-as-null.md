@@ -8,7 +8,7 @@ A `Map`, a `Set`, an `Error` or an `ArrayBuffer` was saved as `{}`, also through
 **Fix.** One function, `checkJson`, throws a `TypeError` for a value that would become `null` or `{}`. Row operations use it, on the device and on the backend, and so do a mutator's arguments and result.
 
 Three things stay as they were. A field that is `undefined` is left out, as every app expects. `-0` is written as `0`, which is also what `jsonb` makes of it. In arguments and results, `undefined` in a list becomes `null`,
-since `return Promise.all([tx.update(…), …])` is an ordinary mutator. The Go client needed no change: `json.Marshal` refuses such a number inside a map or a struct, and one that stands alone or in a `[]any` is the string `"NaN"`.
+since `return Promise.all([tx.update(…), …])` is an ordinary mutator. In Go, `json.Marshal` refuses such a number inside a map or a struct. One that stood alone or in a `[]any` became a string, which is [Q72](bug-Q72-go-saved-nan-as-a-string.md).
 
 **Test.** `packages/client/test/not-json.test.ts`.
 

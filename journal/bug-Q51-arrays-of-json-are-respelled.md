@@ -15,6 +15,8 @@ A write that only respelled an element, or reordered the keys of a `json` elemen
 
 **Tests.** `packages/client/test/json-arrays.test.ts`, "a change of an array of JSON" in `packages/server/test/round-trip.test.ts`, and `TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements`.
 
+An attack added `TestTheRefusalOfAnUnclearArrayTellsNothingOfAHiddenOne`, which passed as the code was.
+
 **Cost.** A new literal, so nodes must be upgraded before clients. With Q50, C51 and Q41, the bundle grew by 1.3 KB gzipped.
 
 **What cannot be seen.** Swapping a JSON `null` with an SQL NULL gives in JavaScript the array that was read, so it changes nothing.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // SpelledJSON returns the text in a literal of the form {"$json": TEXT}. That form carries what a value within a message
@@ -37,11 +38,16 @@ func startsWithField(literal []byte, quotedName string) bool {
 	return isObject && bytes.HasPrefix(bytes.TrimSpace(rest), []byte(quotedName))
 }
 
+// notFinite are the numbers that JSON lacks. Spelled out, they are refused for JSON, where their literals would be strings.
+var notFinite = []string{"NaN", "Infinity", "-Infinity"}
+
 // Written returns the literal that a write's value is for the type. A client that does not know a column's type may spell
 // out any literal. Only a JSON column takes a spelled text as more than the literal itself, and only an array has bounds.
 func (t *Type) Written(value []byte) []byte {
 	if text, ok := SpelledJSON(value); ok && t.Kind != JSON && json.Valid(text) {
 		return text
+	} else if ok && t.Kind != JSON && slices.Contains(notFinite, string(text)) {
+		return fmt.Appendf(nil, "%q", text)
 	} else if list, lower, ok := SpelledArray(value); ok && t.Kind == JSON && len(lower) <= maxDimensions {
 		text, _ := json.Marshal(string(listText(list, len(lower)))) // a string always marshals
 		return fmt.Appendf(nil, `{"$json":%s}`, text)
