@@ -5,13 +5,16 @@ A `json` column lost its white space, and `19.90` became `19.9` if it was the wh
 
 **Cause.** What the app reads says less than what Postgres stores. [An update](bug-Q3-saving-a-row-changed-its-json.md) takes the rest from the value that it replaces, but an insert replaces nothing.
 
-**Fix.** What is read remembers what Postgres had (`replica/stored.ts`), on the device and on the backend. A list or an object does so in a `WeakMap`. A `null` or a number cannot, so its row gets a field whose name is a symbol, which `{...row}` copies.
+**Fix.** What is read remembers what Postgres had (`replica/stored.ts`), on the device and on the backend. A list or an object does so in a field that is not enumerable. A `null` or a number cannot, so its row gets a field whose name is a symbol, which `{...row}` copies.
 The symbol's description has the column and the text. Its value is `undefined`, so `toEqual` passes over it, as do `JSON.stringify` and `Object.keys`. Only the rows that need it have one.
 Bounds travel in [a new literal](bug-Q51-arrays-of-json-are-respelled.md), also from Go.
 
 **Tests.** "a copy that is made on the client", and on the backend, in `packages/server/test/round-trip.test.ts`, and `TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements`.
 
 **Cost.** A strict test of equality, such as `assert.deepStrictEqual`, sees the symbol. A value of a `json` column keeps its text in memory for as long as the app keeps the value.
+
+**What an attack found.** The symbol stopped pages that are rendered on a server ([Q70](bug-Q70-a-snapshot-could-not-be-serialized.md)). And lists and objects first remembered in a `WeakMap`, which does not know
+their proxies. So a copy of a row that had been in Vue's `reactive` lost its bounds, dimensions and spellings. The test now also copies by way of such a proxy.
 
 **What is open, and why.** In both cases the client gets the same input in two histories that should end differently, so it can neither store the right value nor refuse only the wrong one.
 

@@ -95,5 +95,5 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
   });
   for (const stop of stops) stop();
   await release(lease);
-  return snapshot;
+  return structuredClone(snapshot); // without the symbols by which rows remember their JSON, which serializers refuse
 }

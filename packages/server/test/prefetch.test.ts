@@ -1,8 +1,10 @@
 /** A web server renders public pages for more visitors than one address may join a node. */
+import { uneval } from "devalue";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import { startRig, type Rig } from "../../client/test/rig.ts";
+import { startRig, tokenFor, type Rig } from "../../client/test/rig.ts";
 import { q, schema } from "../../client/test/tracker.ts";
+import { startWorld } from "../../client/test/world.ts";
 import { prefetch } from "../src/index.ts";
 
 let rig: Rig;
@@ -55,4 +57,15 @@ test("a page's answers are of one version, also if an earlier page has opened so
   const [first, second] = Object.values(answers);
   expect(first!.data).toHaveLength(1);
   expect(second).toEqual(first);
+});
+
+test("a snapshot has no symbols, which devalue refuses and React warns of", async () => {
+  const sql = `CREATE TABLE doc (id int PRIMARY KEY, meta jsonb);
+    INSERT INTO doc VALUES (1, 'null'), (2, '19.90'), (3, '[19.90]')`;
+  const { rig, schema, q } = await startWorld(sql, ["doc"]);
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, timeoutMs: 30_000 };
+  const snapshot = await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries: [q.doc] });
+  expect(uneval(snapshot)).toContain("[{id:1,meta:null},{id:2,meta:19.9},{id:3,meta:[19.9]}]");
+  const rows = Object.values(snapshot.answers)[0]!.data as any[];
+  expect([...rows, rows[2].meta].flatMap(Object.getOwnPropertySymbols)).toEqual([]);
 });

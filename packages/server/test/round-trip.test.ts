@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
+import { reactive } from "vue";
 import { secret } from "../../client/test/rig.ts";
 import { answerOrRefusal, startWorld } from "../../client/test/world.ts";
 import { freePort } from "../../testing/dev.ts";
@@ -219,14 +220,17 @@ test("a bpchar without a length is saved with the trailing spaces that it is giv
   expect(second).toEqual(first);
 });
 
-test.for(["client", "backend"])("a copy that is made on the %s has the values of its row", async (where) => {
+test.for(["client", "proxy", "backend"])("a copy by way of the %s has the values of its row", async (where) => {
   const { rig, q, client, stored, all } = await start();
   await rig.sql(`UPDATE doc SET meta = '19.90', raw = '"\\u00e9" ', bounded = '[-3:-3][2:3]={{1,2}}',
-    grid = '[0:1]={"null",NULL}' WHERE id = 3`);
+    grid = '[0:1]={"null",NULL}' WHERE id = 3;
+    UPDATE doc SET grid = '{{1.0},{2}}' WHERE id = 4`);
   await rig.caughtUp();
   for (const row of await client.fetch(q.doc)) {
-    const copy = () => client.insert("doc", { ...row, id: row.id + 10, title: "copy" });
-    await saved(where === "client" ? copy() : client.mutate.copy({ id: row.id }));
+    const copy = (row: any) => client.insert("doc", { ...row, id: row.id + 10, title: "copy" });
+    await saved(
+      where === "backend" ? client.mutate.copy({ id: row.id }) : copy(where === "proxy" ? reactive(row) : row),
+    );
   }
   const rows = await stored(
     all.replace("format('%s|', padded)", "padded::text").replace("paddings", "paddings::text[]"),

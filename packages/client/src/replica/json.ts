@@ -48,8 +48,20 @@ const renameLookalikes = (text: string, rename: (name: string) => string) =>
     longNumber({ $number }) ? start + rename(name) : all,
   );
 
+/**
+ * Keeps notes on objects, as a `WeakMap` would. But each is a hidden field of its object, so that it is also found by way
+ * of a framework's proxy. The field is a function, since a proxy would wrap an object.
+ */
+export function notes<T>() {
+  const key = Symbol();
+  return {
+    get: (value: unknown): T | undefined => Object(value)[key]?.(),
+    set: (value: object, note: T) => Object.defineProperty(value, key, { value: () => note, configurable: true }),
+  };
+}
+
 /** How the text had each list and object of a value in which JavaScript would spell some number differently. */
-const spellings = new WeakMap<object, Json>();
+const spellings = notes<Json>();
 
 /** A number that a double would round becomes `{ $number: DIGITS }`, which is JSON itself and so survives any copying. */
 export function parseJson(text: string): Json {

@@ -3,7 +3,7 @@
  * so that a write of them, also to another row, can store the same again.
  */
 import type { ColumnType, Json } from "../schema.ts";
-import { jsonText, parseJson, textLiteral } from "./json.ts";
+import { jsonText, notes, parseJson, textLiteral } from "./json.ts";
 
 export interface StoredArray {
   /** The lower bound of each dimension. */
@@ -17,7 +17,7 @@ export type Stored = string | StoredArray;
 
 export const holdsJson = (type: ColumnType | undefined) => (type?.elem ?? type)?.kind === "json";
 
-const origins = new WeakMap<object, Stored>();
+const origins = notes<Stored>();
 
 const MARK = "levada.stored ";
 
@@ -47,7 +47,7 @@ export function originOf(row: object, column: string): Stored | undefined {
   const marks = Object.getOwnPropertySymbols(row).flatMap(({ description }): [string, Stored][] =>
     description?.startsWith(MARK) ? [JSON.parse(description.slice(MARK.length))] : [],
   );
-  return origins.get((row as Record<string, object>)[column]!) ?? new Map(marks).get(column);
+  return origins.get((row as Record<string, unknown>)[column]) ?? new Map(marks).get(column);
 }
 
 /** Is equal for two elements that the app cannot tell apart. */
@@ -85,7 +85,7 @@ function elementTexts(type: ColumnType, values: readonly unknown[], stored: Stor
     const group = alike.get(now[i]!)!;
     const [{ texts, forms, given }, nth] = [group, group.taken++];
     const against = (text: string | null | undefined) => jsonText(type, value, text ?? undefined);
-    const origin = origins.get(value as object);
+    const origin = origins.get(value);
     if (typeof origin === "string") return against(origin);
     const edited = sameLength && texts.length === 0 && value !== null;
     if (inPlace || edited || (sameLength && given === texts.length && was[i] === now[i])) return against(stored[i]);
