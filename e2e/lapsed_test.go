@@ -138,3 +138,34 @@ func TestARuleIsJudgedAgainByColumnsOfAnyTypeAndAfterMigrations(t *testing.T) {
 		w.exec("ALTER TABLE post " + migration)
 	}
 }
+
+// A commit checks what a deferred trigger does only once that trigger has ended.
+func TestADeferredTriggerMayBreakADeferredConstraintForAMoment(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{`CREATE TABLE ban (person int PRIMARY KEY); CREATE TABLE post (id int PRIMARY KEY);
+		CREATE TABLE entry (id int PRIMARY KEY); CREATE TABLE line (entry int CONSTRAINT whose REFERENCES entry INITIALLY DEFERRED);
+		CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN INSERT INTO line VALUES (NEW.id); INSERT INTO entry VALUES (abs(NEW.id)); RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER book AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book()`,
+		`{"tables": {"ban": {}, "post": {}}, "rules": {"post": {` + allColumns + `, "write": ` + unbanned + `}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	u.save(client.Insert("post", client.Values{"id": 1}))
+	u.refuse(protocol.Constraint, "whose", client.Insert("post", client.Values{"id": -2}))
+	w.until("the post is booked once", func() bool { return w.value("SELECT count(*) FROM line") == "1" })
+}
+
+// The first run fails as if another transaction had been in its way, so the second computes the default for the rule.
+func TestADefaultThatIsComputedForARuleLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{`CREATE TABLE counter AS SELECT 0 AS n; CREATE SEQUENCE runs;
+		CREATE FUNCTION next_number() RETURNS int LANGUAGE sql AS 'UPDATE counter SET n = n + 1 RETURNING n';
+		CREATE TABLE invoice (id int PRIMARY KEY, number int DEFAULT next_number(), run int DEFAULT nextval('runs') CHECK (run > 1))`,
+		`{"tables": {"invoice": {}}, "rules": {"invoice": {` + allColumns + `, "write": ["number", ">", 0]}}}`,
+	}, devcluster.Options{})
+	w.connect(1, client.Options{}).save(client.Insert("invoice", client.Values{"id": 1}))
+	w.until("the invoice is visible", func() bool { return w.value("SELECT count(*) FROM invoice") == "1" })
+	if number := w.value("SELECT number FROM invoice"); number != "1" {
+		t.Errorf("the first invoice has the number %s", number)
+	}
+}

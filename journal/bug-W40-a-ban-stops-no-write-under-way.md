@@ -20,3 +20,9 @@ The deferred triggers of such a write now count as one statement, which may take
 
 **What was not done.** A revocation by the app can still commit in the microseconds between the last snapshot and the write's commit record. The result is that of the write coming first. Closing that
 needs a lock which the revocation waits for. `FOR SHARE` on a busy board lets overlapping writes put off its update for ever, and a lock on the table of bans stops all writes behind any open transaction or vacuum there.
+
+**The attack on the fix.** Cascades, rules that read their own table, partitions, and leaving a team were all saved. A write of 8,000 rows held the advisory lock for about 20 ms. Two things broke:
+
+- All notes went to one setting, which each note copied. Deleting 200 rows of 32 KB, whose rule read that text, took 6.6 s, and 700 did not end. The notes now fill pages, and 700 take 0.7 s.
+- `SET CONSTRAINTS ALL IMMEDIATE` also checks each statement inside a deferred trigger at once, so a trigger that inserted a child before its parent rejected a good write. If the early run fails for a constraint or a `RAISE`, it is now undone
+  and left to the commit. Such a write's deferred triggers run twice, the second time after the last judgement, so a ban that commits during them does not stop it.

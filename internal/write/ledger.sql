@@ -248,14 +248,20 @@ BEGIN
 END $$;
 
 -- rely notes, until the transaction ends, a row for which the write's nth rule has held. relied returns those rows.
+-- Adding to a setting copies it, and a session never forgets a setting's name. So the notes fill pages that grow in size.
 CREATE OR REPLACE FUNCTION levada.rely(n text, packed jsonb) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  noted CONSTANT text := coalesce(current_setting('levada.relied_' || n, true), '');
+  page  CONSTANT int := coalesce(nullif(current_setting('levada.page_' || n, true), ''), '1');
+  name  CONSTANT text := 'levada.relied_' || n || '_' || page;
+  noted CONSTANT text := coalesce(current_setting(name, true), '');
   line  CONSTANT text := E'\n' || packed::text;
 BEGIN
   IF strpos(noted, line) = 0 THEN
-    PERFORM set_config('levada.relied_' || n, noted || line, true);
+    PERFORM set_config(name, noted || line, true);
+    IF octet_length(noted) > 2048 * page THEN
+      PERFORM set_config('levada.page_' || n, (page + 1)::text, true);
+    END IF;
   END IF;
   RETURN true;
 END $$;
@@ -263,7 +269,9 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.relied(n text) RETURNS SETOF jsonb
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN QUERY SELECT line::jsonb FROM string_to_table(current_setting('levada.relied_' || n, true), E'\n') line WHERE line <> '';
+  RETURN QUERY SELECT line::jsonb
+  FROM generate_series(1, coalesce(nullif(current_setting('levada.page_' || n, true), ''), '1')::int) page,
+    string_to_table(current_setting('levada.relied_' || n || '_' || page, true), E'\n') line WHERE line <> '';
 END $$;
 
 -- finish does now what the commit would do. Writes that may take away each other's rights then commit one at a time, so
@@ -271,7 +279,11 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.finish(revokes boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   SET LOCAL lock_timeout TO DEFAULT;
-  SET CONSTRAINTS ALL IMMEDIATE;
+  BEGIN
+    SET CONSTRAINTS ALL IMMEDIATE;
+  EXCEPTION WHEN integrity_constraint_violation OR raise_exception THEN
+    NULL; -- Only the commit can tell: here each statement of a deferred trigger is checked at once, and there at the end.
+  END;
   IF revokes THEN
     PERFORM pg_catalog.pg_advisory_xact_lock(x'6c65766166696e'::bigint);
   END IF;
@@ -288,9 +300,10 @@ CREATE OR REPLACE FUNCTION levada.with_defaults(
   target regclass, packed jsonb, wanted text[], despite_triggers boolean, apps_path text)
 RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  missing record;
-  known   text;
-  made    text;
+  missing  record;
+  known    text;
+  made     text;
+  complete boolean := false;
 BEGIN
   IF NOT despite_triggers AND EXISTS (
     SELECT FROM pg_catalog.pg_trigger WHERE tgtype & 7 = 7 AND tgenabled <> 'D' -- BEFORE INSERT FOR EACH ROW
@@ -314,9 +327,12 @@ BEGIN
     SET LOCAL search_path = pg_catalog, pg_temp;
     packed := packed || jsonb_build_object(missing.attname, made);
   END LOOP;
-  RETURN NEXT packed;
+  complete := true;
+  RAISE no_data_found; -- undoes what the defaults have done, such as counting in a table
 EXCEPTION WHEN OTHERS THEN
-  RETURN;
+  IF complete THEN
+    RETURN NEXT packed;
+  END IF;
 END $$;
 
 -- note_id keeps, until the transaction ends, the id that Postgres made in place of a temporary one.
