@@ -186,12 +186,12 @@ type holder struct {
 	Whole              bool
 }
 
-// holders is what holdersSQL gave after a write's latest failure, or nil if it has not been asked.
+// holders is what holdersSQL gave at a write's first failure or at the latest that counted, or nil if it has not been asked.
 type holders []holder
 
 // inTheWay returns nil if no lock can have made a write fail at once, as with NOWAIT. That needs no table to be locked
-// and, if rows count, no transaction to have kept locks on rows since the write's previous failure.
-// Any goroutine may call it.
+// and, if rows count, no transaction to have kept locks on rows since the failure at which known was taken. It is not
+// renewed meanwhile, or transactions that overlap would be in the way for ever. Any goroutine may call it.
 func (d *watchdog) inTheWay(ctx context.Context, known *holders, rowsCount bool) error {
 	r := d.pool.run(ctx, attempt{patient: true, statements: []statement{{sql: holdersSQL}}})
 	var now holders
@@ -199,7 +199,9 @@ func (d *watchdog) inTheWay(ctx context.Context, known *holders, rowsCount bool)
 		return err
 	}
 	before := *known
-	*known = now
+	if before == nil {
+		*known = now
+	}
 	for _, h := range now {
 		if h.Whole {
 			return fmt.Errorf("process %d has locked the table %s", h.PID, h.Table)
@@ -207,6 +209,7 @@ func (d *watchdog) inTheWay(ctx context.Context, known *holders, rowsCount bool)
 			return fmt.Errorf("process %d keeps rows of the table %s locked", h.PID, h.Table)
 		}
 	}
+	*known = now
 	return nil
 }
 

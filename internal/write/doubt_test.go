@@ -127,3 +127,58 @@ func TestMutatorsThatHangLeaveTheBackendToOthers(t *testing.T) {
 		f.wantBothSaved(strconv.Itoa(i))
 	}
 }
+
+// At every failure, some transaction has kept rows locked since the one before, as a pool of workers does.
+func TestAMutatorThatAlwaysCrashesIsGivenUpBesideLongTransactions(t *testing.T) {
+	f := newFixture(t)
+	attempts, turn := context.WithCancel(t.Context())
+	defer turn()
+	failNow := make(chan struct{})
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if r.ID != 1 {
+			return false
+		}
+		select {
+		case <-failNow:
+		case <-attempts.Done():
+		}
+		w.WriteHeader(http.StatusInternalServerError)
+		return true
+	})
+	const work = "INSERT INTO event (n) VALUES (1)"
+	older, newer := f.begin(work), f.begin(work)
+	f.submitSQL(w, "c", "SELECT")
+	for failed := int64(0); w.givenUp.Load() == 0; failed++ {
+		if failed == 16 {
+			t.Fatal("it is never given up:", w.Trouble().LastError)
+		}
+		failNow <- struct{}{}
+		f.until("it has failed again", func() bool { return w.retried.Load() > failed || w.givenUp.Load() > 0 })
+		older()
+		older, newer = newer, f.begin(work)
+	}
+}
+
+func TestOneUsersMutatorsThatHangLeaveTurnsToOthersThatHaveHung(t *testing.T) {
+	f := newFixture(t)
+	down, mend := context.WithCancel(t.Context())
+	defer mend()
+	var tried sync.Map
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if _, again := tried.LoadOrStore(r.Client, true); again {
+			<-down.Done()
+		}
+		w.WriteHeader(http.StatusGatewayTimeout)
+		return true
+	})
+	const clients = 3 * writesForUser
+	for i := range clients {
+		f.submitSQL(w, strconv.Itoa(i), "SELECT")
+	}
+	line := &w.backend.hanging.users
+	f.until("only a few of the user's writes are in the line that all share", func() bool {
+		line.mu.Lock()
+		defer line.mu.Unlock()
+		return line.users["1"].writes == clients && len(line.users["1"].semaphore) == writesForUser
+	})
+}

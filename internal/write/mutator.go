@@ -37,7 +37,7 @@ type backend struct {
 	watchdog    *watchdog
 	answered    latestStart  // of the writes that got an outcome; probes do not count
 	timeouts    atomic.Int64 // of requests
-	hanging     semaphore    // a place for each write that is tried again after it hung outside Postgres
+	hanging     *places      // a place for each write that is tried again after it hung outside Postgres
 	*places
 }
 
@@ -92,7 +92,7 @@ func newBackend(url, secret string) *backend {
 		}
 	}
 	return &backend{
-		url: url, secret: secret, client: newClient(true), fresh: newClient(false), hanging: make(semaphore, hangingRequests),
+		url: url, secret: secret, client: newClient(true), fresh: newClient(false), hanging: newPlaces(hangingRequests),
 		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
 }
@@ -101,10 +101,11 @@ func newBackend(url, secret string) *backend {
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
 func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) outcome {
 	if p.earlier.hung {
-		if err := b.hanging.acquire(ctx); err != nil {
+		leave, err := b.hanging.take(ctx, p.user(), false)
+		if err != nil {
 			return outcome{retry: err}
 		}
-		defer b.hanging.release()
+		defer leave()
 	}
 	leave, err := b.places.take(ctx, p.user(), patient)
 	if err != nil {
