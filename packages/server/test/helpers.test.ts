@@ -15,7 +15,7 @@ let pool: pg.Pool;
 let url: string;
 const service = createServer((request, response) => {
   if (request.url === "/endless") response.write("more to come");
-  else setTimeout(() => response.end("done"), 100);
+  else if (request.url !== "/dead") setTimeout(() => response.end("done"), 100);
 });
 
 beforeAll(async () => {
@@ -30,13 +30,16 @@ afterAll(() => (service.close().closeAllConnections(), pool?.end().finally(() =>
 
 type Rest = (add: () => Promise<unknown>) => unknown;
 
-/** Runs a mutator that adds one part and then does the rest. Gives the outcome, and how many parts Postgres has. */
-async function effect(rest: Rest, timeoutMs = 20_000) {
-  const client = randomUUID();
+/**
+ * Makes a mutator that adds one part and then does the rest. Each call runs it, and gives the outcome, how many parts
+ * Postgres has, and whether the handler has stopped waiting for something.
+ */
+function backend(rest: Rest, timeoutMs: number) {
+  let leftRunning = false;
   const handler = createMutatorHandler({
     schema: {},
     mutators: {
-      async it(tx) {
+      async it(tx, client: string) {
         const add = () => sql(tx, "INSERT INTO part VALUES ($1)", [client]);
         await add();
         await rest(add);
@@ -45,15 +48,21 @@ async function effect(rest: Rest, timeoutMs = 20_000) {
     pool,
     secret: "s",
     timeoutMs,
-    onError() {},
+    onError: (error) => (leftRunning ||= String(error).includes("still running")),
   });
-  const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
-  const body = JSON.stringify({ mutator: "it", client, id: 1, ticket, claims: { sub: 1 } });
-  const init = { method: "POST", headers: { authorization: "Bearer s" }, body };
-  const response = await handler(new Request("http://backend/", init));
-  const { rowCount } = await pool.query("SELECT FROM part WHERE client = $1", [client]);
-  return `${response.ok ? (await response.json()).outcome : response.status} ${rowCount}`;
+  return async () => {
+    const client = randomUUID();
+    const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
+    const body = JSON.stringify({ mutator: "it", args: client, client, id: 1, ticket, claims: { sub: 1 } });
+    const init = { method: "POST", headers: { authorization: "Bearer s" }, body };
+    leftRunning = false;
+    const response = await handler(new Request("http://backend/", init));
+    const { rowCount } = await pool.query("SELECT FROM part WHERE client = $1", [client]);
+    return `${response.ok ? (await response.json()).outcome : response.status} ${rowCount}${leftRunning ? " left" : ""}`;
+  };
 }
+
+const effect = (rest: Rest, timeoutMs = 100_000) => backend(rest, timeoutMs)();
 
 const helper: Rest = async (add) => {
   await sleep(100);
@@ -87,13 +96,24 @@ test("a helper that fails late rejects the write", async () => {
   expect(await effect(() => void sleep(100).then(() => Promise.reject(new Error("late"))))).toBe("rejected 0");
 });
 
-test("a helper that outlasts the wait rejects the write", async () => {
-  expect(await effect((add) => void never().then(add), 4000)).toBe("rejected 0");
+test("a forgotten request to a service that is down neither rejects the write nor repeats the mutator", async () => {
+  let runs = 0;
+  const statistics = () => void (runs++, fetch(`${url}/dead`).catch(() => {}));
+  expect(await effect(statistics, 8000)).toBe("done 1 left");
+  expect(runs).toBe(1);
 });
 
-test("unlike a loop that only the first mutator begins", async () => {
+test("nor does a loop that only the first mutator begins", async () => {
   let loop: Promise<void> | undefined;
-  expect(await effect(() => void (loop ??= never().then(() => {})), 4000)).toBe("done 1");
+  expect(await effect(() => void (loop ??= never().then(() => {})), 8000)).toBe("done 1 left");
+});
+
+test("once a mutator's helper has used tx too late, one that outlasts the wait rejects the write", async () => {
+  let late!: () => unknown;
+  const write = backend((add) => void never().then((late = add)), 8000);
+  await write();
+  expect(late).toThrow("an await is missing");
+  expect(await write()).toBe("rejected 0");
 });
 
 const timeout = async () => {
