@@ -5,16 +5,21 @@
 **Cause.** The handler waited only for statements that had been asked for.
 
 **Fix.** It now waits for helpers too (packages/server/src/helpers.ts). A helper is a pending promise that the app's own code made during the mutator, and on which nothing waits. The stack at a promise's making tells whose it is,
-and whether it only follows the loser of a race. The app's bare timers of up to a second are waited for as well. Helpers get half of the time that is left. If one outlasts that, the mutator runs once more,
-since it may have begun a loop that only the first caller begins. The second time, the write is rejected, and `onError` is told the fix.
+and whether it only follows the loser of a race. The app's bare timers of up to a second are waited for as well. The wait ends once `tx` has been left alone for a tenth of `timeoutMs`, which is 2 s.
+The write is then saved, and `onError` is told the fix. If a helper uses `tx` after that, the process remembers its mutator, whose helpers then get half of the time that is left, and whose write is rejected if they outlast it.
 
 **What lost.** Waiting for live timers and sockets. A request on a kept-alive connection makes none, and a pool's idle timer or a race's timeout would hold up ordinary mutators for many seconds.
 
 **Test.** packages/server/test/helpers.test.ts.
 
-**Cost.** A stack trace for each promise that a mutator's own code makes. Work that was begun and forgotten on purpose now delays the commit, and rejects the write if it takes over 10 s, unless it is begun from a timer after `unref`.
+**Cost.** A stack trace for each promise that a mutator's own code makes. Work that was begun and forgotten on purpose now delays the commit by up to 2 s, with the write's locks and connection held, unless it is begun from a timer after `unref`.
 In a bundled backend, a library's code counts as the app's.
 
-**What is left, and why it stays open.** A mutator may hand a plain callback to an emitter, or to a timer that is far off. One such callback will use `tx`, and another will only log or abort a request. Until it runs, the two mutators have made the same
+**The attack on the fix.** It ran a bundled backend on Node 20 and 24, with Drizzle, Kysely, a new pool, pino and OpenTelemetry. None of them was waited for. Tracing took about 30 µs for each `await`.
+But the first fix rejected a write whose helper outlasted 10 s in two runs. A forgotten request to a service for statistics that was down therefore held a connection for 20 s, ran the mutator twice, and lost a good write.
+That was worse than the bug, and was replaced by the wait above.
+
+**What is left, and why it stays open.** A helper that waits over 2 s and then uses `tx` cannot be told, until it does, from that request. So the first such writes of each process are saved without that part.
+A mutator may also hand a plain callback to an emitter, or to a timer that is far off. One such callback will use `tx`, and another will only log or abort a request. Until it runs, the two mutators have made the same
 calls, and it may never run. To wait for it or to reject would refuse every mutator that adds a listener or sets a timeout. Outside Node the same holds for all helpers, since nothing shows their promises. The late use of `tx` throws.
 packages/server/test/w62.known.ts shows this.

@@ -9,13 +9,6 @@ export class RetryLater extends Error {
 /** The mutator ran out of time. */
 export class TookTooLong extends RetryLater {}
 
-/** A helper that the mutator did not await has outlasted the wait for it, and may yet have used `tx`. */
-export class LeftRunning extends TypeError {
-  constructor() {
-    super("the mutator left work running: await it, or begin it with setTimeout(work).unref() if it does not use tx");
-  }
-}
-
 interface PostgresError extends Error {
   readonly code: string;
   readonly severity: string;

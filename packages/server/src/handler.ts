@@ -2,8 +2,9 @@
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
-import { LeftRunning, RetryLater, statusOf, TookTooLong } from "./failure.ts";
+import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
+import { changesSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
 export interface HandlerOptions<S extends Schema> {
@@ -17,20 +18,27 @@ export interface HandlerOptions<S extends Schema> {
   readonly isolation?: Isolation;
   /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
-  /** Hears of each failure but a mutator's own refusal. By default, `console.error`. */
+  /** Hears of each failure but a mutator's own refusal, and of work that one leaves running. By default, `console.error`. */
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
 
-type Verdict = { outcome: "done" } | { outcome: "rejected"; message: string; error: unknown };
+type Verdict = { outcome: "done"; leftRunning?: boolean } | { outcome: "rejected"; message: string; error: unknown };
 
 const defaultIsolation = "repeatable read";
 
-/** A mutator that has lost so many conflicts, or has lost them for so long, locks its tables. */
+/** A mutator that has lost so many conflicts, or more than one over so long, locks its tables. */
 const mostConflicts = 5;
 const longestConflictsMs = 2000;
 
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
+
+/** Other writers queue behind a wait for a table. It ends before Postgres, after 1 s, would end one of them for a deadlock. */
+const tableTimeoutMs = 500;
+
+const leftRunningAdvice =
+  "the write was saved while work that its mutator began was still running: " +
+  "await that work, or begin it with setTimeout(work).unref() if it does not use tx";
 
 /** A node keeps only the first 200 characters of a message, and reads only so much of an answer. */
 const longestMessage = 1000;
@@ -44,6 +52,7 @@ export function createMutatorHandler<S extends Schema>(
     throw new TypeError(`isolation must be one of: ${isolationLevels.join(", ")}`);
   }
   const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
+  const budget = new LockBudget();
 
   return async (request) => {
     if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
@@ -57,7 +66,9 @@ export function createMutatorHandler<S extends Schema>(
     let verdict: Verdict;
     let used: Session | undefined;
     try {
-      verdict = await inSession(options, (session, restart) => decide(options, call, (used = session), restart));
+      verdict = await inSession(options, (session, restart) =>
+        decide(options, call, (used = session), restart, budget),
+      );
     } catch (error) {
       report(error, write);
       const status = used?.claimed ? statusOf(error, used.connected) : 503;
@@ -65,7 +76,10 @@ export function createMutatorHandler<S extends Schema>(
       const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
       return new Response("try again", { status, headers });
     }
-    if (verdict.outcome === "done") return Response.json(verdict);
+    if (verdict.outcome === "done") {
+      if (verdict.leftRunning) report(new TypeError(leftRunningAdvice), write);
+      return Response.json({ outcome: "done" });
+    }
     if (!isRefusal(verdict.error)) report(verdict.error, write);
     return Response.json({ outcome: "rejected", message: verdict.message.slice(0, longestMessage) });
   };
@@ -117,7 +131,7 @@ interface Plan {
   /** It only finds out which tables the mutator changes or locks rows of, and is rolled back. No conflict stops it. */
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
-  readonly tables?: string | undefined;
+  readonly tables?: string;
 }
 
 /** A conflict that is left at the end goes to the node, which tries again and frees the connection meanwhile. */
@@ -126,61 +140,69 @@ async function decide<S extends Schema>(
   call: Call,
   session: Session,
   restartClock: () => void,
+  budget: LockBudget,
 ): Promise<Verdict> {
-  let plan: Plan = {};
-  let began: number | undefined;
-  let leftRunning = false;
-  for (let conflicts = 0; ;) {
+  let conflict: unknown;
+  /** Gives nothing after a conflict. */
+  async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
       const encoding = await claim(options, call, session, plan);
       if (encoding === undefined) return { outcome: "done" };
       restartClock();
-      began ??= Date.now();
-      if (plan.rehearsal) {
-        plan = { tables: await rehearse(options, call, session) };
-        continue;
-      }
-      const verdict = await attempt(options, call, session, encoding);
-      // A loop that the app begins at its first use is not begun again.
-      if (leftRunning || verdict.outcome === "done" || !(verdict.error instanceof LeftRunning)) return verdict;
-      leftRunning = true;
+      return await attempt(options, call, session, encoding);
     } catch (error) {
-      if (!isConflict(error) || "tables" in plan || plan.rehearsal) throw error;
+      if (!isConflict(error)) throw error;
       await session.query("ROLLBACK");
-      session.trouble = undefined;
-      const losesAlways = ++conflicts === mostConflicts || Date.now() - (began ?? Infinity) > longestConflictsMs;
-      if (losesAlways && (isDeadlock(error) || options.isolation === "read committed")) throw error;
-      plan = { rehearsal: losesAlways };
+      [conflict, session.trouble] = [error, undefined];
+      return undefined;
     }
   }
+
+  const began = Date.now();
+  for (let runs = 0; runs < 2 || (runs < mostConflicts && Date.now() - began < longestConflictsMs); runs++) {
+    const verdict = await run({});
+    if (verdict) return verdict;
+  }
+  if (isDeadlock(conflict) || options.isolation === "read committed" || !budget.free) throw conflict;
+
+  if ((await claim(options, call, session, { rehearsal: true })) === undefined) return { outcome: "done" };
+  restartClock();
+  const choices = await rehearse(options, call, session);
+  if (!budget.free) throw conflict;
+  return budget.spend(timeoutOf(options), async () => {
+    for (const tables of choices) {
+      const verdict = await run({ tables });
+      if (verdict) return verdict;
+    }
+    throw conflict;
+  });
 }
 
-const touchedTables = `SELECT string_agg(DISTINCT 'ONLY ' || relation::regclass::text, ', ') AS tables
-  FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class c ON c.oid = relation
-  WHERE pid = pg_backend_pid() AND mode IN ('RowShareLock', 'RowExclusiveLock') AND relkind = 'r' AND relpersistence <> 't'
-    AND relnamespace NOT IN ('levada'::regnamespace, 'pg_catalog'::regnamespace)
-    AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(relation, 'UPDATE, DELETE, TRUNCATE')`;
-
-/** Returns the list of tables to lock. A failure at this weaker isolation says nothing of the write. */
+/** Returns the lists of tables to try with. A failure at this weaker isolation says nothing of the write. */
 async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+  const before = await changesSoFar(session);
   await runMutator(options, call, session).catch(() => {});
   if (session.trouble) throw session.trouble;
-  const found = session.lastError ? undefined : await session.query(touchedTables);
+  const choices = session.lastError ? [] : await tablesTouched(session, before);
   await session.query("ROLLBACK");
-  return (found?.rows[0]?.tables ?? undefined) as string | undefined;
+  return choices;
 }
 
 async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
   const tx = new PostgresTransaction(options.schema, session, call.claims, options.isolation ?? defaultIsolation);
-  return tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never), timeoutOf(options));
+  const start = () => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never);
+  const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options));
+  return { result, leftRunning: tx.leftRunning };
 }
 
 /** Begins the transaction, and returns the database's encoding. Returns nothing, and ends it, if the write is not the next. */
 async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
   const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
-  const locks = plan.tables ? `; SET LOCAL lock_timeout = ${lockTimeout}; LOCK ${plan.tables} IN EXCLUSIVE MODE` : "";
+  const locks = plan.tables
+    ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
+    : "";
   session.claimed = false;
   // Postgres keeps the time too, in case this process freezes.
   await session.query(
@@ -214,7 +236,7 @@ async function attempt<S extends Schema>(
   encoding: string,
 ): Promise<Verdict> {
   try {
-    const result = await runMutator(options, call, session);
+    const { result, leftRunning } = await runMutator(options, call, session);
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
@@ -223,7 +245,7 @@ async function attempt<S extends Schema>(
       await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, text]);
     }
     await session.query("COMMIT");
-    return { outcome: "done" };
+    return { outcome: "done", leftRunning };
   } catch (error) {
     if (session.trouble) throw session.trouble;
     if (error instanceof RetryLater || isTimeout(error)) throw error;

@@ -2,7 +2,6 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
-import { LeftRunning } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
@@ -42,6 +41,9 @@ const undoneByAnother =
 /** How values are printed for the nodes, and so for clients. */
 const nodeStyles = ["ISO", "postgres", "UTC"];
 
+/** The mutators of which a helper has used `tx` after the wait for it had ended. */
+const careless = new WeakSet<object>();
+
 const ignore = () => {};
 const noResult: QueryResult = { command: "", rowCount: null, rows: [] };
 
@@ -54,6 +56,8 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly location = "server";
   readonly claims: Claims;
   readonly isolation: Isolation;
+  /** Some work that the mutator did not await has outlasted the wait for it. */
+  leftRunning = false;
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #savepoints = new Savepoints();
@@ -64,7 +68,10 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #open = new Set<object>();
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
+  #mutator: object | undefined;
   #finished = false;
+  /** When the mutator or its latest operation ended. */
+  #quietSince = 0;
   #queue: Promise<unknown> = Promise.resolve();
   /** Why the write must fail, even if its mutator goes on and returns. */
   #doom: TypeError | undefined;
@@ -186,6 +193,7 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** Runs operations one at a time, in the order in which they were asked for. */
   #start<T>(work: (origin: Origin) => Promise<T>): Promise<T> {
+    if (this.leftRunning) careless.add(this.#mutator!);
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
@@ -196,31 +204,43 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#running.add(result);
     this.#queue = result
       .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
-      .then(() => this.#running.delete(result))
+      .then(() => (this.#running.delete(result), (this.#quietSince = now())))
       .then(() => this.#trace.resume(origin.after, settle));
     this.#trace.inner = false;
     return operation;
   }
 
   /**
-   * Runs a mutator, and then waits for any operations and helpers that it did not wait for. Helpers get half of the time
-   * that is left. Returns the result for `levada.report`, if any.
+   * Runs a mutator, and then waits for any operations and helpers that it did not wait for. Returns the result for
+   * `levada.report`, if any.
+   *
+   * Work that leaves `tx` alone for a tenth of the timeout is taken to be forgotten on purpose, as a call to a service for
+   * statistics is. The write must not fail, or keep its locks for long, because such a service is down. Once that has
+   * proved wrong for a mutator, its helpers get half of the time that is left, and its write is saved only if they end.
    */
-  run(mutator: () => unknown, timeoutMs: number): Promise<string | undefined> {
-    return this.#trace.run(() => this.#run(mutator, now() + timeoutMs));
+  run(mutator: object, start: () => unknown, timeoutMs: number): Promise<string | undefined> {
+    this.#mutator = mutator;
+    return this.#trace.run(() => this.#run(start, timeoutMs));
   }
 
-  async #run(mutator: () => unknown, end: number): Promise<string | undefined> {
+  async #run(start: () => unknown, timeoutMs: number): Promise<string | undefined> {
+    const end = now() + timeoutMs;
     try {
       const helpers = (this.#trace.helpers = new Helpers());
-      const value = await mutator();
-      for (const deadline = (now() + end) / 2; ; await pause()) {
+      const value = await start();
+      for (this.#quietSince = now(); ; await pause()) {
         do {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
         } while (this.#running.size > 0);
         if (this.#trace.unhandled.size > 0 || this.#doom || this.#open.size > 0 || !helpers.busy) break;
-        if (now() > deadline) throw new LeftRunning();
+        const quiet = now() - this.#quietSince;
+        if (careless.has(this.#mutator!)) {
+          if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");
+        } else if (quiet > Math.min(timeoutMs / 10, end - now())) {
+          this.leftRunning = true;
+          break;
+        }
       }
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;

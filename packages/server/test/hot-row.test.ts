@@ -1,5 +1,6 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { sql } from "../src/index.ts";
+import { LockBudget } from "../src/tables.ts";
 import { startBackend } from "./backend.ts";
 
 test("a slow mutator is saved although others keep changing its row", async () => {
@@ -37,4 +38,49 @@ test("and it loses none of their changes", async () => {
   };
   await Promise.all([others(), node()]);
   expect((await pool.query("SELECT n FROM hot")).rows).toEqual([{ n: bumps + 1 }]);
+});
+
+/** Gives the tables that each run of a mutator has had locked. Another changes its row in each run that lets it. */
+async function locksOfRuns(statements: string) {
+  const runs: string[] = [];
+  const { pool, post } = await startBackend(
+    `CREATE TABLE hot (id int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0);
+     CREATE TABLE maker (id int PRIMARY KEY); INSERT INTO maker VALUES (1); CREATE TABLE log (maker int REFERENCES maker)`,
+    async (tx) => {
+      const locks = await sql<{ name: string }>(
+        tx,
+        `SELECT relation::regclass::text AS name FROM pg_locks
+         WHERE pid = pg_backend_pid() AND mode = 'ExclusiveLock' AND locktype = 'relation' ORDER BY 1`,
+      );
+      runs.push(locks.map(({ name }) => name).join());
+      if (!locks.some(({ name }) => name === "hot")) await pool.query("UPDATE hot SET n = n + 1");
+      await sql(tx, statements);
+    },
+  );
+  // On a busy machine, the wait for the locks may time out.
+  while ((await post()) !== "done");
+  return new Set(runs.filter(Boolean));
+}
+
+test("it locks no table in which it only inserts, nor one that a foreign key refers to", async () => {
+  expect(await locksOfRuns("INSERT INTO log VALUES (1); UPDATE hot SET n = 0")).toEqual(new Set(["hot"]));
+});
+
+test("unless a row that it only locks is the hot one", async () => {
+  const locks = await locksOfRuns("UPDATE maker SET id = 1; SELECT FROM hot FOR UPDATE");
+  expect(locks).toEqual(new Set(["maker", "hot,maker"]));
+});
+
+test("tables are locked for one mutator at a time, and for a tenth of the time at most", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const budget = new LockBudget();
+  await budget.spend(20_000, async () => {
+    vi.advanceTimersByTime(300);
+    expect(budget.free).toBe(false);
+  });
+  vi.advanceTimersByTime(2699);
+  expect(budget.free).toBe(false);
+  vi.advanceTimersByTime(1);
+  expect(budget.free).toBe(true);
 });
