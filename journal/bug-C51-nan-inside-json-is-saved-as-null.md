@@ -13,3 +13,5 @@ since `return Promise.all([tx.update(…), …])` is an ordinary mutator. In Go,
 **Test.** `packages/client/test/not-json.test.ts`.
 
 **Cost.** An app that saved such a value now gets an exception, and a mutator that returns one is rejected.
+
+An attack passed dates, URLs, instances of classes, fields that are `undefined` and Vue's proxies as arguments. None of them throws.

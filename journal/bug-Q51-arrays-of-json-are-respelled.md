@@ -15,7 +15,8 @@ A write that only respelled an element, or reordered the keys of a `json` elemen
 
 **Tests.** `packages/client/test/json-arrays.test.ts`, "a change of an array of JSON" in `packages/server/test/round-trip.test.ts`, and `TestACopyKeepsItsArraysAndAChangeKeepsTheOtherElements`.
 
-An attack added `TestTheRefusalOfAnUnclearArrayTellsNothingOfAHiddenOne`, which passed as the code was.
+**What an attack found.** We copied and changed 60,000 random arrays, also by way of the proxies of Vue, Svelte and Solid. An unchanged `jsonb[]` lost its bounds if an element was a list or an object, since Postgres prints those with spaces
+and the texts were compared. Now what the app reads is compared. `TestTheRefusalOfAnUnclearArrayTellsNothingOfAHiddenOne` is new, and passed as the code was.
 
 **Cost.** A new literal, so nodes must be upgraded before clients. With Q50, C51 and Q41, the bundle grew by 1.3 KB gzipped.
 

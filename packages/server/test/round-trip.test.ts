@@ -41,6 +41,7 @@ const arrayChanges: Record<string, [string, string, (list: any[]) => unknown[], 
   lists: ["grid", '{"[1, 2]"}', (list) => [...list, [3, 4]], '{"[1, 2]","[3, 4]"}'],
   keys: ["raws", String.raw`{"{\"a\":1,\"b\":2}"}`, () => [{ b: 2, a: 1 }], String.raw`{"{\"b\":2,\"a\":1}"}`],
   spaces: ["raws", '{"[1,  2]"," null"}', (list) => [0, ...list], '{0,"[1,  2]"," null"}'],
+  unchanged: ["grid", '[0:1]={"[1, 2]",3}', (list) => [...list], '[0:1]={"[1, 2]",3}'],
   empty: ["grid", '[0:0]={"null"}', () => [], "{}"],
 };
 

@@ -109,7 +109,8 @@ export function jsonArrayLiteral(type: ColumnType, list: readonly unknown[], sto
     values = values.flatMap((inner) => Array.from(inner as unknown[]));
   }
   const texts = elementTexts(type, values, stored.texts);
-  const same = JSON.stringify([lengths.length, texts]) === JSON.stringify([stored.lower.length, stored.texts]);
+  // The texts themselves may differ, since Postgres prints a jsonb with spaces.
+  const same = lengths.length === stored.lower.length && `${texts.map(reading)}` === `${stored.texts.map(reading)}`;
   let next = 0;
   const nest = (depth: number): Json =>
     depth < lengths.length
