@@ -37,7 +37,7 @@ func (s *Server) Drain(ctx context.Context) {
 		span = min(span, time.Until(deadline)/2) // the last to be asked may yet have to wait in a line
 		defer time.AfterFunc(time.Until(deadline)*9/10, stopAsking).Stop()
 	}
-	if s.cfg.HasPeers != nil && s.cfg.HasPeers() {
+	if s.awaitPeer(asking) {
 		go s.evacuate(asking, span)
 		s.awaitDepartures(asking, time.Now().Add(span))
 		stopAsking()
@@ -47,6 +47,23 @@ func (s *Server) Drain(ctx context.Context) {
 	for s.sessions.size() > 0 && pause(ctx, 10*time.Millisecond) {
 	}
 }
+
+// awaitPeer reports whether another node could take this one's clients. One that has only just become ready may not have
+// been heard of yet, and that is the very moment at which an orchestrator stops the next node.
+func (s *Server) awaitPeer(ctx context.Context) bool {
+	if s.cfg.Alone || s.cfg.HasPeers == nil {
+		return false
+	}
+	for began := time.Now(); !s.cfg.HasPeers(); {
+		if s.sessions.size() == 0 || time.Since(began) > firstReportTime || !pause(ctx, 10*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// firstReportTime is how soon a node that is ready has told the others of itself.
+const firstReportTime = 2 * time.Second
 
 // awaitDepartures returns when every client has left, or the rest seem unable to: since all were asked, none has left for a
 // while in which no other node would have kept it waiting.

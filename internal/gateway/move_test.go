@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,25 @@ import (
 )
 
 func withPeers(cfg *Config) { cfg.HasPeers = func() bool { return true } }
+
+func TestADrainWaitsToHearOfANodeThatHasJustStarted(t *testing.T) {
+	var heard atomic.Bool
+	simulated(t, func(t *testing.T, r *rig) {
+		p, _ := r.connect(helloOf(1))
+		time.AfterFunc(time.Second, func() { heard.Store(true) })
+		drained := make(chan struct{})
+		go func() {
+			r.Drain(context.Background())
+			close(drained)
+		}()
+		expect[*protocol.Move](p)
+		p.Close()
+		receive(t, drained)
+		if n := r.Stats()["closed_draining"]; n != 0 {
+			t.Errorf("%d sockets were closed", n)
+		}
+	}, func(cfg *Config) { cfg.HasPeers = heard.Load })
+}
 
 func TestADrainingNodeServesItsClientsUntilTheyHaveMoved(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {

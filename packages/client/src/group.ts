@@ -96,7 +96,9 @@ export class Group {
     globalThis.addEventListener?.("online", this.#retryNow);
     this.#logouts = logoutChannel(config.name);
     this.#logouts?.addEventListener("message", () => void this.close(loggedOut));
-    this.loaded = this.#open().then(() => this.#trade().catch(throwLater));
+    this.loaded = this.#open()
+      .then(() => this.#trade().catch(throwLater))
+      .then(() => this.screen.whenIdle(() => {})); // stored mutators are shown only once they have run again
     this.#loop = this.loaded.then(() => this.#work());
   }
 
