@@ -20,7 +20,7 @@ INSERT INTO entry SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 const bookEntriesSince = `{"from": "entry", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "amount"]}`
 
 // A node is drained while the other is still loading earlier arrivals, as in a rolling restart. That line is through
-// well within the 25 s that a drain may take, so nobody need be disconnected.
+// well within the time that a drain may take, so nobody need be disconnected.
 func TestADrainOutwaitsAnotherNodesLine(t *testing.T) {
 	needsIdleCores(t)
 	for _, line := range []time.Duration{2 * time.Second, 13 * time.Second} {

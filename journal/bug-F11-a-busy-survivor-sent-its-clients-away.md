@@ -6,6 +6,7 @@
 
 **Fix.** A node that is behind only because it is busy takes no new clients, but keeps its own for 10 s (`busyPatience` in internal/balance). The fix is older than this entry.
 In one more run of the first case, no node asked its clients to move. Recovery still took 47 s there, on eight busy cores where the run wants ten idle ones.
+After the fixes of F2 and F10, on the same cores, none did either, and recovery took 24 s. The survivors had been 85% busy before they got half as many clients again, and their own clients' commits took 1.3 s at p99.
 
 **Test.** `TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp` fails without the fix. The run showed the bug only by chance, and so is no test.
 

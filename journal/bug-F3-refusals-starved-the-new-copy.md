@@ -4,11 +4,12 @@
 
 **Cause.** A client could wait at a node for only 5 s. It was then refused, after its handshake and its hello, and came back every 3 s.
 
-**Fix.** A returning client waits at its node while no node has a copy (`NoneReady` in internal/gateway). The fix is older than this entry. The run that first showed the bug now had 187 and 5,301 refusals,
+**Fix.** A returning client waits at its node while no node has a copy (`Outage` in internal/gateway). The fix is older than this entry. The run that first showed the bug now had 187 and 5,301 refusals,
 where it had over 22,000, and the copy took 1.5 times as long as with no clients.
 
 **Test.** `TestAReturningClientWaitsWhileNoNodeHasACopy` fails without the fix. The run itself depends on the machine, and so is no test.
 
-**What is left.** The first node with a copy still takes the whole crowd while it gives the others their checkpoints. In those two runs, on a busy machine, recovery took 23 and 54 s. That belongs to F2 and K1.
+**What was left.** The first node with a copy still took the whole crowd, and recovery took 23 and 54 s. With [K1](bug-K1-a-failover-fed-on-itself.md) mended, the same run took 18.5 s. No client was refused,
+and the copy took 7.3 s, against 6.7 with no clients.
 
 **Cost.** A waiting client keeps a socket and its hello in the node's memory.

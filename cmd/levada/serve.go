@@ -103,7 +103,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: with --log, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")
-	flags.DurationVar(&f.drain, "drain", 25*time.Second, "the longest that draining may take")
+	flags.DurationVar(&f.drain, "drain", time.Minute, "the longest that draining may take")
 }
 
 func (f *nodeFlags) listenTLS() (*tls.Config, error) {

@@ -35,7 +35,7 @@ services:
       interval: 5s
       start_period: 10m # for the first copy
     restart: unless-stopped
-    stop_grace_period: 35s # longer than --drain
+    stop_grace_period: 70s # longer than --drain
     ulimits:
       nofile: 65536
 

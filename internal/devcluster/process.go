@@ -30,7 +30,7 @@ const (
 
 const (
 	interruptPatience = 10 * time.Second
-	drainPatience     = time.Minute
+	drainPatience     = 70 * time.Second
 	pollGap           = 25 * time.Millisecond
 	tailLines         = 30
 )

@@ -65,15 +65,22 @@ func (s *Server) awaitPeer(ctx context.Context) bool {
 // firstReportTime is how soon a node that is ready has told the others of itself.
 const firstReportTime = 2 * time.Second
 
-// awaitDepartures returns when every client has left, or the rest seem unable to: since all were asked, none has left for a
-// while in which no other node would have kept it waiting.
+// awaitDepartures returns when every client has left, or the rest seem unable to, because none has for a while since all
+// were asked. That while is longer if another node may be keeping them waiting.
 func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
-	left, hoped := s.sessions.size(), allAsked
-	for left > 0 && time.Since(hoped) < s.cfg.patience.move && pause(ctx, 10*time.Millisecond) {
-		before := left
-		left = s.sessions.size()
-		if now := time.Now(); now.After(hoped) && (left < before || s.cfg.PeersBusy != nil && s.cfg.PeersBusy()) {
-			hoped = now
+	left, progress, excused := s.sessions.size(), allAsked, allAsked
+	for left > 0 && pause(ctx, 10*time.Millisecond) {
+		before, now := left, time.Now()
+		switch left = s.sessions.size(); {
+		case now.Before(allAsked):
+		case left < before:
+			progress, excused = now, now
+		case now.Sub(progress) >= s.cfg.patience.moveToBusy:
+			return
+		case s.cfg.PeersBusy != nil && s.cfg.PeersBusy():
+			excused = now
+		case now.Sub(excused) >= s.cfg.patience.move:
+			return
 		}
 	}
 }

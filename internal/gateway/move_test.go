@@ -74,8 +74,8 @@ func TestADrainEndsTheSocketsOfThoseWhoDoNotMove(t *testing.T) {
 }
 
 func TestADrainOutwaitsALineElsewhere(t *testing.T) {
-	// The rest are given their 5 s once the line is gone, and nine tenths of the drain's time at most.
-	for line, want := range map[time.Duration]time.Duration{13 * time.Second: 18 * time.Second, time.Hour: 27 * time.Second} {
+	// A client that cannot move is given its 5 s once the line is gone, and 25 s at most.
+	for line, want := range map[time.Duration]time.Duration{13 * time.Second: 18 * time.Second, time.Hour: 25 * time.Second} {
 		simulated(t, func(t *testing.T, r *rig) {
 			lineEnds := time.Now().Add(line)
 			r.cfg.PeersBusy = func() bool { return time.Now().Before(lineEnds) }
@@ -90,6 +90,27 @@ func TestADrainOutwaitsALineElsewhere(t *testing.T) {
 			}
 		}, withPeers)
 	}
+}
+
+func TestADrainGoesOnWhileClientsLeaveUntilItsTimeIsNearlyUp(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		peers, _ := r.connectMany(20)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var draining sync.WaitGroup
+		defer draining.Wait()
+		draining.Go(func() { r.Drain(ctx) })
+		for _, p := range peers[:13] {
+			time.Sleep(4 * time.Second)
+			p.Close()
+		}
+		if early := r.Stats()["closed_draining"]; early > 0 {
+			t.Errorf("%d were disconnected within 52 s", early)
+		}
+		if time.Sleep(3 * time.Second); r.Stats()["closed_draining"] != 7 {
+			t.Errorf("after 55 s: %v", r.Stats())
+		}
+	}, withPeers)
 }
 
 // dialSpare returns how the node answers the upgrade of a spare socket.
