@@ -20,14 +20,13 @@ INSERT INTO paper SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 
 const archivedPagesSince = `{"from": "paper", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "pages"]}`
 
-// The line is kept long until some of it is sent on, however quick the machine is. These clients know no other node, so
+// The line is made ever longer until some of it is sent on, however quick the machine is. These clients know no other node, so
 // they come back, and must be served all the same.
 func TestANodeSendsAPartOfItsLineToAnIdleNode(t *testing.T) {
-	const line = 600
 	w := start(t, pageArchive, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {
 		p.Env = append(p.Env, "GOMAXPROCS=1")
 	}})
-	busy, arrived := w.Nodes[0], 0
+	busy, arrived, line := w.Nodes[0], 0, 300
 	var waiting []*user
 	allServed := func() bool {
 		waiting = slices.DeleteFunc(waiting, func(u *user) bool {
@@ -40,6 +39,7 @@ func TestANodeSendsAPartOfItsLineToAnIdleNode(t *testing.T) {
 		return len(waiting) == 0
 	}
 	w.until("some are sent on", func() bool {
+		line += 2
 		for allServed(); len(waiting) < line; arrived++ {
 			u := w.connect(arrived+1, client.Options{Addrs: []string{busy.Addr}})
 			u.open(archivedPagesSince, client.Values{"since": arrived})
