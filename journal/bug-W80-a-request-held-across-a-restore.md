@@ -10,3 +10,5 @@ the new history, even if its client was told that the write is rejected.
 **Test.** `TestAMutatorThatWasHeldAcrossARestartClaimsNothing`.
 
 **Cost.** The ticket's form has changed. An older `levada.claim` fails on it, so while an older node's functions are installed, a newer node's mutators wait.
+
+**The attack on the fix.** The test also passed without the check in `levada.claim`, since the node sends the write again either way. It now also claims with the held ticket.

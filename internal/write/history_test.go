@@ -2,6 +2,7 @@ package write
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -87,9 +88,11 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	var history atomic.Uint64
 	history.Store(now - 1)
 	var requests atomic.Int64
-	w := f.backendOf(Config{History: history.Load}, 0, func(http.ResponseWriter, mutatorRequest) bool {
+	var held atomic.Value
+	w := f.backendOf(Config{History: history.Load}, 0, func(_ http.ResponseWriter, r mutatorRequest) bool {
 		history.Store(now) // the node follows while the backend holds the request
 		requests.Add(1)
+		held.CompareAndSwap(nil, r.Ticket)
 		return false
 	})
 	f.settle(w, "c", time.Now(), &protocol.Write{ID: 1, Mutator: "sql"})
@@ -97,4 +100,6 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	if requests.Load() < 2 {
 		t.Error("the write was saved by a request from another history")
 	}
+	f.exec("DELETE FROM levada.ledger") // as a restore would
+	f.want(fmt.Sprintf("SELECT levada.claim('%s')", held.Load()), "false")
 }
