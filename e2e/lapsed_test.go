@@ -169,3 +169,68 @@ func TestADefaultThatIsComputedForARuleLeavesNoTrace(t *testing.T) {
 		t.Errorf("the first invoice has the number %s", number)
 	}
 }
+
+const inTeamOfRow = `{"exists": {"from": "member", "on": {"team": "team"}, "where": ["person", "=", {"auth": "sub"}]}}`
+
+// Members may add members. While the advisory lock 1 is taken, an insert of a post with the id 0 waits.
+var selfServedTeams = app{`
+	CREATE TABLE member (id int PRIMARY KEY, team int, person int); INSERT INTO member VALUES (1, 1, 1), (2, 2, 1);
+	CREATE TABLE post (id int PRIMARY KEY, team int DEFAULT 1);
+	CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS
+		$$ BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END $$;
+	CREATE TRIGGER gate AFTER INSERT ON post FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate()`,
+	`{"tables": {"member": {}, "post": {}}, "rules": {
+		"member": {` + allColumns + `, "write": ` + inTeamOfRow + `}, "post": {` + allColumns + `, "write": ` + inTeamOfRow + `}}}`,
+}
+
+func TestAWriteCannotOutliveItsRightByGrantingItAgain(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, regrant := range []client.Op{
+		client.Insert("member", client.Values{"id": 3, "team": 1, "person": 1}),
+		client.Update("member", client.Values{"id": 3, "person": 1}),
+	} {
+		var write *client.Write
+		var revoked bool
+		w.atGate("1", func() { write = u.write(regrant, client.Insert("post", client.Values{"id": 0, "team": 1})) }, func() {
+			w.exec("DELETE FROM member WHERE id IN (SELECT id FROM member WHERE id = 1 FOR UPDATE SKIP LOCKED)")
+			revoked = w.value("SELECT count(*) FROM member WHERE id = 1") == "0"
+		})
+		if err := write.Wait(w.ctx()); revoked == (err == nil) {
+			t.Fatalf("%+v gave %v, and the revocation committed before it: %v", regrant, err, revoked)
+		}
+		w.exec("LOCK member, post; DELETE FROM post; UPDATE member SET person = 2 WHERE id = 3")
+	}
+}
+
+// A write that leaves a team runs again with locks. The rule of its post can be tested only while the post is inserted.
+func TestARevocationStopsASecondRunWhoseRuleReadsADefault(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	revoker := pgtest.Connect(w, w.Upstream)
+	_, err := revoker.Exec(w.ctx(), "BEGIN; DELETE FROM member WHERE id = 1")
+	w.must(err)
+	write := u.write(client.Delete("member", client.Values{"id": 2}), client.Insert("post", client.Values{"id": 1}))
+	w.until("the write waits", func() bool {
+		return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND datname = current_database()") == "1"
+	})
+	_, err = revoker.Exec(w.ctx(), "COMMIT")
+	w.must(err)
+	if err := write.Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+		t.Errorf("after the revocation had committed, the write gave %v", err)
+	}
+}
+
+// A statement cannot lock a row that its own trigger has changed.
+func TestATriggerMayChangeTheRowThatGrantsItsInsertInAWriteThatLeavesATeam(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	w.exec(`CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS
+		$$ BEGIN UPDATE member SET person = person WHERE team = NEW.team; RETURN NEW; END $$;
+		CREATE TRIGGER touch BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION touch()`)
+	w.connect(1, client.Options{}).save(
+		client.Delete("member", client.Values{"id": 2}), client.Insert("post", client.Values{"id": 1}),
+		client.Upsert("post", client.Values{"id": 2, "team": 1}), client.Upsert("member", client.Values{"id": 1, "team": 1, "person": 1}))
+}

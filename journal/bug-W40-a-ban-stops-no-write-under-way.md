@@ -21,8 +21,13 @@ The deferred triggers of such a write now count as one statement, which may take
 **What was not done.** A revocation by the app can still commit in the microseconds between the last snapshot and the write's commit record. The result is that of the write coming first. Closing that
 needs a lock which the revocation waits for. `FOR SHARE` on a busy board lets overlapping writes put off its update for ever, and a lock on the table of bans stops all writes behind any open transaction or vacuum there.
 
-**The attack on the fix.** Cascades, rules that read their own table, partitions, and leaving a team were all saved. A write of 8,000 rows held the advisory lock for about 20 ms. Two things broke:
+**The attack on the fix.** Cascades, rules that read their own table, partitions, and leaving a team were all saved. A write of 8,000 rows held the advisory lock for about 20 ms. Four things broke:
 
+- **A write passed the last judgement by its own rows.** A member added a second membership for itself, the first was deleted while the write went on, and the write was saved. Before W40's fix, that deletion had waited.
+  A write that inserts into a table which its rules so far look up, or changes a column that rules look up there, is now firm from the start. It holds the rows that grant it for longer, shared ones too.
+  A trigger that gives the user anew the very right that its write relies on is not noticed.
+- **A firm write passed by a row that was gone.** Its rule read a default, and so was tested only in `RETURNING`. The lock waited for the revocation and found nothing, and the test without a lock then used the statement's old snapshot.
+  Such a write now runs once more, with a new snapshot. Only that run accepts a row which it cannot lock, as it must if its own `BEFORE` trigger changes that row, to number issues for example.
 - All notes went to one setting, which each note copied. Deleting 200 rows of 32 KB, whose rule read that text, took 6.6 s, and 700 did not end. The notes now fill pages, and 700 take 0.7 s.
 - `SET CONSTRAINTS ALL IMMEDIATE` also checks each statement inside a deferred trigger at once, so a trigger that inserted a child before its parent rejected a good write. If the early run fails for a constraint or a `RAISE`, it is now undone
   and left to the commit. Such a write's deferred triggers run twice, the second time after the last judgement, so a ban that commits during them does not stop it.

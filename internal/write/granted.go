@@ -15,11 +15,13 @@ import (
 //
 // That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
 // again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
+// A write that may give itself anew what it relies on is firm from the start, since it would pass by its own rows.
 
 // manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type manner struct {
 	patient  bool // it has failed before
 	firm     bool // a rule did not hold to its end
+	lenient  bool // a firm attempt could not lock a row that grants a new one, so perhaps its own trigger changes that
 	defaults bool // an operation failed before its rule could be tested; see defaults.go
 }
 
@@ -53,13 +55,20 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 		b.relyOn(rule, s, func() { b.cond(rule, s) })
 	default:
 		b.lockingCond(rule, s)
-		if b.checking { // a row was taken away meanwhile, but another may have come in its place
+		// If the lock finds no row where the snapshot shows one, another transaction has just changed it, or this statement.
+		otherwise := ""
+		if b.checking { // another row may have come in its place
+			otherwise = verdictRaced
+		} else if !b.grants.lenient && (rule == b.fresh || needs(rule, b.regenerates)) { // the check may have locked none
+			otherwise = verdictLapsed
+		}
+		if otherwise == "" {
+			b.add(" OR ")
+		} else {
 			b.add(" THEN ")
 			then()
 			b.add(" WHEN ")
-			then = func() { b.add("'", verdictRaced, "'") }
-		} else { // a lock passes over a row that the same statement has changed
-			b.add(" OR ")
+			then = func() { b.add("'", otherwise, "'") }
 		}
 		b.cond(rule, s)
 	}
@@ -177,9 +186,27 @@ func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
 
 // revokes reports whether an operation may make another write's rule fail, in a way that no lock of that write's prevents.
 func (p *policy) revokes(o *operation) bool {
-	return p.lookups.Absent[o.table.ID] || slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
+	return p.lookups.Absent[o.table.ID] || p.changesLookup(o)
+}
+
+// regrants reports whether an operation may make a row that meets an exists on which the write has relied so far.
+func (p *policy) regrants(o *operation) bool {
+	return (o.verb == insert || o.verb == upsert || p.changesLookup(o)) &&
+		slices.ContainsFunc(o.relies.relied, func(r reliance) bool { return seeks(r.rule, o.table) })
+}
+
+func (p *policy) changesLookup(o *operation) bool {
+	return slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
 		return slices.Contains(o.changed, column) || o.regenerates(column)
 	})
+}
+
+// seeks is reads, without what is under a not exists.
+func seeks(c *query.Cond, t *row.Table) bool {
+	if c.Op == query.Exists {
+		return c.Query.Table == t || seeks(c.Query.Where, t)
+	}
+	return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return seeks(part, t) })
 }
 
 // lockingSubquery adds a SELECT that locks the rows which meet a subquery. Postgres cannot turn a subquery that locks into

@@ -104,6 +104,10 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 			statements = append(statements, o.enter())
 		}
 		statements, last = o.appendStatements(statements), o
+		if !t.firm && p.regrants(o) {
+			t.firm = true
+			return p.compile(t, write, claims)
+		}
 	}
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))
