@@ -211,3 +211,32 @@ This was the first pass with the new runs, which have the seeds from 270615. It 
 
 Five runs went at once, at a load of up to 76. **In the run of `late-detach`, seed 270729, a process also ended by itself, and we do not know which.** `all.mjs` had removed the record, as of any plant that is caught.
 It now fails such a run, and keeps its record. Four more runs of that seed and plant, one without the plant, and one at 270733 had no crash.
+
+## Seed 270805 at `6bcf37b`, with P41 mended by hand: 20 runs of 22 held
+
+P41 was still open, and would have hidden anything else in six runs. So **the built client had one line changed,** to make `loaded` wait for the screen. Three runs went at once on six cores, at a load of 35 to 55.
+
+| seed | states | faults | outcome | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|
+| 270805 | 249,633 | 6 | held | |
+| 270806 | 98,775 | 11 | held | |
+| 270807 | 41,308 | 12 | **`within-a-second`**, with 2,126 ms | 318 |
+| 270808 | 83,470 | 18 | held | |
+| 270809 | 59,295 | 18 | **`within-a-second`**, with 1,590 ms | 69 |
+| 270810 to 270814 | 214,855 | 79 | held | |
+| 270815, 270816 | 50,980 | 4 | held | |
+| 270817 to 270826 | 48,156 | 99 | held | |
+
+The clients of 270807 were starved. **Those of 270809 were not, by our own rule of 100 ms.** In both, the nodes were in time: no patch came over 650 and 304 ms after the commit of its version.
+The rest passed on the devices, and mostly on those with the check's imitation of IndexedDB, which needs a turn of a busy event loop for each request. So the check's own storage is the likely cause, but we did not prove it.
+
+To look for the crash of seed 270729, `shapes` then ran 21 times for 15 s, seven at once, with the seeds 270901 to 270907, 270911 to 270917 and 270921 to 270927. All held. **That crash is still unexplained.**
+
+## Four runs at `ccd48ae2`, after the fixes of P40 and P41
+
+| seed | run | states | faults | outcome | `harness_loop_p99_ms` |
+|--:|---|--:|--:|---|--:|
+| 271005 | `--reloads --overlap 2` | 34,514 | 6 | **`within-a-second`**, with starved clients; P41's five verdicts held | 213 |
+| 271006 | `strand-node-and-restart-others` | 12,839 | 1 | held, and nobody was disconnected | 63 |
+| 271007 | `tabs` | 1,307 | 32 | held | 41 |
+| 271008 | `writes` | 2,671 | 6 | held | 16 |
