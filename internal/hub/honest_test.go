@@ -219,18 +219,25 @@ func TestTheAdviceInRefusalsOfManyQueriesIsTrue(t *testing.T) {
 	for words, c := range map[string]struct {
 		text      string
 		userBytes int
+		rowsLater bool // they come when the queries are ready, and no audit is made while the socket is busy
 	}{
-		"apart from their rows":   {`{"from": "notice", "where": ["id", "in", ` + numbers(2000) + `]}`, 64 << 20},
-		"that have no answer yet": {firstNotices, 1 << 20},
+		"apart from their rows": {`{"from": "notice", "where": ["id", "in", ` + numbers(2000) + `]}`, 64 << 20, false},
+		"together need over":    {firstNotices, 1 << 20, false},
+		"take over four times":  {firstNotices, 1 << 20, true},
 	} {
 		refusals := func(queries, userBytes int) string {
 			n := newNode(t, func(config *Config) { config.Limits.UserBytes, config.Limits.NodeBytes = userBytes, 32<<20 })
-			n.notices(1000)
+			if !c.rowsLater {
+				n.notices(1000)
+			}
 			d := n.connect(1)
 			d.busy = true
 			for i := range queries {
 				d.open(c.text, -1-i)
 				n.wait(0)
+			}
+			if c.rowsLater {
+				n.notices(1000)
 			}
 			return fmt.Sprint(n.Refusals())
 		}
