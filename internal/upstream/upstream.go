@@ -136,17 +136,32 @@ const (
 	copyLock
 )
 
+// splitsPassword reports whether a part of a URL's password seems to have been taken for something that errors show, such as the
+// host or the database's name. The result of parsing the URL is nil if that failed.
+func splitsPassword(url string, parsed *pgxpool.Config) bool {
+	before, after, found := strings.Cut(url, "@")
+	if !found || !strings.Contains(before, "://") {
+		return false
+	}
+	slashFirst := strings.Count(before, "/") > 2
+	if parsed == nil {
+		return slashFirst || strings.Contains(after, "@")
+	}
+	host, database := parsed.ConnConfig.Host, parsed.ConnConfig.Database
+	_, rest, inName := strings.Cut(database, "@")
+	return inName && (slashFirst && !strings.Contains(before, "?") || strings.Contains(rest, "/")) ||
+		strings.Index(host, "@") > 0 && !strings.HasPrefix(host, "/")
+}
+
 // New checks its arguments and does not connect. Of several hosts in the URL, the primary is used.
 func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	pool, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
-	if err != nil {
+	if splitsPassword(url, pool) {
+		return nil, fmt.Errorf(`%w: the URL has a "/" or an "@" too many; in a password or a name, write %%2F and %%40 for them`, ErrSetup)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	config := pool.ConnConfig
-	if before, _, found := strings.Cut(url, "@"); found && strings.Count(before, "/") > 2 && !strings.Contains(before, "?") &&
-		strings.Contains(config.Database, "@") { // the rest of the password would be logged as the database's name
-		return nil, fmt.Errorf(`%w: the URL has a "/" before its "@"; in a password or a name, write %%2F for "/" and %%40 for "@"`, ErrSetup)
-	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	pghosts.SkipSilent(&config.Config)
 	config.DialFunc = watching(config.DialFunc)
