@@ -9,3 +9,6 @@ The follower then begins a new run on the same copy, after its usual back-off. B
 **Tests.** `TestAPanicUnderTheLockEndsTheRunAndNotTheProcess` and `TestARestartKeepsTheCopy`.
 
 **Cost.** All the node's clients connect again. A snapshot that the broken hub fails to release keeps its files until the process ends.
+
+**The attack on the fix.** Three real nodes ran the black-box check with 98 panics planted at the start or the end of 16 functions under the lock. No process ended, 677,000 answers were right, no write was lost or doubled, and all devices converged.
+The nodes' goroutines and heaps did not grow. When a panic keeps coming, the pause between runs doubles up to about 30 s, and the node is not ready meanwhile. It is not kept from the client whose request causes the panic, so that client can stop one node after another.

@@ -8,3 +8,5 @@ Those with the most bytes times seconds go first. Going by size alone would take
 **Test.** `TestManyAccountsCannotFillTheNodeWithUnreadPatches`.
 
 **Cost.** While the room is full, an honest client with a large patch and a slow link can be closed too, and tries again. The count is looked at every 20 ms, so it can be over by what the cores make in that time.
+
+**The attack on the fix.** That order of closing kept a crowd on slow links from ever loading, and let one user have others closed. [E40](bug-E40-a-crowd-on-slow-links-never-loaded.md) has the present order.

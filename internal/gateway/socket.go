@@ -245,6 +245,9 @@ func (s *socket) writeRest(f *frames, written int) {
 	for rest := f.bytes[written:]; len(rest) > 0 && err == nil; rest = rest[written:] {
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.outbox.patience))
 		written, err = s.conn.Write(rest[:min(len(rest), writeChunk)])
+		s.mu.Lock()
+		s.unsent.lastRead = time.Since(processStart)
+		s.mu.Unlock()
 	}
 	_ = s.conn.SetWriteDeadline(time.Time{})
 	f.release()

@@ -15,6 +15,7 @@ type unsent struct {
 	// The rest is under the socket's mu.
 	unverified, queued, writing int
 	since                       time.Duration // from processStart to when they were last all 0
+	lastRead                    time.Duration // from processStart to when the client last took some of a blocked write
 }
 
 func (u *unsent) bytes() int { return u.unverified + u.queued + u.writing }
@@ -40,32 +41,56 @@ func (u *unsent) release(count *int) {
 	}
 }
 
+// holder is a socket whose patches wait, as it was at one moment.
+type holder struct {
+	*socket
+	bytes, ofUser int64
+	held          time.Duration
+	isRead        bool // in the later half of that time
+}
+
+func (s *Server) holders() (all []holder) {
+	now := time.Since(processStart)
+	for _, c := range s.sessions.appendAll(nil) {
+		c.socket.mu.Lock()
+		if u := &c.socket.unsent; u.bytes() > 0 {
+			held := now - u.since
+			all = append(all, holder{&c.socket, int64(u.bytes()), u.ofUser.Load(), held, now-u.lastRead < held/2})
+		}
+		c.socket.mu.Unlock()
+	}
+	return all
+}
+
+// blame goes by all that the user holds, so that spreading it over many sockets does not help.
+func (h holder) blame() float64 { return float64(h.ofUser) * h.held.Seconds() }
+
 // freeUnsent keeps all the patches that wait for their sockets within Config.MostUnsent. The engine bounds only each user's.
 //
-// Holding patches back would let a few accounts that never read stop everybody's. So it closes the sockets that have held the most
-// for the longest, until a quarter of the room is free.
+// Holding patches back would let a few accounts that never read stop everybody's. So it closes the sockets of those who have held
+// the most for the longest, until a quarter of the room is free. In a crowd on slow links those are the nearest to their end, and
+// nobody would ever get there. So half of the room is kept for the oldest that are being read. A user who has over a quarter of
+// the room gets none of that half, and loses its sockets before any other user loses one that is being read.
 func (s *Server) freeUnsent() {
 	most := s.cfg.MostUnsent
 	if most == 0 || s.unsent.Load() <= most {
 		return
 	}
-	type holder struct {
-		*socket
-		bytes       int64
-		byteSeconds float64
-	}
-	var holders []holder
-	for _, c := range s.sessions.appendAll(nil) {
-		c.socket.mu.Lock()
-		if u := &c.socket.unsent; u.bytes() > 0 {
-			held := time.Since(processStart) - u.since
-			holders = append(holders, holder{&c.socket, int64(u.bytes()), float64(u.bytes()) * held.Seconds()})
+	var others []holder
+	all, kept := s.holders(), int64(0)
+	slices.SortFunc(all, func(a, b holder) int { return cmp.Compare(b.held, a.held) })
+	isGreedy := func(h holder) bool { return h.ofUser > most/4 }
+	anyGreedy := slices.ContainsFunc(all, isGreedy)
+	for _, h := range all {
+		if h.isRead && !isGreedy(h) && (anyGreedy || kept+h.bytes <= most/2) {
+			kept += h.bytes
+		} else {
+			others = append(others, h)
 		}
-		c.socket.mu.Unlock()
 	}
-	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.byteSeconds, a.byteSeconds) })
-	for over := s.unsent.Load() - most*3/4; over > 0 && len(holders) > 0; over, holders = over-holders[0].bytes, holders[1:] {
-		holders[0].close(errSlow)
-		_ = holders[0].conn.SetWriteDeadline(time.Unix(1, 0)) // which ends the write that is blocked
+	slices.SortFunc(others, func(a, b holder) int { return cmp.Compare(b.blame(), a.blame()) })
+	for over := s.unsent.Load() - most*3/4; over > 0 && len(others) > 0; over, others = over-others[0].bytes, others[1:] {
+		others[0].close(errSlow)
+		_ = others[0].conn.SetWriteDeadline(time.Unix(1, 0)) // which ends the write that is blocked
 	}
 }
