@@ -5,6 +5,7 @@ import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { startRig, tokenFor } from "./rig.ts";
+import { startWorld } from "./world.ts";
 
 const prose = { kind: "text", name: "text", collated: true } as const;
 const schema = defineSchema({
@@ -19,8 +20,6 @@ const names = languages.split(" ").flatMap((language) => {
   const regions = new Intl.DisplayNames(language, { type: "region", fallback: "none" });
   return codes.flatMap((code) => [named.of(code) ?? [], regions.of(code.toUpperCase()) ?? []].flat());
 });
-// The places of curly quotes depend on the version of Postgres's ICU.
-names.push(...[..."'‘’\"“”"].flatMap((quote) => letters.map((letter) => `O${quote}${letter}`)));
 const rows = [...new Set(names)].map((name, id) => ({ id, name, about: `A few words about ${name}, number ${id}` }));
 
 /** The fewest rows that must be moved to make one list the other. */
@@ -75,4 +74,14 @@ test("pending rows, and rows after a reload, are where the node puts them", asyn
   const wrong = [guessed, settled, await reloaded.fetch(byName.local())].map((shown) => misplaced(shown, right));
   await annotate(JSON.stringify({ ...cost, pending: pending.length }));
   expect(wrong, JSON.stringify(cost)).toEqual([0, 0, 0]);
+});
+
+test("a device has curly quotes where the ICU of its Postgres has them", async () => {
+  const sql = `CREATE TABLE guest (name text COLLATE "und-x-icu" PRIMARY KEY);
+    INSERT INTO guest SELECT 'O' || quote || rest
+    FROM string_to_table('''‘’‚‛‹"“”„‟«', NULL) quote, unnest('{Brien,Neil}'::text[]) rest`;
+  const { rig, q, connect } = await startWorld(sql, ["guest"]);
+  const shown: { name: string }[] = await connect().fetch(q.guest.orderBy("name"));
+  expect(shown).toHaveLength(24);
+  expect(shown.map(({ name }) => name)).toEqual(await rig.saved("SELECT name FROM guest ORDER BY name"));
 });
