@@ -14,3 +14,7 @@ expecting a delivery while one of two standbys was away, which was this bug. It 
 **Cost.** Commits arrive at the pace of the slowest standby, and none arrives while any standby restarts or is down. `status`, `doctor` and the log name it, with the ways out.
 
 **What Levada cannot know.** The primary does not see a standby of a standby. A server that has never caught up is not waited for, or seeding one would stop delivery for hours. The documents say not to promote those.
+
+**What a review found (U62).** Since every recorded standby is awaited, one wrong record stops all delivery for good. Two kinds of ordinary work made one. A standby that was given a slot, as Levada's own message advises, was still awaited without it.
+Now a new standby with a slot takes the place of an absent one without, if it has the same name. And a role without `pg_read_all_stats` took `pg_basebackup` for a standby if that ran under another name; it is now known by its temporary slot.
+The tests are `TestAStandbyThatIsGivenASlotIsNotAlsoAwaitedWithoutIt` and `TestABackupUnderAnotherNameIsNoStandby`. A standby without a slot that is replaced under another name cannot be told from one that is away, and still needs the operator.

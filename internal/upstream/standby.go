@@ -19,7 +19,8 @@ import (
 //
 // Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats. Several of those can
 // have one name, so a row says how many servers have answered under it at once. A sender that has not been answered since
-// the latest began may be what is left of the same server's last connection.
+// the latest began may be what is left of the same server's last connection. If one of them is away, a new standby
+// that has its name and a slot is taken for it, just as one without a slot would be.
 const (
 	thisTimelineSQL = `(` + systemIDSQL + ` || '/' || ` + timelineSQL + `)`
 
@@ -27,21 +28,30 @@ const (
 	with sender as (
 		select case when not temporary then slot_name::text else r.application_name end as name,
 			coalesce(not temporary, false) as slot, coalesce(flush_lsn, restart_lsn) as flushed, r.state,
+			r.application_name,
 			r.application_name ~* '(base|pro|streaming_)backup|receive_?(wal|xlog)' and replay_lsn is null
+				or (temporary and slot_name ~ '^pg_basebackup_') is true
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
 			replay_lsn is not null or r.state is null as may_replay,
 			reply_time > max(r.backend_start) over (partition by r.application_name) as answered
 		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
 		where a.datid is null and a.usesysid is not null), -- Postgres 18 lists a session before it has either
+	caught_up as (
+		select * from sender where may_replay and not archives
+			and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null))),
+	recorded as (
+		select name, slot, servers from levada.standby where timeline = ` + thisTimelineSQL + `
+			and (not slot or name in (select slot_name from pg_replication_slots))
+			and (name, slot) not in (select name, slot from sender where archives and slot)),
 	known as (
 		select name, slot, max(servers) as servers from (
-			select name, slot, servers from levada.standby where timeline = ` + thisTimelineSQL + `
-				and (not slot or name in (select slot_name from pg_replication_slots))
-				and (name, slot) not in (select name, slot from sender where archives and slot)
-			union select name, slot, greatest(1, count(*) filter (where answered)) from sender where may_replay and not archives
-				and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null))
-			group by name, slot) seen
-		group by name, slot)
+			select name, slot, servers - least(
+				greatest(0, servers - (select count(*) from sender s where (s.name, s.slot) = (r.name, r.slot))),
+				(select count(*) from caught_up c where c.slot and not r.slot and c.application_name = r.name
+					and c.name not in (select name from recorded where slot))) as servers
+			from recorded r
+			union select name, slot, greatest(1, count(*) filter (where answered)) from caught_up group by name, slot) seen
+		where servers > 0 group by name, slot)
 	select name, slot, servers, coalesce(cardinality(positions), 0) >= servers as connected,
 		coalesce(positions[servers] - '0/0', 0) as flushed,
 		coalesce(greatest(0, pg_current_wal_lsn() - positions[servers]), 0) as behind_bytes

@@ -203,3 +203,46 @@ func TestCommitsWaitForEachOfSeveralStandbys(t *testing.T) {
 		f.verify()
 	}
 }
+
+// That is what the operator is told to do if the role may not see how far a standby has come.
+func TestAStandbyThatIsGivenASlotIsNotAlsoAwaitedWithoutIt(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	bare := localpg.Options{Settings: map[string]string{"primary_slot_name": ""}}
+	standby := pgtest.Standby(t, primary, "spare", bare)
+	f.awaitSQL("count(*) = 1 from levada.standby")
+	standby.Kill()
+	f.awaitSQL(noPhysicalSender)
+	f.exec("select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_name = 'spare'")
+	standby = pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL("count(*) = 1 from levada.standby where slot")
+	if !ask[bool](f, "select count(*) = 1 from levada.standby") {
+		t.Fatal("one server counts as two, and commits wait for ever")
+	}
+	f.verify()
+	standby.Kill()
+	f.awaitSQL(noPhysicalSender)
+	f.wantHeldBack("pg_drop_replication_slot('spare')")
+}
+
+// Cluster managers run pg_basebackup under the name of the server that it seeds, and such a role sees little but names.
+func TestABackupUnderAnotherNameIsNoStandby(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, primary.URL("postgres"), "create role app login replication", "create database app owner app")
+	url := strings.Replace(primary.URL("app"), "postgres@", "app@", 1)
+	pgtest.Exec(t, url, "create table t (id int primary key)")
+	f := follow(t, url, tables("t"))
+	conn, err := pgconn.Connect(f.ctx, primary.URL("app")+"&replication=true&application_name=cluster-2")
+	f.must(err)
+	defer hangUp(conn)
+	f.must(conn.Exec(f.ctx, "CREATE_REPLICATION_SLOT pg_basebackup_123 TEMPORARY PHYSICAL RESERVE_WAL").Close())
+	from, err := pglogrepl.ParseLSN(ask[string](f, "select pg_current_wal_flush_lsn()::text"))
+	f.must(err)
+	f.must(pglogrepl.StartReplication(f.ctx, conn, "pg_basebackup_123", from,
+		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}))
+	f.must(recordStandbys(f.ctx, pgtest.Connect(t, f.url)))
+	if names := ask[[]string](f, "select array(select name from levada.standby)"); len(names) > 0 {
+		t.Fatalf("took %q for standbys", names)
+	}
+}
