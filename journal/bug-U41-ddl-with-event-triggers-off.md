@@ -16,14 +16,30 @@ note ordinary migrations exactly, and still keep the app's updates working after
 
 - A trigger's note of a later migration would take in a hidden one, and call itself exact. So each note has a cheap mark of its table, and a transaction's first DDL compares the marks before it can cover anything up.
   A table that differs gets a late note, which joins the commits since the last look into one version. So does a table that a look has found changed, even if a trigger's note comes first.
-- An unlogged load leaves only a new file, as `VACUUM FULL` does, and can share its transaction with any other command. So every new file of a partition has its table backfilled, whatever the triggers saw.
+- An unlogged load leaves only a new file, as `VACUUM FULL` does, and can share its transaction with any other command. So a new file of a partition has its table backfilled, unless a trigger saw that very file being rewritten.
 - `levada apply` waits for an open migration before it takes the lock that every delivery needs.
 
-**Test.** Those in `internal/upstream/untriggered_test.go`. Five others expect that backfill, or a note after a `TRUNCATE`, when they are run on Postgres 17.
+**Test.** Those in `internal/upstream/untriggered_test.go`. Three others expect that backfill, or a note after a `TRUNCATE`, when they are run on Postgres 17.
 
-**Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated or rewritten hides its table until that is backfilled.
-A crash before a tailer has seen a `TRUNCATE` starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
+**Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated, clustered or vacuumed in full hides its table until that is backfilled.
+A crash before a tailer has seen that starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
 
 **What is left (U52).** If a visible migration is already under way when a hidden one of the same table commits, and itself commits before the next look, the versions between the two commits have the old rows. The later ones are right.
 At its start the trigger cannot see the hidden change yet, and at its end its own command may have replaced every row of the catalog that the hidden one wrote. The catalog and the stream are then as if there had been one migration.
 Only joining the commits before every migration into one version would be safe, which is to give up the triggers' exact notes. The test is `TestTwoQueuedRewritesBetweenTwoLooksAreToldApart`.
+
+## What a review found
+
+The second half had made three things worse for apps that never turn the triggers off. The tests are in `internal/upstream/ordinary_test.go`.
+
+- **U60. All sync stalled behind one migration** that began right after a `VACUUM FULL` of its table. The new file called for a late note, and that holds up deliveries until it is committed.
+  Now a change that cannot have touched rows, such as a plain table's new file or a `GRANT`, is never late, and a look passes over it if the note's row is locked (`levada.migrated`). For any other, the migration's trigger
+  waits up to 2 s for a tailer to note it first. Deliveries still wait if no tailer can, or if the migration was queued for the lock of a partition that got a new file.
+- **A crash after a `TRUNCATE` of any table started an epoch.** The same rule ends that, except for partitions.
+- **Retyping a column of a partitioned table hid the whole table.** A fourth trigger, on `table_rewrite`, now records which files it saw being replaced. It runs under the table's lock, so no hidden load can lie between.
+
+Two wrong answers were left, and are mended too:
+
+- A migration that began with `LOCK TABLE` covered up a hidden one, since the lock was taken for a sign of its own `TRUNCATE`.
+- **U61.** On Postgres 15 and 16, versions had the old rows for up to 250 ms after `ALTER EVENT TRIGGER ... DISABLE` and a migration. Now a commit is delivered only once a snapshot that shows it also shows the triggers as they were.
+  That costs one small query at most every 2 ms, so commits arrive up to that and a round trip later. The test is `TestNoVersionFollowsAMigrationForWhichTheEventTriggerWasDisabled`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,8 @@ type guard struct {
 	barriers    *committer
 	safe        uint64
 	lastBarrier time.Time
+	checked     snapshot // the latest in which the event triggers were still on
+	lastCheck   time.Time
 
 	conns []*pgx.Conn // all of the above
 }
@@ -208,6 +211,37 @@ func (g *guard) replicated(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return standbys.flushed(), nil
+}
+
+// snapshot says which transactions a query saw as ended. Its ids lack their high bits, and the zero value shows none.
+type snapshot struct {
+	next uint32
+	open []uint32
+}
+
+func (s snapshot) shows(xid uint32) bool {
+	return s.next != 0 && int32(xid-s.next) < 0 && !slices.Contains(s.open, xid)
+}
+
+// checkTriggers fails if the event triggers have been disabled in or before a transaction of the stream, since a migration
+// may then have no note. One check covers every commit made before it.
+func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
+	for !g.checked.shows(xid) {
+		time.Sleep(time.Until(g.lastCheck.Add(barrierGap)))
+		g.lastCheck = time.Now()
+		var unchanged bool
+		err := g.barriers.conn.QueryRow(ctx, `select pg_snapshot_xmax(now)::xid,
+				array(select pg_snapshot_xip(now)::xid),
+				coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
+					from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
+			from pg_current_snapshot() now`, g.epoch.ID).Scan(&g.checked.next, &g.checked.open, &unchanged)
+		if err != nil {
+			return err
+		} else if !unchanged {
+			return ended("the event trigger changed, or %s", replaced)
+		}
+	}
+	return nil
 }
 
 // awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.

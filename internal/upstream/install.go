@@ -106,6 +106,8 @@ const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXE
 	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
 	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
 	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_rewrite ON table_rewrite EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_rewrite ENABLE ALWAYS; " +
 	"CREATE EVENT TRIGGER levada_start ON ddl_command_start " +
 	"EXECUTE FUNCTION levada.after_ddl(); ALTER EVENT TRIGGER levada_start ENABLE ALWAYS"
 

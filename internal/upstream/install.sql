@@ -663,6 +663,22 @@ begin
       union all select xmin::text from pg_enum where enumtypid = any (relations)) parts(part));
 end $$;
 
+-- A shape without its indexes, and without one field of each leaf. A file is kept if it may hide an unlogged load.
+create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return shape - array['catalog', 'indexes', 'relations'] || jsonb_build_object('leaves', (
+  select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end order by place)
+  from jsonb_array_elements(shape->'leaves') with ordinality l(leaf, place)));
+
+-- Whether a change of shape may have changed the table's rows, so that it matters at which commit that was. A new file
+-- alone, as from TRUNCATE or VACUUM FULL, has not. Nor have new rows in pg_attribute alone, as from a GRANT.
+create or replace function levada.migrated(was jsonb, now jsonb) returns boolean
+language sql immutable set search_path = pg_catalog, pg_temp
+return was <> now and levada.shape_without(was, 'file') <> levada.shape_without(now, 'file')
+  and (levada.shape_without(was, 'cells') <> levada.shape_without(now, 'cells')
+    or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')
+    or jsonb_path_query_array(was, '$.leaves[*].cells.*.missing') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.missing'));
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -680,11 +696,12 @@ declare
 begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
-  late := since is not null and (select levada.table_shape(note->'wanted') <> note->'shape' from levada.synced where name = of_name);
+  late := since is not null and (
+    select levada.migrated(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   select now, levada.mark(levada.depended_on(now)),
-    late or since is not null and levada.table_shape(last->'wanted') <> last->'shape'
+    late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted'))
   into shape, mark, late from levada.table_shape(was->'wanted') now;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
@@ -698,6 +715,9 @@ begin
     'shape', shape, 'mark', mark, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
+    'rewritten', (
+      select jsonb_agg(file) from jsonb_path_query(last, '$.shape.leaves[*].file') file
+      where exact and file::text = any (string_to_array(current_setting('levada.rewritten', true), ' '))),
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
       where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
@@ -716,11 +736,19 @@ end $$;
 -- Notes every table whose catalog has changed, in whatever transaction.
 create or replace function levada.note() returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  t record;
 begin
-  perform levada.renote(name, '{}', false) from (
-    select name from levada.synced where levada.table_shape(note->'wanted') <> note->'shape'
-      or note ? 'shape' and not note ? 'mark' -- an earlier release's
-    order by name offset 0) changed;
+  for t in
+    select name, levada.migrated(note->'shape', now) from levada.synced, levada.table_shape(note->'wanted') now
+    where now <> note->'shape' or note ? 'shape' and not note ? 'mark' -- an earlier release's
+    order by name
+  loop
+    -- Every delivery would wait with us for an open migration, whose own note will take in a lesser change.
+    perform levada.lock_vouched() from levada.epoch e where levada.polled(e);
+    perform from levada.synced where name = t.name for no key update skip locked;
+    perform levada.renote(t.name, '{}', false) where found or t.migrated;
+  end loop;
 end $$;
 
 -- Changes whenever a note does, or a catalog row that bears on the rows of these relations.

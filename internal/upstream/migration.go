@@ -64,7 +64,8 @@ func sameRows(was, next *note) bool {
 	sameKey := slices.EqualFunc(a.Key, b.Key, func(x, y string) bool { return a.named(x).Number == b.named(y).Number })
 	gone := func(l leafShape) bool {
 		now := b.leaf(l.OID)
-		return now == nil || now.Trace != l.Trace || now.Unwatched && now.File != l.File
+		return now == nil || now.Trace != l.Trace ||
+			now.Unwatched && now.File != l.File && !slices.Contains(next.Rewritten, l.File)
 	}
 	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
 	return a.OID == b.OID && a.Published == b.Published && sameKey &&

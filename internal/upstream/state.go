@@ -27,6 +27,7 @@ type note struct {
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
 	Hurried    bool     // the table was locked, so Predicates are those of the note before
 	Empty      []uint32 // those of its new leaves that have no rows
+	Rewritten  []uint32 `json:",omitempty"` // the last note's files that an event trigger saw being rewritten
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
 	Spoiled map[int]uint64 `json:",omitempty"`

@@ -237,7 +237,7 @@ func (t *Tail) read() error {
 			err = t.recordState(c)
 		}
 		if err == nil && c.version != 0 {
-			previous, err = c.version, t.deliver(c, spool)
+			previous, err = c.version, t.deliver(c, decoder.xid, spool)
 			t.decoded.Store(c.version)
 		}
 		if err != nil {
@@ -293,8 +293,12 @@ func (t *Tail) endEpoch(cause error) error {
 	return errors.Join(cause, endEpoch(t.running, t.guard.barriers.conn, t.epoch.ID, reason))
 }
 
-func (t *Tail) deliver(c commit, spool *spool) error {
-	if err := t.guard.awaitStandbys(t.running, c.version); err != nil {
+func (t *Tail) deliver(c commit, xid uint32, spool *spool) error {
+	err := t.guard.awaitStandbys(t.running, c.version)
+	if err == nil && t.poller == nil {
+		err = t.guard.checkTriggers(t.running, xid)
+	}
+	if err != nil {
 		return err
 	}
 	return spool.drain(func(ops []row.Op, more bool) error {

@@ -46,7 +46,27 @@ begin
     select coalesce(jsonb_agg(jsonb_build_array(name, note->'number')), '[]')::text
     from (select name, array_agg(relation) relations from levada.watched group by name) w join levada.synced using (name)
     where case when levada.mark(relations) <> (note->>'mark')::bigint
-          then pg_backend_pid() not in (select levada.migrating(relations)) end); -- or this one has, as by TRUNCATE
+          then levada.migrated(note->'shape', levada.table_shape(note->'wanted')) and not ( -- or this one has, as by TRUNCATE
+            pg_backend_pid() in (select levada.migrating(relations))
+            and exists (select from pg_class where oid = any (relations) and age(xmin) <= 0)) end);
+end $$;
+
+-- Whether a table has such a change that still has no note. If this transaction makes that note, every delivery must wait
+-- for its commit. So a tailer, which looks four times a second, is given a moment to make it first.
+create or replace function levada.stays_unseen(of_name text) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
+begin
+  for tries in 1..400 loop
+    if (select strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0 from levada.synced where name = of_name) then
+      return false;
+    end if;
+    exit when current_setting('transaction_isolation') <> 'read committed'
+      or not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active);
+    perform pg_sleep(0.005);
+  end loop;
+  return true;
 end $$;
 
 -- Notes those of these tables whose catalog has changed in this transaction.
@@ -54,7 +74,6 @@ create or replace function levada.note_tables(names text[]) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   changed text;
-  unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
 begin
   for changed in
     select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
@@ -62,9 +81,7 @@ begin
   loop
     perform levada.identify_partitions(changed);
     begin
-      perform levada.renote(changed, '{}', strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0),
-        levada.unpublish_keyless(changed)
-      from levada.synced where name = changed;
+      perform levada.renote(changed, '{}', not levada.stays_unseen(changed)), levada.unpublish_keyless(changed);
     exception when serialization_failure or deadlock_detected or lock_not_available then -- another migration has the note
       insert into levada.unnoted (name) values (changed);
       delete from levada.unnoted;
@@ -183,6 +200,10 @@ begin
     perform set_config('levada.unseen', levada.unseen(), true)
     where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
     return;
+  elsif tg_event = 'table_rewrite' then
+    perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
+      pg_relation_filenode(pg_event_trigger_table_rewrite_oid())), true);
+    return;
   end if;
   names := case when tg_event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tg_tag) end;
   if names = '{}' then
@@ -228,6 +249,10 @@ begin
   if not exists (select from pg_event_trigger where evtname = 'levada_start') then
     create event trigger levada_start on ddl_command_start execute function levada.after_ddl();
     alter event trigger levada_start enable always;
+  end if;
+  if not exists (select from pg_event_trigger where evtname = 'levada_rewrite') then
+    create event trigger levada_rewrite on table_rewrite execute function levada.after_ddl();
+    alter event trigger levada_rewrite enable always;
   end if;
 exception when insufficient_privilege then
   null; -- levada.footing says so, and the tailers then call levada.vouch

@@ -85,3 +85,56 @@ func TestAPartitionThatIsLoadedWithEventTriggersOffIsFollowed(t *testing.T) {
 	}
 	f.wantSameEpoch()
 }
+
+func TestARewriteCoversUpNoLoadThatHadEventTriggersOff(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", `create table t (id int primary key, n int) partition by range (id);
+		create table t1 partition of t default`), tables("t"))
+	f.exec(`set local event_triggers = off; alter table t1 set unlogged; insert into t values (1, 1); alter table t1 set logged;
+		set local event_triggers = on; alter table t alter n type bigint`)
+	for end := f.heartbeat(); f.version < end && f.schema.Number == 0; {
+		_, err := f.step()
+		f.must(err)
+	}
+	if f.schema.Table("t") != nil {
+		t.Fatal("the table is served without the row")
+	}
+	f.verify()
+}
+
+func TestAMigrationThatLocksItsTableFirstCoversUpNothing(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	f.tail.Close()
+	f.exec("set local event_triggers = off; alter table m alter n type int using n + 1")
+	between := f.heartbeat()
+	f.exec("lock table m; alter table m add added int")
+	f.retail(TailOptions{})
+	for f.version < between {
+		_, err := f.step()
+		f.must(err)
+	}
+	if f.schema.Table("m").Column("n") >= 0 {
+		t.Fatal("m.n is still served")
+	}
+	f.verify()
+}
+
+// Before Postgres 17 no tailer looks at the catalog before a delivery. The lock keeps its periodic check from coming first.
+func TestNoVersionFollowsAMigrationForWhichTheEventTriggerWasDisabled(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, migrated), tables("m"))
+	_, err := pgtest.Connect(t, f.url).Exec(f.ctx, "begin; lock levada.physical_slot")
+	f.must(err)
+	f.awaitSQL("count(*) > 0 from pg_locks where relation = 'levada.physical_slot'::regclass and not granted")
+	f.exec("alter event trigger levada_ddl disable", "alter table m alter n type int using n + 1")
+	after := f.heartbeat()
+	for f.version < after && err == nil {
+		_, err = f.step()
+	}
+	if err != nil {
+		f.wantError(err, ErrEpochEnded)
+	} else if f.schema.Table("m").Column("n") >= 0 {
+		t.Fatal("a version after the migration has the old rows")
+	}
+}
