@@ -50,7 +50,7 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note()")
 			f.catchUp()
 			// Without the event trigger, nothing tells a partition that was rewritten from one that was also loaded unlogged.
-			if f.tail.epoch.polled && strings.HasPrefix(ddl, "alter table t ") {
+			if !triggered && strings.HasPrefix(ddl, "alter table t ") {
 				f.verify()
 				m := f.schema.Table("m")
 				if f.schema.Table("t").Birth == before.Table("t").Birth || m.Revision != 0 || m.Birth != before.Table("m").Birth {

@@ -90,9 +90,6 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 				_, err := f.step()
 				f.must(err)
 			}
-			if f.tail.epoch.polled && strings.HasPrefix(m.sql, "alter table t alter v") {
-				m.atOnce = "" // see leafShape.Unwatched
-			}
 			if got := columnsOf(f.schema.Table(m.table)); triggered && got != m.atOnce {
 				f.Fatalf("at once, %q are served; want %q", got, m.atOnce)
 			}
