@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/upstream"
 )
 
 func (w *world) untilReadyAnswers(node *devcluster.Process, code int) {
@@ -90,6 +92,24 @@ func TestANodeOfACopiedDatabaseIsRefusedTheOriginalsLog(t *testing.T) {
 	w.until("it has ended, or has made a slot", func() bool {
 		return !stranger.Running() || w.value("SELECT count(*) FROM pg_replication_slots WHERE database = 'staging'") != "0"
 	})
+	if said := stranger.Output(); !strings.Contains(said, "a copy of one that is still being synced") {
+		t.Errorf("it said:\n%s", said)
+	}
+}
+
+func TestACopyThatHasHadAnEpochOfItsOwnIsRefusedTheOriginalsLog(t *testing.T) {
+	t.Parallel()
+	w, staging := startBesideACopy(t)
+	db, err := upstream.New(staging, nil, slog.New(slog.DiscardHandler))
+	w.must(err)
+	tail, err := db.Tail(w.ctx(), upstream.TailOptions{})
+	w.must(err)
+	tail.Close()
+	const slotInUse = "SELECT count(*) FROM pg_replication_slots WHERE database = 'staging' AND active AND NOT temporary"
+	w.until("its slot is free", func() bool { return w.value(slotInUse) == "0" })
+	stranger, err := w.AddNode()
+	w.must(err)
+	w.until("it has ended, or has taken the slot", func() bool { return !stranger.Running() || w.value(slotInUse) != "0" })
 	if said := stranger.Output(); !strings.Contains(said, "a copy of one that is still being synced") {
 		t.Errorf("it said:\n%s", said)
 	}

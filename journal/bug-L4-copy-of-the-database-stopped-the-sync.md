@@ -8,4 +8,7 @@
 
 **Test.** `TestAnotherDatabasesTailerKeepsNobodyFromTheSlot`, `TestANodeOfACopiedDatabaseIsRefusedTheOriginalsLog`.
 
-**Cost.** A tailer's first start on a restored database takes a second longer. A copy that has had an epoch of its own is not recognised. It still has the original's secret, and `levada uninstall --log` on it still deletes the original's stream.
+**Cost.** A tailer's start on a restored database takes a second longer. A copy still has the original's secret, and `levada uninstall --log` on it still deletes the original's stream.
+
+**Later (U63).** A copy that had had an epoch of its own, as staging soon has, was not recognised, and its node joined the original's cluster. Now `levada.meta` remembers that a database began as a copy, and its tailer refuses a log in which
+another epoch than its own goes on. The original is never refused, so a stray copy cannot keep it out. The test is `TestACopyThatHasHadAnEpochOfItsOwnIsRefusedTheOriginalsLog`.

@@ -158,11 +158,15 @@ func (t *tailer) refuseCopy(ctx context.Context) error {
 		return nil
 	}
 	for began := time.Now(); time.Since(began) < foreignHolderTimeout; {
-		if copied, err := t.Upstream.Copied(ctx); !copied || err != nil {
+		copied, ownEpoch, err := t.Upstream.Copied(ctx)
+		if !copied || err != nil {
 			return err
 		}
-		if !sleep(ctx, 2*standbySilence) || time.Since(t.monitor.get().first.advanced) > 2*standbySilence {
+		if !sleep(ctx, 2*standbySilence) {
 			return ctx.Err()
+		}
+		if first := t.monitor.get().first; first.epoch == ownEpoch || time.Since(first.advanced) > 2*standbySilence {
+			return nil
 		}
 	}
 	return fmt.Errorf("this database is a copy of one that is still being synced, so %w", ErrWrongLog)

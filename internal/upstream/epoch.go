@@ -46,8 +46,7 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 	err := conn.QueryRow(ctx, `
 		select id, (select state from levada.revision order by version desc limit 1),
 			(footing->'triggered')::bool, levada.polled(e), timeline, synchronous, coalesce(
-			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
-				then '`+reasonCopied+`' end,
+			case when `+elsewhereSQL+` then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
@@ -84,20 +83,22 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 	return e.Epoch, nil
 }
 
-const reasonCopied = "the database was restored or copied"
+const (
+	reasonCopied = "the database was restored or copied"
+	// elsewhereSQL is true of a row of levada.epoch that was minted in another database.
+	elsewhereSQL = `(system_id, slot) <> (` + systemIDSQL + `, ` + slotNameSQL + `)`
+)
 
-// Copied reports whether the last epoch was minted in another database, of which this one is a copy.
-func (db *DB) Copied(ctx context.Context) (bool, error) {
+// Copied reports whether this database began as a copy of another. If it has had an epoch of its own since, it names that.
+func (db *DB) Copied(ctx context.Context) (copied bool, ownEpoch string, _ error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
-		return false, err
+		return false, "", err
 	}
 	defer hangUp(conn)
-	e, err := db.readEpoch(ctx, conn)
-	if errors.Is(err, ErrNoEpoch) {
-		return false, nil
-	}
-	return err == nil && e.ended == reasonCopied, err
+	err = conn.QueryRow(ctx, `select copied or exists (select from levada.epoch where `+elsewhereSQL+`),
+		coalesce((select id from levada.epoch where not `+elsewhereSQL+`), '') from levada.meta`).Scan(&copied, &ownEpoch)
+	return copied, ownEpoch, err
 }
 
 // replaced is why an epoch ended whose row is gone, whoever is the first to notice.

@@ -18,6 +18,8 @@ create table if not exists levada.meta (
 );
 -- Names the stored configuration. So does the ledger's note, by which a node knows the one that it has heard of.
 alter table levada.meta add if not exists applied text not null default '';
+-- An epoch has been minted here after one of another database, of which this one is a copy.
+alter table levada.meta add if not exists copied boolean not null default false;
 
 create table if not exists levada.ledger (
   client   text primary key,

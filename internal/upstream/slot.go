@@ -205,7 +205,8 @@ func branchPoint(history string, timeline int32) (position uint64, found bool) {
 // open transactions, so every commit in the stream saw both. A crash at any step leaves no epoch and at most one slot.
 func (c *slotClaim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
-	const end = "delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
+	const end = "update levada.meta set copied = true from levada.epoch where " + elsewhereSQL + "; " +
+		"delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
 	if _, err := c.conn.Exec(ctx, end); err != nil {
 		return err
 	}
