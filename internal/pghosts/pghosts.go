@@ -1,4 +1,4 @@
-// Package pghosts lets a connection URL with several hosts work while one of them is silent.
+// Package pghosts lets a connection URL with several hosts work while one of them is silent, or is a former primary.
 //
 // pgx tries the hosts in order, and waits out its whole timeout for each. After a failover the first is often a dead machine,
 // which does not even refuse. A caller whose own deadline is shorter than that timeout would then never reach the second.

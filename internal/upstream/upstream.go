@@ -163,9 +163,8 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	}
 	config := pool.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
-	pghosts.SkipSilent(&config.Config)
+	pghosts.ChoosePrimary(&config.Config)
 	config.DialFunc = watching(config.DialFunc)
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.AfterConnect = liftTransactionTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 

@@ -119,8 +119,7 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	}
 	config := pooled.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	pghosts.SkipSilent(&config.Config)
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	pghosts.ChoosePrimary(&config.Config)
 	config.RuntimeParams["application_name"] = applicationName
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
 		return c.Exec(ctx, "SET search_path = "+trustedPath).Close()
