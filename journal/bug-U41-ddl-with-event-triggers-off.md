@@ -24,9 +24,9 @@ note ordinary migrations exactly, and still keep the app's updates working after
 **Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated, clustered or vacuumed in full hides its table until that is backfilled.
 A crash before a tailer has seen that starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
 
-**What is left (U52).** If a visible migration is already under way when a hidden one of the same table commits, and itself commits before the next look, the versions between the two commits have the old rows. The later ones are right.
-At its start the trigger cannot see the hidden change yet, and at its end its own command may have replaced every row of the catalog that the hidden one wrote. The catalog and the stream are then as if there had been one migration.
-Only joining the commits before every migration into one version would be safe, which is to give up the triggers' exact notes. The test is `TestTwoQueuedRewritesBetweenTwoLooksAreToldApart`.
+**What is left (U52).** If a hidden migration begins and commits inside a visible one's transaction, and that alters the same table and commits before the next look, the versions between the two commits have the old rows. The later ones are right.
+The visible command may replace every row of the catalog that the hidden one wrote, so only a comparison before it can tell. One before every command would cost each a pass over all synced tables, and still miss what begins after it.
+Only waiting for a look after every command would be safe, which takes a quarter of a second each, and gives up the exact notes whenever no tailer runs. The test is `TestAHiddenRewriteInsideAnOpenMigrationIsToldApart`.
 
 ## What a review found
 
@@ -34,12 +34,13 @@ The second half had made three things worse for apps that never turn the trigger
 
 - **U60. All sync stalled behind one migration** that began right after a `VACUUM FULL` of its table. The new file called for a late note, and that holds up deliveries until it is committed.
   Now a change that cannot have touched rows, such as a plain table's new file or a `GRANT`, is never late, and a look passes over it if the note's row is locked (`levada.migrated`). For any other, the migration's trigger
-  waits up to 2 s for a tailer to note it first. Deliveries still wait if no tailer can, or if the migration was queued for the lock of a partition that got a new file.
+  waits up to 5 s for a tailer to note it first. Deliveries still wait if no tailer can.
 - **A crash after a `TRUNCATE` of any table started an epoch.** The same rule ends that, except for partitions.
 - **Retyping a column of a partitioned table hid the whole table.** A fourth trigger, on `table_rewrite`, now records which files it saw being replaced. It runs under the table's lock, so no hidden load can lie between.
 
-Two wrong answers were left, and are mended too:
+Three wrong answers were left, and are mended too:
 
+- A migration that queued for the lock of a hidden one covered it up, which was U52 as first shown. Now a command notes at its start which tables others have locked, and its note of such a table is exact only after a tailer's next look.
 - A migration that began with `LOCK TABLE` covered up a hidden one, since the lock was taken for a sign of its own `TRUNCATE`.
 - **U61.** On Postgres 15 and 16, versions had the old rows for up to 250 ms after `ALTER EVENT TRIGGER ... DISABLE` and a migration. Now a commit is delivered only once a snapshot that shows it also shows the triggers as they were.
   That costs one small query at most every 2 ms, so commits arrive up to that and a round trip later. The test is `TestNoVersionFollowsAMigrationForWhichTheEventTriggerWasDisabled`.

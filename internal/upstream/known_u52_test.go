@@ -8,23 +8,16 @@ import (
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
-// The second migration begins before the first commits, and replaces every row of the catalog that the first has written.
-func TestTwoQueuedRewritesBetweenTwoLooksAreToldApart(t *testing.T) {
+// The ordinary migration is under way before the hidden one begins, and replaces every row of the catalog that it writes.
+func TestAHiddenRewriteInsideAnOpenMigrationIsToldApart(t *testing.T) {
 	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
 	f.tail.Close()
-	hidden, visible, altered := pgtest.Connect(t, f.url), pgtest.Connect(t, f.url), make(chan error, 1)
-	_, err := hidden.Exec(f.ctx, "begin; set local event_triggers = off; alter table m alter n type int using n + 1")
+	visible := pgtest.Connect(t, f.url)
+	_, err := visible.Exec(f.ctx, "begin; alter table other add added int")
 	f.must(err)
-	go func() {
-		_, err := visible.Exec(f.ctx, "begin; alter table m alter n type int using n + 1")
-		altered <- err
-	}()
-	f.awaitSQL("count(*) > 0 from pg_locks where not granted")
-	_, err = hidden.Exec(f.ctx, "commit")
-	f.must(err)
-	f.must(<-altered)
+	f.exec("set local event_triggers = off; alter table m alter n type int using n + 1")
 	between := f.heartbeat()
-	_, err = visible.Exec(f.ctx, "commit")
+	_, err = visible.Exec(f.ctx, "alter table m alter n type int using n + 1; commit")
 	f.must(err)
 	f.retail(TailOptions{})
 	for f.version < between {

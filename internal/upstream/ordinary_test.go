@@ -49,3 +49,25 @@ func TestRetypingAColumnOfAPartitionedTableHidesOnlyThat(t *testing.T) {
 	}
 	f.verify()
 }
+
+func TestAMigrationThatWasQueuedBehindANewFileHoldsUpNoDelivery(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), migratedTables)
+	first, second, altered := pgtest.Connect(t, f.url), pgtest.Connect(t, f.url), make(chan error, 1)
+	for _, sql := range []string{"truncate t", "lock table t"} {
+		_, err := first.Exec(f.ctx, "begin; "+sql)
+		f.must(err)
+		go func() {
+			_, err := second.Exec(f.ctx, "begin; alter table t add added int")
+			altered <- err
+		}()
+		f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event_type = 'Lock' and query like '%add added%'")
+		_, err = first.Exec(f.ctx, "commit")
+		f.must(err)
+		f.must(<-altered)
+		f.catchUp()
+		_, err = second.Exec(f.ctx, "alter table t drop added; commit")
+		f.must(err)
+		f.verify()
+	}
+}

@@ -51,19 +51,36 @@ begin
             and exists (select from pg_class where oid = any (relations) and age(xmin) <= 0)) end);
 end $$;
 
--- Whether a table has such a change that still has no note. If this transaction makes that note, every delivery must wait
--- for its commit. So a tailer, which looks four times a second, is given a moment to make it first.
+-- The same for the tables that another transaction may be changing now, so that a command may be about to wait for it.
+create or replace function levada.contended() returns text
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return (
+    with locks as (select * from pg_locks where pid is distinct from pg_backend_pid())
+    select string_agg(distinct jsonb_build_array(name, note->'number')::text, '')
+    from locks join levada.watched using (relation) join levada.synced using (name)
+    where mode not in ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+      and database = (select oid from pg_database where datname = current_database())
+      and virtualtransaction in (select virtualtransaction from locks where locktype = 'transactionid'));
+end $$;
+
+-- Whether a table may have such a change that still has no note. If this transaction makes that note, every delivery must
+-- wait for its commit. So a tailer, which looks four times a second, is given a moment to make it, or to find no need.
 create or replace function levada.stays_unseen(of_name text) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
+  began numeric := pg_current_wal_insert_lsn() - '0/0';
 begin
-  for tries in 1..400 loop
-    if (select strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0 from levada.synced where name = of_name) then
+  for tries in 1..1000 loop
+    if (select strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0 from levada.synced where name = of_name)
+      or (select last_value > began from levada.vouched)
+    then
       return false;
     end if;
-    exit when current_setting('transaction_isolation') <> 'read committed'
-      or not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active);
+    exit when not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active)
+      or tries = 1 and exists ( -- we have called levada.lock_vouched already, so no tailer can look
+        select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid));
     perform pg_sleep(0.005);
   end loop;
   return true;
@@ -199,6 +216,8 @@ begin
     insert into levada.detaching select where tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
     perform set_config('levada.unseen', levada.unseen(), true)
     where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
+    perform set_config('levada.unseen', concat(current_setting('levada.unseen'), levada.contended()), true)
+    where levada.avoidable() and tg_tag ~ '^(ALTER|DROP)|INDEX|TRIGGER';
     return;
   elsif tg_event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
