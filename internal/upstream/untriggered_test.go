@@ -60,7 +60,7 @@ func TestAMigrationThatWaitsForOneWithEventTriggersOffDoesNotCoverItUp(t *testin
 	f.must(<-altered)
 	between := f.heartbeat()
 	f.retail(TailOptions{})
-	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'transactionid' and query like '%levada.vouch(%'")
+	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event_type = 'Lock' and query like '%levada.vouch(%'")
 	_, err = visible.Exec(f.ctx, "commit")
 	f.must(err)
 	for f.version < between {
