@@ -10,7 +10,9 @@ A page that cannot read its storage looks at the note for each write, and reject
 Without a note, as in a worker or in a new process with SQLite, the page must assume a queue, unless the error shows that there is no database.
 A page's first transaction now only reads, so that a full disk does not hide the queue.
 
-A tab whose storage fails later has read the queue. It sends that first, or reports it as `unknown`, as before.
+A leader whose storage fails later sends the queue that it has read first, and then clears the note. An attack found (C70) that any other such tab, and a leader with no stored id, reported the queue as `unknown` and wrote ahead of it.
+They now reject new writes until the note is cleared. Writes that a failed leader had accepted in memory before it lost the lead wait for the same.
+The attack also found (C72) that with SQLite, a disk that was too full for a first database had every write rejected, though nothing could be queued.
 
 **Test.** packages/client/test/unread.test.ts, and "that cannot open their storage write only while nothing is queued there" in tabs.test.ts.
 

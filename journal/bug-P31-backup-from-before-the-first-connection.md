@@ -20,3 +20,6 @@ id's row in the ledger are gone, which no bounded ledger can prevent: it then lo
 
 **What lost.** A node could derive the id from a seed that the device stores. But an id holds its time of issue, on which expiry rests. With the device's time in it, a wrong clock would expire new writes.
 With the node's, Postgres would have to be asked at each first hello, so no new client could read while it is down.
+
+**What an attack found (C73).** The TypeScript client named a run by `Math.random` alone. In an app that seeds it alike at each start, a later run's first writes were dropped as `restored`. The name now has the time too.
+An origin is noted in its write's own transaction, so a failover or a restore takes back both or neither, and the tests of those pass.

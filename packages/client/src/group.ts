@@ -42,6 +42,8 @@ const overtakes: Problem = {
 };
 /** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
 const SIGN_OUT_MS = 2000;
+/** How often a tab without storage looks whether the queue that its writes wait for has been sent. */
+const QUEUE_POLL_MS = 500;
 
 /** Every client in a browser hears of a logout here, also one that has no database, or has lost it. */
 const logoutChannel = (name: string) =>
@@ -53,7 +55,8 @@ export class Group {
   /** Why the client has ended. */
   ended: Problem | undefined;
   readonly #config: GroupConfig;
-  readonly #tab = Math.random().toString(36).slice(2);
+  /** It names this run of the app for good, and an app may seed `Math.random` alike in each. */
+  readonly #tab = (Date.now().toString(36) + Math.random().toString(36).slice(2)).slice(0, 16);
   #storage: Storage = new MemoryStorage(firstState);
   /** It stays open after it has failed, to hear of a logout. */
   #device: DeviceStorage | undefined;
@@ -74,8 +77,9 @@ export class Group {
   #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
   /** Whether this tab has tried to read its storage. It stores nothing before, so that a full disk is still read. */
   #begun = false;
-  /** Set if it could not: says whether writes may be queued there. */
+  /** Set once it cannot: says whether writes may be queued there that this tab does not send before its own. */
   #unread: (() => boolean) | undefined;
+  #poll: ReturnType<typeof setTimeout> | undefined;
   /** The page's temporary ids, as this tab last stored them. */
   #given = noSpans;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
@@ -149,6 +153,7 @@ export class Group {
     globalThis.removeEventListener?.("online", this.#retryNow);
     this.#logouts?.close();
     this.#resign();
+    clearTimeout(this.#poll);
     await this.#loop;
     this.#tabs?.close();
     this.#device?.close();
@@ -185,9 +190,21 @@ export class Group {
   }
 
   #cannotRead(error: unknown): void {
-    const { name, driver } = this.#config;
     // Only making a new database needs room.
-    this.#unread = () => driver!.queueNote?.get(name, error) ?? !isFull(error);
+    this.#unread = () => this.#noted(error) ?? !isFull(error);
+  }
+
+  #noted(error?: unknown): boolean | undefined {
+    const { name, driver } = this.#config;
+    return driver?.queueNote?.get(name, error);
+  }
+
+  /** Whether this tab has accepted writes that must not be sent before those on the device. If so, it soon looks again. */
+  #held(): boolean {
+    if (!this.#unread?.() || this.screen.pending.every(({ number, body }) => !number || body.barrier)) return false;
+    clearTimeout(this.#poll);
+    this.#poll = setTimeout(() => this.wake(), QUEUE_POLL_MS);
+    return true;
   }
 
   /** Returns the new writes that are to be stored, and rejects the others. */
@@ -242,10 +259,11 @@ export class Group {
     if (first) adding = [];
     else if (adding.length > 0) adding = await this.#admit(adding);
     const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
+    const queued = this.#noted() ?? this.#last > screen.state.settled;
     // The note must never be behind the device.
     if (adding.length > 0) this.#noteQueue(true);
     // Another tab has taken over the device's writes from this one, which was retiring.
-    if (!this.#leading && this.#left) this.#goAlone();
+    if (!this.#leading && this.#left) this.#goAlone(queued);
     // A new leader starts from what it reads after it has won, since the last one may have committed until then.
     const electing = this.#leading && !this.#session;
     const session = this.#session;
@@ -265,8 +283,13 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
-      if (first) this.#cannotRead(error);
-      news = await this.#fallBack(error, request);
+      if (adding.length > 0) this.#noteQueue(queued);
+      if (!(await this.#fallBack(error))) {
+        this.#goAlone(queued);
+        if (first) this.#cannotRead(error);
+        return this.#trade();
+      }
+      news = await this.#storage.exchange(request);
     }
     if (news.given) noteSpans(this.#config.name, news.given);
     this.#noteQueue(news.last > news.state.settled);
@@ -338,24 +361,22 @@ export class Group {
     this.#askedForRowsAt = step;
   }
 
-  /** Makes this tab a group by itself, in memory. The writes that the device has are never dropped without a word. */
-  async #fallBack(error: unknown, request: Request): Promise<News> {
+  /** Takes this tab off the device. Returns whether its session goes on in memory, and sends the device's writes first. */
+  async #fallBack(error: unknown): Promise<boolean> {
     const { state } = this.screen;
     this.#reportStorage(error);
     this.#tabs!.mute();
     this.#left = { state, last: this.#last, rows: isFull(error) };
     if (!this.#left.rows) await this.#device!.dropRows();
-    if (state.client && state.client === this.#session?.client) {
-      this.#storage = new MemoryStorage(state);
-      this.#session.retire(this.#last);
-      return this.#storage.exchange(request);
-    }
-    this.#goAlone();
-    return this.#storage.exchange({ ...request, commit: undefined });
+    if (!state.client || state.client !== this.#session?.client) return false;
+    this.#storage = new MemoryStorage(state);
+    this.#session.retire(this.#last);
+    return true;
   }
 
   /** Without the group's id, a new session gives up the stored writes: they are left to the other tabs, or a reload. */
-  #goAlone(): void {
+  #goAlone(queued: boolean): void {
+    this.#unread = () => (queued &&= this.#noted() ?? true);
     this.#resign();
     this.#leaveTabs();
     // The writes that were made since the failure are this tab's alone, and it has sent none of them.
@@ -378,7 +399,9 @@ export class Group {
       const sent = Math.max(Math.min(state.sent, left.last), left.state.sent);
       await this.#device!.dropWrites(left.state, Math.min(state.settled, left.last), { sent, ids: state.ids });
     }
-    if (state.settled >= left.last) this.#leaveTabs();
+    if (state.settled < left.last) return;
+    this.#config.driver!.queueNote?.set(this.#config.name, false);
+    this.#leaveTabs();
   }
 
   #leaveTabs(): void {
@@ -411,6 +434,7 @@ export class Group {
         last: () => this.#last,
         lastOnDevice: () => this.#left?.last ?? (this.#storage === this.#device ? this.#last : 0),
         pending: () => screen.pending,
+        held: () => this.#held(),
       },
       offline: this.#offline,
       wake: () => this.wake(),

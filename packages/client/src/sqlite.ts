@@ -34,7 +34,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     sharedByTabs: false,
     queueNote: new Map<string, boolean>(), // for a second client in this process, which cannot open the database
     async open(name) {
-      await run(setUp);
+      await run(setUp).catch(rethrow);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
       return {
@@ -89,10 +89,14 @@ async function transact<T>(
   } catch (error) {
     last = last.catch(() => []);
     await next("ROLLBACK").catch(() => {});
-    // Drivers differ in their codes, but all pass on SQLite's own words.
-    if (!/disk is full/.test(String(error))) throw error;
-    throw Object.assign(new Error(String(error)), { name: "QuotaExceededError" });
+    return rethrow(error);
   }
+}
+
+/** Gives a full disk its name. Drivers differ in their codes, but all pass on SQLite's own words. */
+function rethrow(error: unknown): never {
+  if (!/disk is full/.test(String(error))) throw error;
+  throw Object.assign(new Error(String(error)), { name: "QuotaExceededError" });
 }
 
 function parse(json: string): unknown {

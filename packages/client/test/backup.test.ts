@@ -1,5 +1,5 @@
 import { DatabaseSync } from "@photostructure/sqlite";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
@@ -47,4 +47,19 @@ test("a backup from before the first connection repeats no write, and holds up n
   expect(saved).toEqual(["old, changed", "new 0", "new 1"]);
   // A write that is sent at once needs no origin.
   expect(await rig.saved("SELECT last FROM levada.origin ORDER BY began")).toEqual(["2", "1", "1"]);
+});
+
+test("an app that seeds Math.random alike in each run has no write taken for a restored one", async () => {
+  const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const db = new DatabaseSync(":memory:");
+  const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
+  for (const body of ["first run", "second run"]) {
+    const seeded = vi.spyOn(Math, "random").mockReturnValue(0.123456789);
+    const client = createClient({ ...options, schema, storage });
+    seeded.mockRestore();
+    expect(await client.insert("note", { body }).outcome).toMatchObject({ status: "saved" });
+    await client.close();
+  }
 });

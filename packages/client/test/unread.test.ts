@@ -1,8 +1,8 @@
 /** A page that cannot read its storage must not write ahead of what is queued there. */
 import { DatabaseSync } from "@photostructure/sqlite";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { createClient, type StorageDriver } from "../src/index.ts";
+import { createClient, queries, type StorageDatabase, type StorageDriver } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema } from "./tracker.ts";
@@ -56,4 +56,116 @@ test("a second client of a database with nothing queued writes from memory", asy
   expect(await second.update("issue", { id: 100, title: "second" }).outcome).toEqual({ status: "saved" });
   expect(second.status.current.storage).toBe("memory");
   await Promise.all([first.close(), second.close()]);
+});
+
+/** As much of Web Locks as tabs need. `revoke` takes the lead from the tab that has it. */
+function fakeLocks() {
+  const queues = new Map<string, Promise<unknown>>();
+  let revoke = () => {};
+  function request(name: string, ...rest: unknown[]) {
+    const held = (queues.get(name) ?? Promise.resolve()).then(
+      () =>
+        new Promise((released, revoked) => {
+          if (name.endsWith("leader")) revoke = revoked;
+          void Promise.resolve((rest.at(-1) as () => unknown)()).then(released);
+        }),
+    );
+    queues.set(
+      name,
+      held.catch(() => {}),
+    );
+    return held;
+  }
+  vi.stubGlobal("navigator", { locks: { request } });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  return () => revoke();
+}
+
+/** Two tabs of one device. The storage of each can be made to fail. */
+function twoTabs() {
+  const own = newDevice()();
+  let opened: Promise<StorageDatabase> | undefined;
+  return [0, 1].map(() => {
+    const tab = {
+      broken: false,
+      load: () => load({ ...own, sharedByTabs: true, open }),
+    };
+    async function open(name: string): Promise<StorageDatabase> {
+      const db = await (opened ??= own.open(name, () => {}));
+      return { transaction: (mode, work) => (tab.broken ? fail() : db.transaction(mode, work)), close() {} };
+    }
+    return tab;
+  });
+}
+
+test("a write that waits on the device undoes none of a tab whose storage has failed since", async () => {
+  fakeLocks();
+  const [tab] = twoTabs();
+  const first = tab!.load();
+  first.setOffline(true);
+  await first.update("issue", { id: 101, title: "earlier" }).queued;
+  tab!.broken = true;
+  const later = first.update("issue", { id: 101, title: "later" });
+  first.setOffline(false);
+  expect(await later.outcome).toMatchObject({ status: "rejected", code: "storage" });
+  await first.close();
+
+  tab!.broken = false;
+  const second = tab!.load();
+  await second.catchUp();
+  await second.close();
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 101")).toEqual(["earlier"]);
+});
+
+test.each([false, true])("a failed tab writes again once the leader (failed: %s) has sent the queue", async (both) => {
+  fakeLocks();
+  const tabs = twoTabs();
+  const leader = tabs[0]!.load();
+  await leader.catchUp();
+  const other = tabs[1]!.load();
+  await other.loaded;
+  leader.setOffline(true);
+  const earlier = leader.update("issue", { id: 102, title: "earlier" });
+  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  [tabs[0]!.broken, tabs[1]!.broken] = [both, true];
+  const ahead = other.update("issue", { id: 102, title: "ahead" });
+  await ahead.queued;
+  other.setOffline(false);
+  expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+  leader.setOffline(false);
+  expect(await earlier.outcome).toEqual({ status: "saved" });
+  expect(await other.update("issue", { id: 102, title: "later" }).outcome).toEqual({ status: "saved" });
+  await Promise.all([leader.close(), other.close()]);
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 102")).toEqual(["later"]);
+});
+
+test("what a failed leader has in memory waits for the queue that another tab has taken over", async () => {
+  const revoke = fakeLocks();
+  const tabs = twoTabs();
+  const failed = tabs[0]!.load();
+  await failed.catchUp();
+  failed.setOffline(true);
+  const earlier = failed.update("issue", { id: 103, title: "earlier" });
+  await earlier.queued;
+  tabs[0]!.broken = true;
+  const later = failed.update("issue", { id: 103, title: "later" });
+  expect(await later.queued).toBe(false);
+  revoke();
+  expect(await earlier.outcome).toMatchObject({ status: "unknown" });
+  failed.setOffline(false);
+  await failed.fetch(queries(schema).issue.where("id", "=", 103)); // so it could have sent its write
+  const next = tabs[1]!.load();
+  expect(await later.outcome).toEqual({ status: "saved" });
+  await next.catchUp();
+  await Promise.all([failed.close(), next.close()]);
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 103")).toEqual(["later"]);
+});
+
+test("a client whose disk is too full for a first database writes from memory", async () => {
+  const db = new DatabaseSync(":memory:");
+  db.exec("PRAGMA max_page_count = 1");
+  const client = load(sqliteStorage((sql, params) => db.prepare(sql).all(...params)));
+  expect(await client.update("issue", { id: 104, title: "no room" }).outcome).toEqual({ status: "saved" });
+  expect(client.status.current.storage).toBe("memory");
+  await client.close();
 });

@@ -19,7 +19,7 @@ export interface StorageDriver {
    */
   readonly queueNote?: {
     set(name: string, queued: boolean): void;
-    /** `error` is why the database could not be read. Gives `undefined` if it cannot tell. */
+    /** `error` is why the database could not be read, if it could not at the start. Gives `undefined` if it cannot tell. */
     get(name: string, error: unknown): boolean | undefined;
   };
 }

@@ -26,7 +26,7 @@ const queueNote: NonNullable<StorageDriver["queueNote"]> = {
       return localStorage.getItem(name) !== null;
     } catch {
       // As in a worker. Nothing can have been queued if IndexedDB is missing or forbidden too.
-      return !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error | undefined)?.name ?? "");
+      return error ? !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error).name) : undefined;
     }
   },
 };

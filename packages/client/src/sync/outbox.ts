@@ -41,6 +41,8 @@ export interface StoredWrites {
   lastOnDevice(): number;
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
+  /** None may be sent for now. */
+  held(): boolean;
 }
 
 export class Outbox {
@@ -85,7 +87,7 @@ export class Outbox {
   /** The messages for a live socket. Nothing is sent before the client's id and the mark are stored. */
   flush(stored: GroupState): string[] {
     const messages: string[] = [];
-    if (stored.client !== this.#state.client) return messages;
+    if (stored.client !== this.#state.client || this.#writes.held()) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
       const { json = standIn(DAMAGED), body: { uses = [], block, name } = {}, sentAs } = this.#write(number) ?? {};
