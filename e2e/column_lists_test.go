@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -63,6 +64,33 @@ func TestADeleteResetsNothingThatItsUserGainsBy(t *testing.T) {
 
 	w.apply(listedProfiles.but(onlyName, onlyName+`, "delete": `+ownRow))
 	u.save(client.Delete("profile", mine))
+}
+
+// The user may delete the row that its row of credits refers to, and insert both again.
+func TestACascadeResetsNothingThatItsUserGainsBy(t *testing.T) {
+	t.Parallel()
+	ddl, tables, rules := "", "", ""
+	for name, child := range map[string]struct{ table, rule string }{
+		"listed":   {`{}`, `"insert": {"columns": []}`},
+		"ruled":    {`{}`, `"insert": {"columns": []}, "delete": ["credits", ">", 0]`},
+		"unsynced": {`{"columns": ["id"]}`, `"insert": {"columns": []}`},
+		"harmless": {`{}`, `"insert": {"columns": "all"}`},
+	} {
+		ddl += strings.ReplaceAll(`CREATE TABLE of_X (id int PRIMARY KEY); INSERT INTO of_X VALUES (1);
+			CREATE TABLE X (id int PRIMARY KEY REFERENCES of_X ON DELETE CASCADE, credits int DEFAULT 100);
+			INSERT INTO X VALUES (1, 0);`, "X", name)
+		tables += `, "of_` + name + `": {}, "` + name + `": ` + child.table
+		rules += `, "of_` + name + `": {"write": ` + ownRow + `, ` + allColumns + `},
+			"` + name + `": {"write": ` + ownRow + `, "update": false, ` + child.rule + `}`
+	}
+	w := start(t, app{ddl, `{"tables": {` + tables[1:] + `}, "rules": {` + rules[1:] + `}}`}, devcluster.Options{})
+	u, mine := w.connect(1, client.Options{}), client.Values{"id": 1}
+	for _, name := range []string{"listed", "ruled", "unsynced"} {
+		u.refuse(protocol.Forbidden, "cascades", client.Delete("of_"+name, mine), client.Insert("of_"+name, mine), client.Insert(name, mine))
+	}
+	u.save(client.Delete("of_harmless", mine))
+	w.levada("doctor", "--upstream", w.Upstream, "--data", t.TempDir()).want(0,
+		"also deletes rows of listed", "also deletes rows of ruled", "also deletes rows of unsynced")
 }
 
 // Promise 72. Levada need not know what depends on a column, since a client changes none that is not listed.

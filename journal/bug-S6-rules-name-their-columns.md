@@ -20,3 +20,6 @@ The test that started Tallyboard's workload with its bare rules is gone, since t
 
 **What it cost.** Every configuration that had a `write` rule without both lists must be changed. Some deletes that were allowed are rejected until `delete` has a condition; `levada doctor` names them.
 The lab says `"all"` for a workload's table that its clients never write with that verb, and the workloads' folders are unchanged.
+
+**What an attack found (S23).** The reset still worked through a cascade: a user deleted the row that its row of credits refers to, and inserted both again. A delete that only `write` grants now cascades into no table
+where that would reset such a column, even if that table has a condition of its own for deletes, since nothing judges a cascade by it. See `TestACascadeResetsNothingThatItsUserGainsBy`. An upsert resets nothing: it sets only the columns that it gives.

@@ -60,18 +60,25 @@ func (d *doctor) checkDeletes(e *upstream.Examination, rules *query.WriteRules, 
 		true:  ": unless that is meant, set rules.%[1]s.delete to false",
 		false: ", so such deletes are rejected: set rules.%[1]s.delete to false, or to who may do that",
 	}
-	reset := strings.Join(rules.Resets(t), ", ")
-	listed := d.config.Tables[t.Name]
-	if reset == "" && rules.HoldsUsers(t) && (listed.Columns != nil || listed.Exclude != nil) {
-		reset = "unsynced columns"
-	}
-	if reset != "" && rules.Allows(t, query.Insert) {
+	if reset := d.resets(rules, t); reset != "" {
 		d.warn("deleting a row of %s and inserting it again resets its %s"+advice[rules.HasOwnRule(t, query.Delete)], t.Name, reset)
 	}
 	for _, name := range e.Cascades[t.ID] {
 		if child := e.Schema.Table(name); child == nil || !rules.Allows(child, query.Delete) {
 			d.warn("deleting a row of %s also deletes rows of %s, which clients may not delete themselves"+
 				advice[rules.HasOwnRule(t, query.Delete)], t.Name, name)
+		} else if reset := d.resets(rules, child); reset != "" {
+			d.warn("deleting a row of %s also deletes rows of %s, and inserting those again resets their %s"+
+				advice[rules.HasOwnRule(t, query.Delete)], t.Name, name, reset)
 		}
 	}
+}
+
+// resets names the columns that a client gains by resetting, if it can have a row deleted.
+func (d *doctor) resets(rules *query.WriteRules, t *row.Table) string {
+	listed := d.config.Tables[t.Name]
+	if rules.Resets(t) == nil && rules.HoldsUsers(t) && rules.Allows(t, query.Insert) && (listed.Columns != nil || listed.Exclude != nil) {
+		return "unsynced columns"
+	}
+	return strings.Join(rules.Resets(t), ", ")
 }

@@ -27,6 +27,12 @@ func (w *WriteRules) Resets(t *row.Table) (names []string) {
 	return names
 }
 
+// TakesCascades reports whether a delete that only a "write" rule grants may cascade into a table. The table's own
+// condition for deletes does not judge a cascade, so it cannot allow a reset by one.
+func (w *WriteRules) TakesCascades(t *row.Table) bool {
+	return w.Allows(t, Delete) && w.Resets(t) == nil
+}
+
 // HoldsUsers reports whether some rule compares the table's whole primary key with a claim. Each row then stands for a
 // user, who would keep the row's identity and shed its "credits" or "failed_logins".
 func (w *WriteRules) HoldsUsers(t *row.Table) bool { return w.userTables[t.ID] }

@@ -1,6 +1,8 @@
 package write
 
 import (
+	"encoding/json"
+	"math"
 	"strconv"
 	"strings"
 
@@ -12,9 +14,11 @@ import (
 // deleteBounds is what a delete may destroy when only the table's "write" rule grants it: nothing that the client could
 // not write. A node's schema has neither the unsynced columns nor the unsynced tables, so Postgres's catalog is asked.
 type deleteBounds struct {
-	columns   int    // the most that the table may have, not counting generated ones; 0 if it may have any
-	deletable []byte // an array of the tables into which the delete may cascade
+	columns   int    // the most that the table may have, not counting generated ones
+	deletable []byte // see deletableTables
 }
+
+const anyColumns = math.MaxInt16
 
 // boundDelete gives a delete its bounds, or rejects it if the node can already tell that it would pass them.
 func (p *policy) boundDelete(o *operation) *protocol.Error {
@@ -24,26 +28,33 @@ func (p *policy) boundDelete(o *operation) *protocol.Error {
 	if names := p.rules.Writes.Resets(o.table); names != nil {
 		return o.overreaches("deleting the row and inserting it again would reset its " + strings.Join(names, ", "))
 	}
-	o.bounds = &deleteBounds{deletable: p.deletable}
-	if p.rules.Writes.HoldsUsers(o.table) && p.rules.Writes.Allows(o.table, query.Insert) {
-		for _, c := range o.table.Columns {
-			if c.Name != "" && !c.Generated {
-				o.bounds.columns++
-			}
-		}
-	}
+	o.bounds = &deleteBounds{columns: mostColumns(p.rules.Writes, o.table), deletable: p.deletable}
 	return nil
 }
 
-// deletableTables returns the tables from which some client may delete, as the text of an array.
-func deletableTables(schema *row.Schema, rules *query.Rules) []byte {
-	var names []string
-	for _, t := range schema.Tables[row.LedgerTable+1:] {
-		if !t.Hidden && rules.Writes.Allows(t, query.Delete) {
-			names = append(names, `"`+arrayEscapes.Replace(tableName(t))+`"`)
+// mostColumns returns how many columns a table may have in Postgres, so that a delete resets no unsynced one that matters.
+func mostColumns(rules *query.WriteRules, t *row.Table) (most int) {
+	if !rules.HoldsUsers(t) || !rules.Allows(t, query.Insert) {
+		return anyColumns
+	}
+	for _, c := range t.Columns {
+		if c.Name != "" && !c.Generated {
+			most++
 		}
 	}
-	return []byte("{" + strings.Join(names, ",") + "}")
+	return most
+}
+
+// deletableTables returns a JSON object with the mostColumns of each table into which a delete may cascade.
+func deletableTables(schema *row.Schema, rules *query.Rules) []byte {
+	tables := map[string]int{}
+	for _, t := range schema.Tables[row.LedgerTable+1:] {
+		if !t.Hidden && rules.Writes.TakesCascades(t) {
+			tables[tableName(t)] = mostColumns(rules.Writes, t)
+		}
+	}
+	text, _ := json.Marshal(tables) // cannot fail
+	return text
 }
 
 func (o *operation) overreaches(how string) *protocol.Error {
@@ -57,17 +68,20 @@ func (b *opBuilder) withinBounds() string {
 		return sqlOK
 	}
 	table := b.arg([]byte(b.name)) + "::text::regclass::oid"
-	verdict := "CASE WHEN EXISTS (WITH RECURSIVE reached (id) AS (SELECT " + table +
-		" UNION SELECT tgconstrrelid FROM pg_catalog.pg_trigger JOIN reached ON tgrelid" + eq + "id" +
-		" WHERE tgfoid" + eq + `'pg_catalog."RI_FKey_cascade_del"'::regproc)` +
-		" SELECT FROM reached WHERE NOT EXISTS (SELECT FROM pg_catalog.unnest(" + b.arg(b.bounds.deletable) +
-		"::text[]) t WHERE pg_catalog.to_regclass(t)::oid" + eq + "id)) THEN " +
-		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete"))
-	if b.bounds.columns > 0 {
-		verdict += " WHEN (SELECT pg_catalog.count(attnum) FROM pg_catalog.pg_attribute WHERE attrelid" + eq + table +
-			" AND attnum" + builtin(">") + "0 AND NOT attisdropped AND attgenerated" + eq + "'')" +
-			builtin(">") + strconv.Itoa(b.bounds.columns) + " THEN " +
+	columnsOf := func(table string) string {
+		return "(SELECT pg_catalog.count(attnum) FROM pg_catalog.pg_attribute WHERE attrelid" + eq + table +
+			" AND attnum" + builtin(">") + "0 AND NOT attisdropped AND attgenerated" + eq + "'')"
+	}
+	verdict := "CASE"
+	if b.bounds.columns != anyColumns {
+		verdict += " WHEN " + columnsOf(table) + builtin(">") + strconv.Itoa(b.bounds.columns) + " THEN " +
 			b.refusal(b.overreaches("deleting the row and inserting it again would reset its unsynced columns"))
 	}
-	return verdict + " ELSE " + sqlOK + " END"
+	return verdict + " WHEN EXISTS (WITH RECURSIVE reached (id) AS (SELECT " + table +
+		" UNION SELECT tgconstrrelid FROM pg_catalog.pg_trigger JOIN reached ON tgrelid" + eq + "id" +
+		" WHERE tgfoid" + eq + `'pg_catalog."RI_FKey_cascade_del"'::regproc)` +
+		" SELECT FROM reached WHERE NOT EXISTS (SELECT FROM pg_catalog.json_each_text(" + b.arg(b.bounds.deletable) +
+		") WHERE pg_catalog.to_regclass(key)::oid" + eq + "id AND " + columnsOf("id") + builtin("<=") + "value::int)) THEN " +
+		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete, or would reset its columns")) +
+		" ELSE " + sqlOK + " END"
 }
