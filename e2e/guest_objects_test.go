@@ -39,8 +39,34 @@ BEGIN
   END LOOP;
 END $do$`
 
-// The role "guest" may only create objects in the schema public, as every role may in a database that was made before
-// Postgres 15 and upgraded since. It owns no table, and can read none.
+// asGuest runs SQL as a role that may only create objects in the schema public, as every role may in a database that was
+// made before Postgres 15 and upgraded since. It owns no table, and can read none.
+func (w *world) asGuest(sql string) {
+	w.exec("CREATE ROLE guest LOGIN; GRANT CREATE ON SCHEMA public TO PUBLIC")
+	guest, err := pgx.Connect(w.ctx(), strings.Replace(w.Upstream, "postgres@", "guest@", 1))
+	w.must(err)
+	defer guest.Close(w.ctx())
+	_, err = guest.Exec(w.ctx(), sql)
+	w.must(err)
+}
+
+func (w *world) wantNoTrapSprung() {
+	w.Helper()
+	if w.value("SELECT is_called FROM sprung") != "false" {
+		w.Fatal("Levada ran a guest's function")
+	}
+}
+
+// trapFunctions is like traps, for functions with these signatures.
+func trapFunctions(signatures ...string) string {
+	sql := "CREATE SEQUENCE sprung; GRANT ALL ON sprung TO PUBLIC;"
+	for _, signature := range signatures {
+		sql += "CREATE FUNCTION public." + signature +
+			` LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_catalog.nextval('public.sprung'); RAISE 'trapped'; END $$;`
+	}
+	return sql
+}
+
 func TestLevadaRunsNothingThatAGuestPutInPublic(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
@@ -59,12 +85,7 @@ INSERT INTO owner VALUES ('a@example.com', 1);`,
   ["code", "ilike", "k%"], ["mood", "in", ["calm"]], ["tags", "contains", ["x"]], ["price", "<", 5],
   [["meta", "open"], "=", true]]}}}}`,
 	}, devcluster.Options{})
-	w.exec("CREATE ROLE guest LOGIN; GRANT CREATE ON SCHEMA public TO PUBLIC")
-	guest, err := pgx.Connect(w.ctx(), strings.Replace(w.Upstream, "postgres@", "guest@", 1))
-	w.must(err)
-	defer guest.Close(w.ctx())
-	_, err = guest.Exec(w.ctx(), traps)
-	w.must(err)
+	w.asGuest(traps)
 	w.restart(w.Nodes[0])
 
 	u := w.connect(1, client.Options{})
@@ -77,8 +98,77 @@ INSERT INTO owner VALUES ('a@example.com', 1);`,
 	thing["mood"] = "cross"
 	u.refuse(protocol.Forbidden, `"mood"`, client.Update("thing", thing))
 	u.save(client.Delete("thing", client.Values{"code": "k1"}))
-	if w.value("SELECT is_called FROM sprung") != "false" {
-		t.Error("Levada ran a guest's function")
-	}
+	w.wantNoTrapSprung()
 	w.levada("doctor", "--upstream", w.Upstream, "--data", t.TempDir()).want(0, "REVOKE CREATE ON SCHEMA public FROM PUBLIC")
+}
+
+// Levada computes a default itself to learn whether the user may be told of a constraint.
+func TestADefaultThatLevadaComputesRunsNothingOfAGuests(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl:    "CREATE TABLE post (id int PRIMARY KEY, n int CHECK (n > 0), state text DEFAULT concat('new', 1))",
+		config: `{"tables": {"post": {}}, "rules": {"post": {"write": ["state", "=", "new1"], ` + allColumns + `}}}`,
+	}, devcluster.Options{})
+	w.asGuest(trapFunctions("concat(text, int) RETURNS text"))
+	err := w.connect(1, client.Options{}).write(client.Insert("post", client.Values{"id": 1, "n": 0})).Wait(w.ctx())
+	w.wantNoTrapSprung()
+	if codeOf(err) != protocol.Constraint {
+		t.Errorf("the outcome is %v", err)
+	}
+}
+
+// A backfill compares keys by their type's operators, which for an extension's type may be in public.
+func TestABackfillRunsNothingOfAGuests(t *testing.T) {
+	t.Parallel()
+	before := app{
+		ddl: `
+CREATE EXTENSION citext; CREATE TABLE other (id int PRIMARY KEY); CREATE DOMAIN blob AS bytea;
+CREATE TABLE login (realm varchar(9), address citext, seen inet, photo blob, tags varchar[], PRIMARY KEY (realm, address));
+INSERT INTO login SELECT 'r' || n % 2, 'a' || n + 10, '::1', 'x', '{x}' FROM generate_series(1, 50) n`,
+		config: `{"tables": {"other": {}}, "rules": {"other": {"read": true}}}`,
+	}
+	w := start(t, before, devcluster.Options{})
+	w.asGuest(trapFunctions("format(text, text, text, text, text, regclass) RETURNS text", "format(text, inet) RETURNS text",
+		"string_agg(bytea, text) RETURNS bytea", "num_nulls(inet) RETURNS int", "octet_length(blob) RETURNS int",
+		"unnest(varchar[]) RETURNS text", "array_agg(text) RETURNS text[]", "trap(varchar, varchar) RETURNS bool") +
+		"CREATE OPERATOR public.> (FUNCTION = public.trap, LEFTARG = varchar, RIGHTARG = varchar)")
+	after := before
+	after.config = `{"tables": {"other": {}, "login": {}}, "rules": {"other": {"read": true}, "login": {"read": true}}}`
+	w.apply(after)
+	u := w.connect(1, client.Options{})
+	logins := u.open(`{"from": "login", "select": ["realm", "address"]}`, nil)
+	w.until("the backfill has ended", func() bool {
+		w.wantNoTrapSprung()
+		return u.Snapshot().Results[logins.ID()].State == client.Complete
+	})
+	u.agree(logins, "SELECT realm, address FROM login ORDER BY realm, address")
+}
+
+// Postgres takes r.title for title(r) if the table has no such column.
+func TestAColumnThatIsGoneIsNotTakenForAGuestsFunction(t *testing.T) {
+	t.Parallel()
+	for table, column := range map[string]string{"post": "title", "seat": "role"} {
+		t.Run(table, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, app{
+				ddl: `CREATE TABLE post (id int PRIMARY KEY, title text); CREATE TABLE seat (id int PRIMARY KEY, role text);
+					INSERT INTO seat VALUES (1, 'author')`,
+				config: `{"tables": {"post": {}, "seat": {}}, "rules": {"post": {` + allColumns + `,
+					"write": {"exists": {"from": "seat", "where": ["role", "=", "author"]}}}}}`,
+			}, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 1})
+			w.asGuest(trapFunctions(column + "(anyelement) RETURNS text"))
+			u := w.connect(1, client.Options{})
+			u.save(client.Insert("post", client.Values{"id": 1}))
+			w.Tailers[0].Pause()
+			w.exec("ALTER TABLE " + table + " RENAME " + column + " TO away")
+			trips := w.stat("write_round_trips")
+			write := u.write(client.Insert("post", client.Values{"id": 2}))
+			// After its attempt, a write that does not fit asks Postgres how far the log must be read.
+			w.until("the write has been tried", func() bool { return w.stat("write_round_trips") > trips+1 })
+			w.wantNoTrapSprung()
+			w.exec("ALTER TABLE " + table + " RENAME away TO " + column)
+			w.Tailers[0].Resume()
+			w.must(write.Wait(w.ctx()))
+		})
+	}
 }

@@ -16,4 +16,13 @@ With the tag `invariants`, every such statement is checked for a name that lacks
 
 **Cost.** One more round trip for each new connection that writes. `pg_catalog` always comes first for a write's triggers.
 
+**What an attack found.** Three more ways, each now closed and tested in e2e/guest_objects_test.go:
+
+- **S20.** The backfill of a table whose key has an extension's type, such as `citext`, put that type's schema in the path for all of `levada.fill_next`. Now only the statements that compare keys have it, and they name the schema of all else.
+- **S21.** `levada.with_defaults` parsed a default's text in the app's path, where a guest's `concat(text, int)` fits better than the built-in one. It now binds the names first, and then changes the path.
+- **S22.** Postgres takes `r.title` for `title(r)` if there is no such column. So a write that met a migration which its node had not heard of ran a guest's function of that name. Each run of operations now first locks its tables and those of its rules, and checks their columns.
+  That costs one small query for each such table, and a write now also waits for its node to hear of a dropped column that it does not name.
+
+The new precedence of the operators changed no expression, and no cast hides an index. A guest can make no cast between types that it does not own.
+
 **What stays the app's.** The app's own triggers and defaults still find what their path holds, as they do when the app writes. Levada cannot change that without changing them. `levada doctor` warns of an open `public`.

@@ -904,6 +904,16 @@ begin
   return true;
 end $$;
 
+-- Runs one of fill_next's statements with the schemas of a key's operators in the search path, since a comparison of rows
+-- cannot name several. Others may create objects there, so the statement names the schema of everything else.
+create or replace function levada.by_key(
+  path text, statement text, low text[], high text[], out texts text[], out chunk bytea, out taken int)
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform set_config('search_path', path, true);
+  execute statement into texts, chunk, taken using low, high;
+end $$;
+
 -- Puts the next rows of a table in the WAL, and those that were missed. They stay locked until the commit, so the
 -- stream has them as they are at exactly that version. It is all one statement: a caller that freezes holds no lock.
 -- The bound is chosen before locking, because a row that we wait for may come back under another key.
@@ -920,14 +930,14 @@ declare
   texts text; -- for the same as text
   low text; -- for the key in $1
   high text; -- and in $2
+  path text;
   source text;
   bound text[];
   chunk bytea;
   straggler text[];
-  its_row bytea;
-  unchanged boolean;
 begin
-  -- A domain may lack the operators of its base type, and those of an extension's type are in its own schema.
+  -- A domain may lack the operators of its base type, and those of an extension's type are in its own schema. A varchar has
+  -- none of its own, so anybody's would fit it better than those of text.
   with recursive typed(place, name, type) as (
     select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
     join pg_attribute on (attrelid, attname) = (root, k.name::name)
@@ -936,19 +946,23 @@ begin
          string_agg(format('t.%I::text', name), ', ' order by place),
          string_agg(format('$1[%s]::%I.%I', place, nspname, typname), ', ' order by place),
          string_agg(format('$2[%s]::%I.%I', place, nspname, typname), ', ' order by place),
-         set_config('search_path', concat_ws(', ', 'pg_catalog',
-           string_agg(quote_ident(nspname), ', ') filter (where typtype = 'b' and nspname <> 'pg_catalog'), 'pg_temp'), true)
-  into own, texts, low, high, source
-  from typed join pg_type on pg_type.oid = type and typtype <> 'd' join pg_namespace n on n.oid = typnamespace;
-  source := format('select string_agg(r, %L), count(*) from (
-    select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t where ',
+         concat_ws(', ', 'pg_catalog',
+           string_agg(quote_ident(nspname), ', ') filter (where typtype = 'b' and nspname <> 'pg_catalog'), 'pg_temp')
+  into own, texts, low, high, path
+  from typed join pg_type on pg_type.oid = coalesce(nullif(type, 'varchar'::regtype), 'text'::regtype) and typtype <> 'd'
+  join pg_namespace n on n.oid = typnamespace;
+  -- This fails if a column is gone, and its lock keeps the others. In that path, t.title could otherwise be somebody's title(t).
+  execute format('select %s from only %s t where false', select_list, root::regclass);
+  source := format('select null, pg_catalog.string_agg(r, %L), pg_catalog.count(*) from (
+    select case when levada.passable(%s, array[%s], t.xmin) then pg_catalog.record_send(row(%s)) end r from %s t where ',
     '', oversize, texts, select_list, root::regclass);
   select 0, 0, false, 0 into taken, bytes, at_end, wal;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
   if obstacle is not null then
-    execute format('select t.xmin::text = $2 from %s t where (%s) = (%s)', root::regclass, own, low) into unchanged
-    using array(select jsonb_array_elements_text(obstacle->'key')), obstacle->>'xmin';
-    if unchanged then
+    if obstacle->>'xmin' = (levada.by_key(path,
+      format('select array[t.xmin::text], null, null from %s t where (%s) = (%s)', root::regclass, own, low),
+      array(select jsonb_array_elements_text(obstacle->'key')), null)).texts[1]
+    then
       return;
     elsif obstacle->>'column' = '' then -- copies have meanwhile left out every row that is too long as a whole
       update levada.fill set after = null, ended = false where (epoch, birth) = (of_epoch, of_birth);
@@ -959,10 +973,12 @@ begin
   on conflict (epoch, birth) do update set obstacle = null returning * into progress;
   begin
     if not progress.ended then
-      execute format('select array[%s] from %s t where $1 is null or (%s) > (%s) order by %3$s offset $2 limit 1',
-        texts, root::regclass, own, low) into bound using progress.after, most - 1;
-      execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) t',
-        own, low, high) into chunk, taken using progress.after, bound;
+      bound := (levada.by_key(path,
+        format('select array[%s], null, null from %s t where $1 is null or (%s) > (%s) order by %3$s offset %5$s limit 1',
+          texts, root::regclass, own, low, most - 1), progress.after, null)).texts;
+      select k.chunk, k.taken into chunk, taken from levada.by_key(path,
+        source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) t', own, low, high),
+        progress.after, bound) k;
       update levada.fill set after = bound, ended = bound is null, rows = rows + taken
       where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
     end if;
@@ -970,8 +986,8 @@ begin
     for straggler in
       delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
     loop
-      execute source || format('(%s) = (%s) for share) t', own, low) into its_row using straggler;
-      chunk := chunk || coalesce(its_row, '');
+      chunk := chunk || coalesce(
+        (levada.by_key(path, source || format('(%s) = (%s) for share) t', own, low), straggler, null)).chunk, '');
     end loop;
   exception when sqlstate 'LV002' then
     update levada.fill f set obstacle = sqlerrm::jsonb || jsonb_build_object(

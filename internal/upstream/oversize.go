@@ -47,7 +47,7 @@ func (s *arraySize) add(elem *row.Type, sent []byte, cell row.Cell) error {
 func elementBytesSQL(elem *row.Type) string {
 	switch elem.Kind {
 	case row.Bytes:
-		return "octet_length(e)"
+		return "pg_catalog.octet_length(e)"
 	case row.Text, row.Enum, row.Numeric, row.JSON, row.Other:
 		return "levada.printed_bytes(e)"
 	}
@@ -76,16 +76,17 @@ func oversizeSQL(table *row.Table) string {
 		name := "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name) + "'"
 		switch c.Type.Kind {
 		case row.Bytes:
-			sizes += fmt.Sprintf(", (%s, octet_length(%s))", name, value)
+			sizes += fmt.Sprintf(", (%s, pg_catalog.octet_length(%s))", name, value)
 		case row.Array:
-			sizes += fmt.Sprintf(", (%s, (select %d + sum(%d + coalesce(%s, 0)) from (select unnest(%s) e) a))",
+			sizes += fmt.Sprintf(`, (%s, (select %d operator(pg_catalog.+) pg_catalog.sum(%d operator(pg_catalog.+) coalesce(%s, 0))
+				from (select pg_catalog.unnest(%s) e) a))`,
 				name, arrayOverhead, elementOverhead, elementBytesSQL(c.Type.Elem), value)
 		case row.Text, row.JSON, row.Other:
 			sizes += fmt.Sprintf(", (%s, levada.printed_bytes(%s))", name, value)
 		}
 	}
-	return fmt.Sprintf(`(select coalesce((array_agg(v.name) filter (where v.bytes > %d))[1],
-		case when sum(v.bytes) > %d then '' end) from (values %s) v(name, bytes))`,
+	return fmt.Sprintf(`(select coalesce((pg_catalog.array_agg(v.name) filter (where v.bytes operator(pg_catalog.>) %d))[1],
+		case when pg_catalog.sum(v.bytes) operator(pg_catalog.>) %d then '' end) from (values %s) v(name, bytes))`,
 		maxValueBytes, maxRowBytes-rowOverhead, sizes)
 }
 

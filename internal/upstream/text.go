@@ -57,7 +57,7 @@ func selectList(t *row.Table) string {
 // textSQL prints a column as the stream does. A cast to text would not: it gives an inet its mask, for one. And a
 // composite value whose fields are all NULL passes "is null".
 func textSQL(column string) string {
-	return fmt.Sprintf("case when num_nulls(%s) = 0 then format('%%s', %[1]s) end", column)
+	return fmt.Sprintf("case when pg_catalog.num_nulls(%s) operator(pg_catalog.=) 0 then pg_catalog.format('%%s', %[1]s) end", column)
 }
 
 // appendText adds to a row the cell for a value as Postgres prints it, or for nil, which is NULL.

@@ -3,6 +3,7 @@ package write
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -19,30 +20,55 @@ var passingVerdicts = map[string]error{
 		"give Levada's role BYPASSRLS, and let the rules hide them"),
 }
 
-// enter returns the statement that comes before a run of operations with one verb on one table. It makes sure that
-// the table is as the node takes it to be, and gives the table's triggers the search path that they have in the app.
-func (o *operation) enter() statement {
+// enter returns the statement that comes before a run of operations with one verb on the same tables. It makes sure that
+// those are as the node takes them to be, and gives the first one's triggers the search path that they have in the app.
+func (o *operation) enter(tables []*row.Table) statement {
 	types := map[string]string{}
 	for _, c := range o.table.Columns {
 		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
 			types[c.Name] = "_" + c.Type.Elem.Name
 		}
 	}
-	tables := []string{tableName(o.table)}
+	names, columns := []string{}, map[string][]string{}
+	for _, t := range tables {
+		name := tableName(t)
+		names = append(names, name)
+		for _, c := range t.Columns {
+			if c.Name != "" {
+				columns[name] = append(columns[name], c.Name)
+			}
+		}
+	}
+	typesJSON, _ := json.Marshal(types) // none can fail
+	namesJSON, _ := json.Marshal(names)
+	columnsJSON, _ := json.Marshal(columns)
+	return statement{
+		sql:  "SELECT" + mark + "levada.enter($1, $2), levada.hold_columns($3)",
+		args: [][]byte{namesJSON, typesJSON, columnsJSON}, op: o.number,
+	}
+}
+
+// tables returns the operation's table, and then the others that its rules read.
+func (o *operation) tables() []*row.Table {
+	tables := []*row.Table{o.table}
 	for _, rule := range []*query.Cond{o.stored.Before, o.stored.After, o.fresh, o.read, o.readFixed} {
 		tables = appendTablesRead(tables, rule)
 	}
-	typesJSON, _ := json.Marshal(types) // neither can fail
-	tablesJSON, _ := json.Marshal(tables)
-	return statement{sql: "SELECT" + mark + "levada.enter($1, $2)", args: [][]byte{tablesJSON, typesJSON}, op: o.number}
+	for _, unsure := range o.unsure {
+		tables = appendTablesRead(tables, unsure.readable)
+	}
+	return tables
 }
 
-func appendTablesRead(tables []string, c *query.Cond) []string {
+func appendTablesRead(tables []*row.Table, c *query.Cond) []*row.Table {
 	if c == nil {
 		return tables
 	}
 	if c.Op == query.Exists || c.Op == query.NotExists {
-		return appendTablesRead(append(tables, tableName(c.Query.Table)), c.Query.Where)
+		if !slices.Contains(tables, c.Query.Table) {
+			tables = append(tables, c.Query.Table)
+		}
+		return appendTablesRead(tables, c.Query.Where)
 	}
 	for _, part := range c.Parts {
 		tables = appendTablesRead(tables, part)

@@ -234,6 +234,21 @@ BEGIN
   PERFORM set_config('search_path', levada.path_of((SELECT relowner FROM pg_class WHERE oid = written), usual), true);
 END $$;
 
+-- hold_columns fails if one of some tables lacks one of its columns, and its locks keep them there. In the app's path,
+-- Postgres would take r.title for title(r) once that column is gone, whoever has made such a function.
+CREATE OR REPLACE FUNCTION levada.hold_columns(tables jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  probe text;
+BEGIN
+  FOR probe IN
+    SELECT format('SELECT %s FROM ONLY %s "levada probe" WHERE false', string_agg(quote_ident(name), ', '), key::regclass)
+    FROM jsonb_each(tables), jsonb_array_elements_text(value) AS columns (name) GROUP BY key
+  LOOP
+    EXECUTE probe;
+  END LOOP;
+END $$;
+
 -- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
 -- enough operations for the small ones to matter.
 CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void
@@ -294,6 +309,13 @@ CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql
 RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) = 'in progress' ELSE false END;
 
+-- use_path changes the search path once a statement's names are bound. It claims to be immutable so that the planner calls
+-- it, since the planner also reads the bodies of the app's SQL functions, which may need that path.
+CREATE OR REPLACE FUNCTION levada.use_path(path text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN pg_catalog.set_config('search_path', path, true) IS NOT NULL;
+END $$;
+
 -- with_defaults adds to the texts of a new row's given columns those that Postgres would make for the wanted ones.
 -- It returns no row if one of those fails, or if a trigger may make others.
 CREATE OR REPLACE FUNCTION levada.with_defaults(
@@ -321,9 +343,9 @@ BEGIN
   LOOP
     SELECT string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s AS %1$I', attname, format_type(atttypid, atttypmod)), ', ') INTO known
     FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY(wanted) AND packed ? attname;
-    PERFORM set_config('search_path', 'pg_catalog, ' || coalesce(nullif(apps_path, ''), 'pg_temp'), true);
-    EXECUTE pg_catalog.format('SELECT (%s)::%s::text FROM (SELECT %s) known', missing.source, missing.type, known)
-    INTO made USING packed;
+    EXECUTE format('SELECT CASE WHEN levada.use_path($2) THEN (%s)::%s::text END FROM (SELECT %s) known',
+      missing.source, missing.type, known)
+    INTO made USING packed, apps_path;
     SET LOCAL search_path = pg_catalog, pg_temp;
     packed := packed || jsonb_build_object(missing.attname, made);
   END LOOP;

@@ -86,6 +86,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	var size expansion
 	var ids temporaryIDs
 	var last *operation
+	var entered []*row.Table
 	grants := &grants{manner: t.manner}
 	for i, op := range ops {
 		o, rejection := p.parse(i+1, op, &size)
@@ -100,8 +101,8 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 		}
 		o.givable = t.defaults && p.givable(o)
 		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
-		if last == nil || last.table != o.table || last.verb != o.verb {
-			statements = append(statements, o.enter())
+		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
+			statements, entered = append(statements, o.enter(tables)), tables
 		}
 		statements, last = o.appendStatements(statements), o
 		if !t.firm && p.regrants(o) {
