@@ -17,7 +17,7 @@ The attack also found (C72) that with SQLite, a disk that was too full for a fir
 **Test.** packages/client/test/unread.test.ts, and "that cannot open their storage write only while nothing is queued there" in tabs.test.ts.
 
 **Cost.** Such a page cannot write until a reload or another tab has sent the queue, or the user has logged out. A write that is made while the page loads takes one more transaction.
-With C41, W65, K11 and C60, the bundle grew by about 1.1 KB.
+With C41, W65, K11 and C60, the bundle grew by about 1.1 KB. C70 added 0.2 KB.
 
 **What lost.** To hold the writes would keep them only in memory, and lose them without a word when the page is reloaded to mend its storage.
 To mark the queue as overtaken would give up writes that mostly conflict with nothing.

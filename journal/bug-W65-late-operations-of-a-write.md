@@ -16,3 +16,5 @@ operation, and later writes go on. That covers work that waits only for promises
 **What cannot be fixed.** Take a function that makes one operation, and another that makes the same one and also starts a request, after which it makes a second. Until the request is answered, the client sees
 the same calls and the same result from both, since JavaScript does not tell who still holds `rows`. The first must be saved within a bounded time, and the request can take longer than any bound.
 packages/client/test/w65.known.ts shows this, and is expected to fail.
+
+**What an attack tried.** 100 writes, a third of them by `client.write`, with the client closed at once: all were stored, and saved in order.
