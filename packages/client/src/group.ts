@@ -10,6 +10,7 @@ import { reversed } from "./names.ts";
 import { isServer } from "./platform.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
+import { Backlog, overtakes } from "./storage/backlog.ts";
 import { DeviceStorage, isFull } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import {
@@ -36,14 +37,8 @@ export interface GroupConfig extends App, SessionConfig {
 }
 
 const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
-const overtakes: Problem = {
-  code: "storage",
-  message: "earlier writes may wait in the device's storage, which cannot be read, and would undo this one: reload",
-};
 /** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
 const SIGN_OUT_MS = 2000;
-/** How often a tab without storage looks whether the queue that its writes wait for has been sent. */
-const QUEUE_POLL_MS = 500;
 
 /** Every client in a browser hears of a logout here, also one that has no database, or has lost it. */
 const logoutChannel = (name: string) =>
@@ -77,9 +72,7 @@ export class Group {
   #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
   /** Whether this tab has tried to read its storage. It stores nothing before, so that a full disk is still read. */
   #begun = false;
-  /** Set once it cannot: says whether writes may be queued there that this tab does not send before its own. */
-  #unread: (() => boolean) | undefined;
-  #poll: ReturnType<typeof setTimeout> | undefined;
+  readonly #backlog: Backlog;
   /** The page's temporary ids, as this tab last stored them. */
   #given = noSpans;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
@@ -96,6 +89,7 @@ export class Group {
 
   constructor(config: GroupConfig) {
     this.#config = config;
+    this.#backlog = new Backlog(config.name, config.driver);
     this.screen = new Screen(config, this.#tab, () => this.#announceInterests());
     globalThis.addEventListener?.("online", this.#retryNow);
     this.#logouts = logoutChannel(config.name);
@@ -153,7 +147,6 @@ export class Group {
     globalThis.removeEventListener?.("online", this.#retryNow);
     this.#logouts?.close();
     this.#resign();
-    clearTimeout(this.#poll);
     await this.#loop;
     this.#tabs?.close();
     this.#device?.close();
@@ -185,32 +178,14 @@ export class Group {
     } catch (error) {
       this.#reportStorage(error);
       this.#leading = true;
-      if (!lockless) this.#cannotRead(error);
+      if (!lockless) this.#backlog.neverRead(error);
     }
-  }
-
-  #cannotRead(error: unknown): void {
-    // Only making a new database needs room.
-    this.#unread = () => this.#noted(error) ?? !isFull(error);
-  }
-
-  #noted(error?: unknown): boolean | undefined {
-    const { name, driver } = this.#config;
-    return driver?.queueNote?.get(name, error);
-  }
-
-  /** Whether this tab has accepted writes that must not be sent before those on the device. If so, it soon looks again. */
-  #held(): boolean {
-    if (!this.#unread?.() || this.screen.pending.every(({ number, body }) => !number || body.barrier)) return false;
-    clearTimeout(this.#poll);
-    this.#poll = setTimeout(() => this.wake(), QUEUE_POLL_MS);
-    return true;
   }
 
   /** Returns the new writes that are to be stored, and rejects the others. */
   async #admit(fresh: readonly PendingWrite[]): Promise<PendingWrite[]> {
     const { screen } = this;
-    const blocked = this.#unread?.();
+    const blocked = this.#backlog.blocks();
     const reasons = await Promise.all(
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
     );
@@ -259,7 +234,7 @@ export class Group {
     if (first) adding = [];
     else if (adding.length > 0) adding = await this.#admit(adding);
     const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
-    const queued = this.#noted() ?? this.#last > screen.state.settled;
+    const queued = this.#backlog.noted() ?? this.#last > screen.state.settled;
     // The note must never be behind the device.
     if (adding.length > 0) this.#noteQueue(true);
     // Another tab has taken over the device's writes from this one, which was retiring.
@@ -286,7 +261,7 @@ export class Group {
       if (adding.length > 0) this.#noteQueue(queued);
       if (!(await this.#fallBack(error))) {
         this.#goAlone(queued);
-        if (first) this.#cannotRead(error);
+        if (first) this.#backlog.neverRead(error);
         return this.#trade();
       }
       news = await this.#storage.exchange(request);
@@ -309,8 +284,7 @@ export class Group {
   }
 
   #noteQueue(queued: boolean): void {
-    const { name, driver } = this.#config;
-    if (this.#storage === this.#device && this.ended !== loggedOut) driver!.queueNote?.set(name, queued);
+    if (this.#storage === this.#device && this.ended !== loggedOut) this.#backlog.note(queued);
   }
 
   #show(news: News, added: readonly PendingWrite[]): void {
@@ -376,7 +350,7 @@ export class Group {
 
   /** Without the group's id, a new session gives up the stored writes: they are left to the other tabs, or a reload. */
   #goAlone(queued: boolean): void {
-    this.#unread = () => (queued &&= this.#noted() ?? true);
+    this.#backlog.leave(queued);
     this.#resign();
     this.#leaveTabs();
     // The writes that were made since the failure are this tab's alone, and it has sent none of them.
@@ -400,7 +374,7 @@ export class Group {
       await this.#device!.dropWrites(left.state, Math.min(state.settled, left.last), { sent, ids: state.ids });
     }
     if (state.settled < left.last) return;
-    this.#config.driver!.queueNote?.set(this.#config.name, false);
+    this.#backlog.note(false);
     this.#leaveTabs();
   }
 
@@ -434,7 +408,7 @@ export class Group {
         last: () => this.#last,
         lastOnDevice: () => this.#left?.last ?? (this.#storage === this.#device ? this.#last : 0),
         pending: () => screen.pending,
-        held: () => this.#held(),
+        held: () => screen.pending.some((w) => w.number && !w.body.barrier) && this.#backlog.holds(() => this.wake()),
       },
       offline: this.#offline,
       wake: () => this.wake(),
