@@ -151,6 +151,7 @@ func (f *fixture) moodyBackend() *moodyBackend {
 		b.requests.Add(1)
 		switch {
 		case b.broken.Load() != 0:
+			w.Header().Set("Levada-Time-In", "postgres") // so that only the probe tells the outage from a slow mutator
 			w.WriteHeader(int(b.broken.Load()))
 		case r.Method != http.MethodPost:
 			w.WriteHeader(http.StatusMethodNotAllowed)
