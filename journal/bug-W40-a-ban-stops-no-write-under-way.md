@@ -25,7 +25,7 @@ needs a lock which the revocation waits for. `FOR SHARE` on a busy board lets ov
 
 - **A write passed the last judgement by its own rows.** A member added a second membership for itself, the first was deleted while the write went on, and the write was saved. Before W40's fix, that deletion had waited.
   A write that inserts into a table which its rules so far look up, or changes a column that rules look up there, is now firm from the start. It holds the rows that grant it for longer, shared ones too.
-  A trigger that gives the user anew the very right that its write relies on is not noticed.
+  A trigger that gives the user anew the very right that its write relies on is not noticed: that is [W90](bug-W90-a-trigger-grants-the-right-again.md).
 - **A firm write passed by a row that was gone.** Its rule read a default, and so was tested only in `RETURNING`. The lock waited for the revocation and found nothing, and the test without a lock then used the statement's old snapshot.
   Such a write now runs once more, with a new snapshot. Only that run accepts a row which it cannot lock, as it must if its own `BEFORE` trigger changes that row, to number issues for example.
 - All notes went to one setting, which each note copied. Deleting 200 rows of 32 KB, whose rule read that text, took 6.6 s, and 700 did not end. The notes now fill pages, and 700 take 0.7 s.
