@@ -147,7 +147,7 @@ Three runs at once had six cores, on a machine at a load of 25 to 50. **From abo
 No run showed a wrong row or lost a write, and in both that broke `convergence` every device was right by the end.
 
 - **270407:** 60 s after `roll-back-everything` with `big-commit`, eight devices were stale. The five that waited longest, for 44 to 66 s, all had tokens that last 3 to 6 s. A client sends no fresh token before its first patch,
-  so a socket ends if that patch takes longer than the token lasts. The last two got through just after the load ended, when their tokens last longer. We think that this needs the starved cores, but did not prove it.
+  so a socket ends if that patch takes longer than the token lasts. The last two got through just after the load ended, when their tokens last longer. That is [P50](bug-P50-a-token-expired-while-its-client-waited.md).
 - **270408:** during the minute after `crash-postgres` with `apply-rules`, some device always had a write that was over 1.5 s old. Writes went on being settled throughout, with a median of 0.3 to 3 s. That minute was the one of our trials.
 - **270409** had starved clients, by its own figure.
 

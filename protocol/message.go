@@ -121,6 +121,8 @@ type Op struct {
 // Token replaces the token of a live socket.
 type Token struct {
 	Token string `json:"token"`
+	// Extend asks only that the claims in force last as long as this token, if it has the same. No patch answers it.
+	Extend bool `json:"extend,omitempty"`
 }
 
 // Welcome is a node's first message.

@@ -105,8 +105,10 @@ func New(config Config, now time.Time) *Core {
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
-	if c.live() {
+	if c.welcome != nil {
 		c.sendToken()
+	}
+	if c.live() {
 		c.sendQueries()
 		c.sendWrites()
 	}

@@ -112,6 +112,33 @@ func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
 	h.sent(`{"type":"token","token":"next"}`)
 }
 
+func TestATokenIsExtendedWhileItWaitsForItsPatch(t *testing.T) {
+	h := newHarness(t)
+	fresh := func(left int64) string {
+		token := jwt(fmt.Sprintf(`{"sub": 1, "exp": %d}`, h.now.Unix()+left))
+		h.SetToken(h.now, token)
+		return `{"type":"token","token":"` + token + `"`
+	}
+	fresh(10)
+	h.until(dials)
+	h.Connected(h.now, h.last.Socket)
+	h.take()
+	second := fresh(20)
+	h.take()
+	h.sent("")
+	h.say(&protocol.Welcome{Client: h.client, Epoch: h.epoch, SchemaID: "s", Schema: []byte(testSchema)})
+	h.sent(second + `,"extend":true}`)
+	h.take()
+	h.sent("")
+	h.patch(protocol.Patch{First: true, Reset: true}, nil)
+	h.sent(second + "}")
+	third := fresh(30)
+	h.take()
+	h.sent(third + `,"extend":true}`)
+	h.patch(protocol.Patch{Claims: true}, nil)
+	h.sent(third + "}")
+}
+
 func TestClaimsChangeWithThePatchThatFollowsThem(t *testing.T) {
 	h := liveHarness(t)
 	id := h.open(`{"from": "note", "where": ["id", "=", {"auth": "note"}]}`)

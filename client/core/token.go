@@ -20,18 +20,20 @@ const (
 // token is the client's credential.
 type token struct {
 	text      string    // empty while a fresh one is needed
+	expiry    float64   // its "exp", or 0
 	refreshAt time.Time // zero while the app is being asked, or if the token never expires
 	failures  int
 	user      string // the "sub" of the tokens under which the pending writes were made, once there has been one
 
 	offered string // the last one sent on the present socket
-	// unanswered is set until a patch follows the offered token. No other is sent meanwhile, since a patch does not
-	// say which token it follows.
+	// unanswered is set until a patch follows the offered token. No other is offered meanwhile, since a patch does
+	// not say which token it follows.
 	unanswered bool
+	lasts      float64 // the latest expiry that the node has been shown
 }
 
 func (t *token) offer() string {
-	t.offered, t.unanswered = t.text, true
+	t.offered, t.unanswered, t.lasts = t.text, true, t.expiry
 	return t.text
 }
 
@@ -51,13 +53,12 @@ func (c *Core) SetToken(now time.Time, text string) {
 		}
 		c.token.user, c.out.Save = user, c.out.Save || len(c.writes.pending) > 0
 	}
-	c.now, c.token.text, c.token.failures, c.token.refreshAt = now, text, 0, time.Time{}
-	var expiry float64
-	if json.Unmarshal(claimsOf(text)["exp"], &expiry) != nil {
+	c.now, c.token.text, c.token.expiry, c.token.failures, c.token.refreshAt = now, text, 0, 0, time.Time{}
+	if json.Unmarshal(claimsOf(text)["exp"], &c.token.expiry) != nil {
 		return
 	}
 	const year = 365 * 24 * 3600
-	left := time.Duration(min(max(expiry-float64(now.UnixMilli())/1e3, 0), year) * float64(time.Second))
+	left := time.Duration(min(max(c.token.expiry-float64(now.UnixMilli())/1e3, 0), year) * float64(time.Second))
 	if left == 0 {
 		c.token.refreshAt = now.Add(expiredTokenGap)
 		return
@@ -80,9 +81,15 @@ func (c *Core) IsSignedOut() bool { return c.token.text == protocol.SignedOut }
 
 func (c *Core) discardToken() { c.token.text, c.token.refreshAt = "", c.now }
 
+// sendToken follows a welcome. A busy node may take longer to answer a token than that lasts, so a newer one extends it.
 func (c *Core) sendToken() {
-	if !c.token.unanswered && c.token.text != c.token.offered {
-		c.send(&protocol.Token{Token: c.token.offer()})
+	switch t := &c.token; {
+	case t.text == t.offered:
+	case !t.unanswered:
+		c.send(&protocol.Token{Token: t.offer()})
+	case t.expiry > t.lasts:
+		t.lasts = t.expiry
+		c.send(&protocol.Token{Token: t.text, Extend: true})
 	}
 }
 

@@ -3,7 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +56,34 @@ func (c *credentials) renew(ctx context.Context, token string, apply func(query.
 	apply(who.Claims)
 	c.expires.Store(who.Expires.UnixMilli())
 	return nil
+}
+
+// extend lets the claims in force last as long as a token that has the same, and returns that token's identity. It passes
+// over any other token, which the client will offer in earnest later. It may run while the session waits for the engine.
+func (c *credentials) extend(ctx context.Context, token string) (_ auth.Identity, ok bool) {
+	who, err := c.verify(ctx, token)
+	if err != nil || !maps.EqualFunc(lasting(who.Claims), lasting(c.who.Claims), slices.Equal) {
+		return who, false
+	}
+	if s := c.server.schema(); s != nil && (readsOwnClaim.Match(s.Rules) || readsOwnClaim.Match(s.Queries)) {
+		return who, false
+	}
+	c.expires.Store(max(c.expires.Load(), who.Expires.UnixMilli()))
+	return who, true
+}
+
+// ownClaims describe a token, and not its user. A configuration that reads one can tell any two tokens apart.
+var (
+	ownClaims     = []string{"exp", "iat", "nbf", "jti"}
+	readsOwnClaim = regexp.MustCompile(`"auth"\s*:\s*"(` + strings.Join(ownClaims, "|") + `)[".]`)
+)
+
+func lasting(claims query.Values) query.Values {
+	claims = maps.Clone(claims)
+	for _, name := range ownClaims {
+		delete(claims, name)
+	}
+	return claims
 }
 
 func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, error) {

@@ -102,7 +102,7 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return r, err
 	}
-	stopReadAhead := c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)
+	stopReadAhead := c.startReadAhead()
 	loaded, refusal := c.server.admission.takeTurn(line, c.reader.meter.user)
 	stay()
 	stopReadAhead()
@@ -116,7 +116,7 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 // approach takes one of the user's places for joining, and then a place near the front of the admission queue, which
 // stepAside gives back.
 func (c *arrival) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
-	defer c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
+	defer c.startReadAhead()()
 	a := c.server.admission
 	a.behindOwn.Add(1)
 	select {
@@ -229,7 +229,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.socket.isClosed() || c.reader.input.hungUp() {
 		return errGone
 	}
-	defer c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
+	defer c.startReadAhead()()
 	if c.server.cfg.Retire != nil && hello.Settled > 0 && !c.who.SignedOut {
 		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials, hello.Settled)
 	}

@@ -28,6 +28,7 @@ type input struct {
 	deadline time.Time // for reads that have to wait; set on the connection only when one does
 	applied  time.Time
 	taken    int           // bytes so far
+	peeked   int           // bytes so far, taken or not, that peekLast has seen
 	heard    []arrivalMark // from reading ahead, oldest first
 	doing    atomic.Int32
 }

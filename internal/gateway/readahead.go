@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 const maxReadAhead = 16 << 10
@@ -17,19 +22,24 @@ type arrivalMark struct {
 }
 
 // startReadAhead buffers input, and notes when it came, while the session waits for something else. A query that is
-// closed while its client waits for admission then has its grace period from that moment. The session must call stop
-// before it touches its input.
-func (in *input) startReadAhead(every time.Duration) (stop func()) {
+// closed while its client waits for admission then has its grace period from that moment, and a client whose token is
+// extended keeps its place. The session must call stop before it touches its input or its credentials.
+func (c *arrival) startReadAhead() (stop func()) {
+	in, longest := &c.reader.input, c.server.cfg.patience.readAheadGap
+	gap := func() time.Duration {
+		return min(max(time.Until(time.UnixMilli(c.expires.Load()))/2, longest/20), longest)
+	}
 	var mu sync.Mutex
 	var timer *time.Timer
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(every, func() {
+	timer = time.AfterFunc(gap(), func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if timer != nil && len(in.unread) < maxReadAhead && in.err == nil {
 			in.readAhead()
-			timer.Reset(every)
+			c.overhear(in.peekLast())
+			timer.Reset(gap())
 		}
 	})
 	return func() {
@@ -38,6 +48,31 @@ func (in *input) startReadAhead(every time.Duration) (stop func()) {
 		if timer != nil {
 			timer.Stop()
 			timer = nil
+		}
+	}
+}
+
+// overhear acts on a message that has yet to be handled, if that extends the token.
+func (c *arrival) overhear(text []byte) {
+	m, _ := protocol.Unmarshal(text) // whatever is wrong with it is found when it is handled
+	if m, ok := m.(*protocol.Token); ok && m.Extend {
+		c.extend(c.socket.ctx, m.Token)
+	}
+}
+
+// peekLast returns a copy of the last whole text frame in the buffer, or nil if it has returned that before.
+func (in *input) peekLast() (text []byte) {
+	for {
+		rest := in.unread[max(in.peeked-in.taken, 0):]
+		header, err := ws.ReadHeader(bytes.NewReader(rest))
+		start := ws.HeaderSize(header)
+		if err != nil || header.Length > int64(len(rest)-start) {
+			return text
+		}
+		end := start + int(header.Length)
+		if in.peeked = max(in.peeked, in.taken) + end; header.OpCode == ws.OpText {
+			text = slices.Clone(rest[start:end])
+			ws.Cipher(text, header.Mask, 0)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/record"
 	"github.com/levada-sync/levada/internal/resume"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -143,6 +144,8 @@ func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error)
 			return m.Content, early, nil
 		case len(text) > protocol.MaxMessageBytes:
 			return nil, nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
+		case m.Type == "token" && c.reader.meter.payToRead(sched.TokenPrice):
+			c.overhear(text)
 		}
 		early = append(early, message{text, c.reader.input.heardAt()})
 	}

@@ -182,13 +182,24 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Write:
 		c.write(m)
 	case *protocol.Token:
-		if c.reader.meter.payToRead(sched.TokenPrice) {
-			return c.credentials.renew(c.socket.ctx, m.Token, c.group.Refresh)
-		}
+		return c.takeToken(m)
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
 		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write and token")
+	}
+	return nil
+}
+
+func (c *session) takeToken(m *protocol.Token) error {
+	if !c.reader.meter.payToRead(sched.TokenPrice) {
+		return nil
+	}
+	if !m.Extend {
+		return c.credentials.renew(c.socket.ctx, m.Token, c.group.Refresh)
+	}
+	if who, ok := c.credentials.extend(c.socket.ctx, m.Token); ok {
+		c.credentials.who = who // a write takes its token to the mutator backend
 	}
 	return nil
 }

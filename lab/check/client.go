@@ -168,7 +168,9 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Beat:
 		c.socket.clock.beat()
 	case *protocol.Token:
-		c.socket.latest = claimsOf(m.Token)
+		if !m.Extend {
+			c.socket.latest = claimsOf(m.Token)
+		}
 	case *protocol.Write:
 		c.sentWrite(m)
 	case *protocol.Error:

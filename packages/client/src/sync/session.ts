@@ -98,8 +98,11 @@ export class Session {
 
   #welcome: Welcome | undefined;
   #beat: { behindMs: number; at: number } | undefined;
-  /** The last token sent. No other is sent until a patch follows it, since a patch does not say which it follows. */
-  #offered = { token: "", answered: false };
+  /**
+   * No other token is offered until a patch follows this one, since a patch does not say which it follows. A busy node may
+   * take longer than the token lasts, so newer ones extend it. `latest` is the last that was sent in either way.
+   */
+  #offered = { token: "", latest: "", answered: false };
   #offline: boolean;
   #stopped = false;
   #replacedAt = -Infinity;
@@ -248,8 +251,9 @@ export class Session {
   }
 
   #offerToken(): string {
-    this.#offered = { token: this.#tokens.current!, answered: false };
-    return this.#offered.token;
+    const token = this.#tokens.current!;
+    this.#offered = { token, latest: token, answered: false };
+    return token;
   }
 
   #tokenChanged(error: unknown): void {
@@ -288,10 +292,13 @@ export class Session {
   }
 
   #flush(): void {
-    if (!this.#link.live) return;
     const token = this.#tokens.current;
-    if (this.#offered.answered && token && token !== this.#offered.token)
-      this.#send({ type: "token", token: this.#offerToken() });
+    const offered = this.#offered;
+    if (this.#welcome && token && token !== offered.token) {
+      if (offered.answered) this.#send({ type: "token", token: this.#offerToken() });
+      else if (token !== offered.latest) this.#send({ type: "token", token: (offered.latest = token), extend: true });
+    }
+    if (!this.#link.live) return;
     for (const message of [...this.#queries.flush(), ...this.#outbox.flush(this.#stored)]) this.#link.send(message);
   }
 
@@ -351,6 +358,7 @@ export class Session {
     this.#welcome = welcome;
     if (welcome.beat_ms) this.#link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     this.#link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, this.#link.beatMs);
+    this.#flush();
     if (state.client) return;
     state.client = welcome.client;
     this.#touch();
