@@ -136,10 +136,15 @@ INSERT INTO login SELECT 'r' || n % 2, 'a' || n + 10, '::1', 'x', '{x}' FROM gen
 	after.config = `{"tables": {"other": {}, "login": {}}, "rules": {"other": {"read": true}, "login": {"read": true}}}`
 	w.apply(after)
 	u := w.connect(1, client.Options{})
-	logins := u.open(`{"from": "login", "select": ["realm", "address"]}`, nil)
+	const text = `{"from": "login", "select": ["realm", "address"]}`
+	logins := u.open(text, nil)
 	w.until("the backfill has ended", func() bool {
 		w.wantNoTrapSprung()
-		return u.Snapshot().Results[logins.ID()].State == client.Complete
+		result := u.Snapshot().Results[logins.ID()]
+		if result.State == client.Refused && result.Reason.Code != protocol.Migrating { // the node has yet to hear of the table
+			logins = u.open(text, nil)
+		}
+		return result.State == client.Complete
 	})
 	u.agree(logins, "SELECT realm, address FROM login ORDER BY realm, address")
 }
