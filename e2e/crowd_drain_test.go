@@ -19,6 +19,27 @@ INSERT INTO entry SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 
 const bookEntriesSince = `{"from": "entry", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "amount"]}`
 
+// A drain gives up when nobody has left for 5 s, unless another node has a line. That line is one socket here, which
+// never gives the content that it is asked for.
+func TestADrainHearsOfAnotherNodesLine(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
+	staying, leaving := w.Nodes[0], w.Nodes[1]
+	u := w.connect(1, client.Options{Addrs: []string{leaving.Addr}})
+	u.complete(richest, u.team())
+	w.dial().send(hello(2, `, "held": {"digest": 1}`))
+	w.until("the other node has a line", func() bool { return w.stat("clients_waiting", staying) == 1 })
+	time.Sleep(4 * time.Second) // two rounds of reports
+
+	stopped := make(chan error)
+	go func() { stopped <- leaving.Stop() }()
+	if time.Sleep(7 * time.Second); u.closed() != "[]" {
+		t.Errorf("the drain did not wait: %s", u.closed())
+	}
+	u.Close()
+	w.must(<-stopped)
+}
+
 // A node is drained while the other is still loading earlier arrivals, as in a rolling restart. That line is through
 // well within the time that a drain may take, so nobody need be disconnected.
 func TestADrainOutwaitsAnotherNodesLine(t *testing.T) {

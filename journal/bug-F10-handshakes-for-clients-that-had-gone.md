@@ -15,3 +15,5 @@ The first case is judged by the clock, and so is not in CI: `go test ./e2e -crow
 **Cost.** A client that was unlucky in a crowd waits longer than one that came after it. A client whose dials go unanswered tries its next address after up to 12 s, where it was 3.
 
 **What was not enough.** Closing a handshake after 2 s in the line, with no change to the clients, also ended the collapse. But 17,600 clients then dialed in vain 53,000 times, against 31,000.
+
+**The attack** found [F30](bug-F30-one-address-took-every-handshake.md). A steady stream from 8 or 300 connections that kept the one core signing starved nobody: 40 honest clients were all served within 0.2 s.

@@ -11,4 +11,7 @@ and clients that know no other node from going round and round. Clients with one
 **Tests.** `TestALongLineSpreadsToIdleNodes` and the others in surplus_test.go and sendon_test.go; `TestANodeSendsAPartOfItsLineToAnIdleNode` with real nodes.
 The first case is judged by the clock, and so is not in CI: `go test ./e2e -crowds -run TestWaitingClientsSpread`. The two nodes now loaded 1,473 and 1,482.
 
-**Cost.** A client that is sent on makes another handshake and sends its hello again. One that can reach no other node loses its place, at most once in 10 s.
+**Cost.** A client that is sent on makes another handshake and sends its hello again. One that can reach no other node loses its place, as a rule at most once in 10 s. It can be every 2 s if fewer than four were sent, or if the other nodes gain clients from elsewhere.
+
+**The attack.** We looked for a client that goes round for ever, and found none by reading. Only the back quarter of a line or less is sent on, the front keeps moving, and those who come back do so in a new order.
+Behind a load balancer it was not run.

@@ -15,3 +15,6 @@ where it was 25 s. The same run then disconnected nobody, and its longest drain 
 **What a drain cannot do.** `--drain` says how long the process may live. If the other nodes cannot load its clients in that time, the rest are disconnected; those with a spare socket in a line keep their places there.
 
 **Cost.** Beside busy nodes, one client that cannot move makes a drain last 25 s longer, where it was 5. A supervisor should now wait 70 s. One that kills the node sooner breaks the sockets that are left, which would have been closed before.
+
+**The attack.** No test in CI showed that a real node tells its drain of the others' lines; `TestADrainHearsOfAnotherNodesLine` now does. The `docker run` in docs/deploying.md still killed a node after 35 s, and now waits 70.
+That page also names Kubernetes's 30 s. `levada dev` ends its node with SIGINT, and so does not drain.

@@ -32,3 +32,9 @@ will still take minutes with 50 million rows. Postgres 17 can keep the slot.
 **Tests.** `TestAnOutageLastsUntilTheNodeHasItsOwnCopy`, `TestTheFirstNodeWithACopyIsNotSwamped`, `TestACrowdThatWaitsForACopyCostsNoMoreThanOneClientAndCanBeSentOn`, and those of F10 and F2. The run is judged by the clock, and so is not in CI.
 
 **Cost.** If a node never gets its copy after an outage, its clients leave it at 200 a second for each ready node, and the last after 45 s. The first node's own clients share its disk and network with an unpaced checkpoint.
+
+**What is still open.** The collapse is gone, but the 30 s of docs/faults.md are still missed, by the last two runs above and by any large database. So K1 stays a known issue. Its test, `lab/known/k1.sh`, drops the slot under 15 million rows
+and only 300 clients, so that the lab is not short of cores. On nodes of one core the copy took 35 s, and recovery 41 s. With half the rows they took 18 and 23 s.
+A node that has lost its slot cannot tell which rows changed meanwhile, so it must read them all, and no fixed time can hold for every size. Only a faster copy would move the limit.
+
+**The attack** also found [F31](bug-F31-an-outage-without-end.md).

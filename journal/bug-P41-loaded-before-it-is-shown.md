@@ -14,3 +14,6 @@ A tab that leads goes on to wait for `screen.whenIdle`, to start its session, wh
 **The test** is `packages/client/test/loaded.test.ts`.
 
 **Cost.** `loaded` comes later by the time that the stored mutators take to run.
+
+**The attack** stored mutators that never end, or that await a timer, `loaded` or a `fetch`, in a tab that leads and in one that does not. `loaded` resolved each time, with the other writes shown,
+since a mutator that waits for anything but `tx` is given up at the next timer.

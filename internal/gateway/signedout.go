@@ -42,11 +42,15 @@ func (c *credentials) account() string {
 	if !c.who.SignedOut {
 		return c.who.User
 	}
-	network := c.source
-	if network.Is6() {
-		network = netip.PrefixFrom(network, ipv6Bits).Masked().Addr()
+	return "signed out at " + networkOf(c.source).String()
+}
+
+// networkOf returns the same for all the addresses that one customer of a provider may use.
+func networkOf(addr netip.Addr) netip.Addr {
+	if addr.Is6() {
+		return netip.PrefixFrom(addr, ipv6Bits).Masked().Addr()
 	}
-	return "signed out at " + network.String()
+	return addr
 }
 
 // records returns where the client's record is kept, or nil. Nobody unknown must be able to make a node write to

@@ -44,7 +44,8 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 // over a client that has given up meanwhile, or a node that fell behind would spend all its time on those.
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Conn.(*tlsTransport)
-	hasTurn := l.line.takeTurn()
+	peer, _ := c.RemoteAddr().(*net.TCPAddr)
+	hasTurn := l.line.takeTurn(networkOf(peer.AddrPort().Addr().Unmap()))
 	if c.hasTurn.Store(hasTurn); !hasTurn || peerHasClosed(c.Conn.(*tcpConn)) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone

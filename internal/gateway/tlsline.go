@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
 )
+
+// fewHandshakes is how many handshakes of one network may wait before its further ones go behind those of others.
+const fewHandshakes = 8
 
 // tlsLine lets only a few TLS handshakes compute their keys and signatures at once. Each takes about a millisecond, and
 // Go shares its cores equally among the goroutines that can run. So the 3,000 handshakes of a dead machine's clients
@@ -14,23 +19,33 @@ import (
 // The newest goes first. A client gives a dial only a few seconds, so in a long line the oldest has no time left to use
 // its signature. It would dial again, the line would stay as long, and nobody would ever get through.
 //
+// A stranger who dials faster than the node can sign would nearly always be the newest. So what a network has beyond a
+// few waits in a second list. Behind a load balancer that list has the whole crowd, in the same order.
+//
 // Invariant: nobody waits while a turn is free. Any goroutine may use the line.
 type tlsLine struct {
 	patience time.Duration
 
-	mu      sync.Mutex
-	free    int       // turns
-	waiting list.List // of chan bool, oldest first; as each is taken off, it is told whether it has a turn
+	mu           sync.Mutex
+	free         int       // turns
+	few, further list.List // of *tlsWaiter, oldest first
+	byNetwork    map[netip.Addr]int
+}
+
+type tlsWaiter struct {
+	network netip.Addr
+	list    *list.List // nil once it has been answered
+	hasTurn chan bool
 }
 
 // newTLSLine leaves half of the cores to the clients that are connected.
 func newTLSLine(cores int, patience time.Duration) *tlsLine {
-	return &tlsLine{free: (cores + 1) / 2, patience: patience}
+	return &tlsLine{free: (cores + 1) / 2, patience: patience, byNetwork: map[netip.Addr]int{}}
 }
 
 // takeTurn reports false if no turn came in time. Otherwise the caller must end it.
-func (l *tlsLine) takeTurn() bool {
-	if !l.await() {
+func (l *tlsLine) takeTurn(network netip.Addr) bool {
+	if !l.await(network) {
 		return false
 	}
 	// All else that can run goes first, and so the listener too. On one core each handshake would otherwise be over
@@ -39,18 +54,21 @@ func (l *tlsLine) takeTurn() bool {
 	return true
 }
 
-func (l *tlsLine) await() bool {
+func (l *tlsLine) await(network netip.Addr) bool {
 	l.mu.Lock()
 	if l.free > 0 {
 		l.free--
 		l.mu.Unlock()
 		return true
 	}
-	if l.waiting.Len() >= maxUnauthenticated { // the connection limiter has closed the oldest by now
-		l.answer(l.waiting.Front(), false)
+	if l.few.Len()+l.further.Len() >= maxUnauthenticated { // the connection limiter has closed the oldest by now
+		l.answer(cmp.Or(l.further.Front(), l.few.Front()), false)
 	}
-	hasTurn := make(chan bool, 1)
-	place := l.waiting.PushBack(hasTurn)
+	w := &tlsWaiter{network: network, list: &l.few, hasTurn: make(chan bool, 1)}
+	if l.byNetwork[network]++; l.byNetwork[network] > fewHandshakes {
+		w.list = &l.further
+	}
+	place := w.list.PushBack(w)
 	l.mu.Unlock()
 
 	defer time.AfterFunc(l.patience, func() {
@@ -58,21 +76,27 @@ func (l *tlsLine) await() bool {
 		defer l.mu.Unlock()
 		l.answer(place, false)
 	}).Stop()
-	return <-hasTurn
+	return <-w.hasTurn
 }
 
 // answer takes a handshake off the line. Only its first answer counts. The caller holds the lock.
 func (l *tlsLine) answer(place *list.Element, hasTurn bool) {
-	select {
-	case l.waiting.Remove(place).(chan bool) <- hasTurn:
-	default:
+	w := place.Value.(*tlsWaiter)
+	if w.list == nil {
+		return
 	}
+	w.list.Remove(place)
+	if l.byNetwork[w.network]--; l.byNetwork[w.network] == 0 {
+		delete(l.byNetwork, w.network)
+	}
+	w.list = nil
+	w.hasTurn <- hasTurn
 }
 
 func (l *tlsLine) endTurn() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if newest := l.waiting.Back(); newest != nil {
+	if newest := cmp.Or(l.few.Back(), l.further.Back()); newest != nil {
 		l.answer(newest, true)
 	} else {
 		l.free++
@@ -82,5 +106,5 @@ func (l *tlsLine) endTurn() {
 func (l *tlsLine) length() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int64(l.waiting.Len())
+	return int64(l.few.Len() + l.further.Len())
 }

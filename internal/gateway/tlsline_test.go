@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strconv"
@@ -23,7 +24,7 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 		inTime, longest := 0, time.Duration(0)
 		for range dials {
 			crowd.Go(func() {
-				dialed, hasTurn := time.Now(), line.takeTurn()
+				dialed, hasTurn := time.Now(), line.takeTurn(netip.Addr{})
 				if hasTurn {
 					time.Sleep(signing)
 					defer line.endTurn()
@@ -44,11 +45,41 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 	})
 }
 
+// A stranger dials ten times as fast as the node can sign, and so fills the line. Others dial now and then.
+func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
+	const signing = 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		line := newTLSLine(1, defaultPatience.signature)
+		dial := func(from string) (hasTurn bool) {
+			if hasTurn = line.takeTurn(networkOf(netip.MustParseAddr(from))); hasTurn {
+				time.Sleep(signing)
+				line.endTurn()
+			}
+			return hasTurn
+		}
+		var all sync.WaitGroup
+		for i := range 2 * maxUnauthenticated {
+			all.Go(func() { dial("2001:db8::" + strconv.Itoa(i)) })
+			if time.Sleep(signing / 20); i%499 == 498 {
+				all.Go(func() {
+					if began := time.Now(); !dial("192.0.2.1") || time.Since(began) > 2*signing {
+						t.Errorf("an honest client had its answer after %v", time.Since(began))
+					}
+				})
+			}
+			time.Sleep(signing / 20)
+		}
+		if all.Wait(); len(line.byNetwork) > 0 {
+			t.Errorf("it still counts %v", line.byNetwork)
+		}
+	})
+}
+
 func TestTheLineOfHandshakesIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := newTLSLine(1, time.Second)
 		for range maxUnauthenticated + 100 {
-			go line.takeTurn()
+			go line.takeTurn(netip.Addr{})
 		}
 		if synctest.Wait(); line.length() != maxUnauthenticated {
 			t.Errorf("%d wait", line.length())

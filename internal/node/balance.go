@@ -22,6 +22,8 @@ const (
 	// firstReportTime is how soon those reports have come. checkpointTime is a round, and the time to fetch a small copy.
 	firstReportTime, checkpointTime = time.Second, 4 * time.Second
 	freshEnough                     = 2 * time.Second
+	// longestOutage is far longer than passing a copy on takes. A node that has none by then has a fault of its own.
+	longestOutage = 10 * time.Minute
 	// looksInRound is how often a node may have news of its load. A dead machine's clients fill one within a round.
 	looksInRound = 8
 	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
@@ -39,7 +41,7 @@ type balancer struct {
 	steered       int64 // up to the last round
 	strainedUntil time.Time
 	started       time.Time
-	noneHadCopy   time.Time // when no other node last had a copy; zero if both this one and another have had one since
+	noneHadCopy   time.Time // when no other node last had a copy; zero once that outage is over
 }
 
 // advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
@@ -101,7 +103,7 @@ func (b *balancer) noteCopies(own bool) {
 	now, anyHas := time.Now(), b.peers.AnyHasCopy()
 	if !anyHas && now.Sub(b.started) > firstReportTime {
 		b.noneHadCopy = now
-	} else if anyHas && b.engine.State().Ready {
+	} else if anyHas && (b.engine.State().Ready || now.Sub(b.noneHadCopy) > longestOutage) {
 		b.noneHadCopy = time.Time{}
 	}
 	if anyHas && b.noneHadCopy.IsZero() {
@@ -111,7 +113,7 @@ func (b *balancer) noteCopies(own bool) {
 	}
 }
 
-// inOutage reports whether no other node is known to have a copy, or none was at some time since this one last had its
+// inOutage reports whether no other node is known to have a copy, or none was lately, since this one last had its
 // own. All nodes are then about to get one, and each should keep its share of the clients waiting.
 func (n *Node) inOutage() bool {
 	until := n.outageUntil.Load()

@@ -33,5 +33,8 @@ func TestAnOutageLastsUntilTheNodeHasItsOwnCopy(t *testing.T) {
 		if time.Sleep(2 * b.peers.Gap()); after(0, true) {
 			t.Error("it keeps them though it is cut off from the log")
 		}
+		if !after(100, true) || after(300, true) {
+			t.Error("a node that never gets its copy must keep them for some minutes, and not for ever")
+		}
 	})
 }
