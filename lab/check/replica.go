@@ -267,17 +267,13 @@ func (t *synced) find(rows *rowSet, cells []cell) (place string, found *heldRow)
 	return place, found
 }
 
+// run passes over the tables and the columns that the schema lacks, as docs/client.md says that a client does.
 func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 	for _, op := range ops {
 		verb, name := opTarget(op)
 		t, err := s.named(name)
 		if err != nil {
-			return err
-		}
-		for name := range op.Row {
-			if !slices.ContainsFunc(t.columns, func(c *column) bool { return c.Name == name }) {
-				return fmt.Errorf("%s has no column %s", t.Name, name)
-			}
+			continue
 		}
 		cells, err := t.literals(op.Row, nil)
 		if err != nil {

@@ -44,13 +44,20 @@ func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
 	}
 }
 
-func TestNothingIsShownOfAPendingWriteThatNamesAHiddenColumn(t *testing.T) {
+func TestAPendingWriteIsShownWithoutWhatTheReplicaLacks(t *testing.T) {
 	s := &state{rows: newRowSet(), schema: schema{1: {
-		table: &table{Name: "a"}, id: 1, key: []int{0}, columns: []*column{{Name: "id", Type: &valueType{Kind: "text"}}},
+		table: &table{Name: "a"}, id: 1, key: []int{0},
+		columns: []*column{{Name: "id", Type: &valueType{Kind: "text"}}, {Name: "n", Type: &valueType{Kind: "int"}}},
 	}}}
-	for more, want := range map[string]int{``: 2, `, "hidden": 1`: 0} {
+	for second, want := range map[string]int{
+		`"insert": "a", "row": {"id": "y"}`:              2,
+		`"insert": "a", "row": {"id": "y", "hidden": 1}`: 2,
+		`"delete": "a", "row": {"renamed": "x"}`:         1,
+		`"insert": "new", "row": {"id": "y"}`:            1,
+		`"insert": "a", "row": {"id": "y", "n": "no"}`:   0,
+	} {
 		w := new(write)
-		ops := `[{"insert": "a", "row": {"id": "x"}}, {"insert": "a", "row": {"id": "y"` + more + `}}]`
+		ops := `[{"insert": "a", "row": {"id": "x"}}, {` + second + `}]`
 		if err := json.Unmarshal([]byte(ops), &w.ops); err != nil {
 			t.Fatal(err)
 		}
