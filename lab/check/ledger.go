@@ -182,17 +182,19 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 }
 
-// is passes over an op's Keep, which the client adds and the app does not give. The write's effects are judged without it.
+// is lets a client add a Keep, of columns that it changes, to an op that the app gave none. The write's effects are judged
+// without that.
 func (w *write) is(sent *protocol.Write) bool {
-	spell := func(ops []protocol.Op) []byte {
-		ops = slices.Clone(ops)
-		for i := range ops {
+	ops := slices.Clone(sent.Ops)
+	for i, op := range ops[:min(len(ops), len(w.ops))] {
+		unwritten := func(column string) bool { return op.Row[column] == nil }
+		if w.ops[i].Keep == nil && op.Insert == "" && !slices.ContainsFunc(op.Keep, unwritten) {
 			ops[i].Keep = nil
 		}
-		text, _ := json.Marshal(ops)
-		return text
 	}
-	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(spell(w.ops), spell(sent.Ops)))
+	made, _ := json.Marshal(w.ops)
+	text, _ := json.Marshal(ops)
+	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(made, text))
 }
 
 // isOpaque says that only the app knows what the write does.

@@ -66,3 +66,22 @@ func TestAPendingWriteIsShownWithoutWhatTheReplicaLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientMayAddAKeepButNotChangeOne(t *testing.T) {
+	update := func(keep ...string) []protocol.Op {
+		return []protocol.Op{{Update: "a", Row: map[string]json.RawMessage{"id": []byte("1"), "doc": []byte("null")}, Keep: keep}}
+	}
+	for _, c := range []struct {
+		made, sent []protocol.Op
+		same       bool
+	}{
+		{update(), update("doc"), true},
+		{update("doc"), update("doc"), true},
+		{update("doc"), update(), false},
+		{update(), update("other"), false},
+	} {
+		if got := (&write{ops: c.made}).is(&protocol.Write{Ops: c.sent}); got != c.same {
+			t.Errorf("that %v was sent for %v passes: %v", c.sent[0].Keep, c.made[0].Keep, got)
+		}
+	}
+}
