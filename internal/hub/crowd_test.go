@@ -57,7 +57,8 @@ func TestACrowdOfCostlyQueriesIsGotThrough(t *testing.T) {
 				devices[c.users+i].open(endless, -i)
 			}
 			began := n.now()
-			n.expect("users with no answer after five times the work", n.insist(devices, c.users, 5*work), 0)
+			atMost(t, "users with no answer after 5/3 of the work", n.insist(devices, c.users, work*5/3), c.users*3/4)
+			n.expect("users with no answer after four times the work", n.insist(devices, c.users, began+4*work-n.now()), 0)
 			t.Log("it took", n.now()-began)
 		})
 	}
