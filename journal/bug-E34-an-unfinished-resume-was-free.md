@@ -4,4 +4,6 @@
 
 **Fix.** A resume that fails counts as a join. The test is `TestAResumeThatIsNeverFinishedCountsAsAJoin`.
 
-**Cost.** A client that loses its connection during a resume uses one of its user's 256 joins in two minutes.
+**The attack on the fix.** A resume that succeeded, and hung up before it joined the engine, was still free. Now every resume that does not end in the engine counts (`TestAResumeThatEndsBeforeItsTurnCountsAsAJoin`).
+
+**Cost.** A client that loses its connection during a resume, or is turned away after it, uses one of its user's 256 joins in two minutes.

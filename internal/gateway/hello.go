@@ -98,6 +98,12 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	}
 	defer func() { <-c.reader.meter.user.joining }()
 	defer stepAside()
+	defer func() {
+		// Or a user could have its record read without end, by never getting as far as the engine.
+		if c.group == nil && (hello.Held != nil || len(hello.Content) > 0) {
+			c.server.sessions.countJoin(c.account())
+		}
+	}()
 	r, err := c.resume(hello, node, func() { stepAside(); stay() }) // a slow upload is not to be begun again
 	if err != nil {
 		return r, err

@@ -62,11 +62,6 @@ type message struct {
 // resume finds out what the client holds. Its keys come from its record if its version can be trusted. Otherwise it is
 // resumed by content, which it gives in its hello or when asked.
 func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()) (r resumption, err error) {
-	defer func() {
-		if err != nil { // or a user could have its record read without end, by never getting as far as the engine
-			c.server.sessions.countJoin(c.account())
-		}
-	}()
 	content, counters := hello.Content, &c.server.counters
 	switch {
 	case len(content) > 0:
