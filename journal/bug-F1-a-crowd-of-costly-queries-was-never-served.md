@@ -17,3 +17,5 @@ Younger tasks keep all their turns. A lead is bounded, by a length that varies, 
 a test that timed a real node for minutes. That one now passed too: 1,428 clients, a minute of work, were all served after 89 s.
 
 **Cost.** A task that has lasted for 2 s among others like it, and is not the leader, goes on at half its former pace. Work that reaches its deadline is still thrown away, so a crowd takes up to three or four times its work.
+
+**The attack on the fix.** The original reproduction served 1,480 clients in 103 s on two shared cores. The simulated test had allowed five times the work; it now has the timed test's bounds: a quarter of the clients after 5/3 of the work, and all after four times.

@@ -16,3 +16,5 @@ In the same run the node now says 3 to 20 s, drops took 0.1 s or less at the med
 They count work on a simulated core, and replace a run of the lab that took minutes.
 
 **Cost.** One look at each group a second, and about 250 bytes for each user. An overloaded node turns arrivals away more steadily. It is no faster: its commits still took 20 s, which docs/limits.md lists.
+
+**The attack on the fix.** The original reproduction had no violation. Neither client chooses its node by what a beat says, so a client's own lag cannot make it leave a healthy one.

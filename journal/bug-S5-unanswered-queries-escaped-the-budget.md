@@ -12,3 +12,5 @@ What no audit sees, such as rows that grow behind a blocked socket or a new toke
 **Tests.** `TestUnansweredQueriesAreChargedToTheirUser`, `TestQueriesCountAgainstTheirUserAsTheyBecomeReady` and `TestAUsersMemoryIsBoundedThoughOthersLeave`. The same hello now makes the node grow by 320 to 400 MiB on 5 cores, with the collector's slack, and by up to 480 with 32 workers, each of which reads one range.
 
 **Cost.** On a machine of over 16 GB, a user whose views take over four times `user_mib` is now refused as on a smaller one. Hidden rows can decide when an audit is made, but not what it finds.
+
+**The attack on the fix.** The original reproduction holds. In ten runs on busy cores the node of the end-to-end test grew by 158 to 204 MiB, against its bound of 512. The test of the refusals' advice had stopped reaching the refusal for four times `user_mib`, and now has a case for each.
