@@ -97,15 +97,20 @@ func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
 	behind.Kill()
 	c.current()
 	w.untilConfirmed()
-	for _, p := range w.Logs {
-		w.must(p.Wipe())
+	wipeLog := func() {
+		for _, p := range w.Logs {
+			w.must(p.Wipe())
+		}
+		for _, p := range w.Logs {
+			w.restart(p)
+		}
 	}
-	for _, p := range w.Logs {
-		w.restart(p)
-	}
+	wipeLog()
 	c.current()
 	other := w.Nodes[1-behind.Index]
-	w.restart(other) // and its tailer forgets what it had in memory
+	w.must(other.Stop()) // and its tailer forgets what it had in memory
+	wipeLog()            // where it may have stored that again by now
+	w.restart(other)
 	w.restart(behind)
 	if w.stat("checkpoints_taken", behind) != 1 {
 		t.Error("the node with the old disk did not take a checkpoint")
