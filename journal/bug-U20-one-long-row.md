@@ -12,3 +12,4 @@
 
 **What is left.** The commit of such a row, or of a value that prints as over 1 GB, still starts a new epoch. Postgres fails on the second whatever its reader does, unless each table has a publication of its own. For the first, leaving values
 out of the stream was considered, but a tailer that reads text and one that reads binary would leave out different ones.
+Hiding only the row's table has the same flaw: whether a row is too long is judged by its bytes in the stream, so the two tailers could give one version different schemas. It would need a measure of the synced cells alone, taken while the row passes.

@@ -216,7 +216,7 @@ begin
     insert into levada.detaching select where tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
     perform set_config('levada.unseen', levada.unseen(), true)
     where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
-    perform set_config('levada.unseen', concat(current_setting('levada.unseen'), levada.contended()), true)
+    perform set_config('levada.unseen', concat(current_setting('levada.unseen', true), levada.contended()), true)
     where levada.avoidable() and tg_tag ~ '^(ALTER|DROP)|INDEX|TRIGGER';
     return;
   elsif tg_event = 'table_rewrite' then
