@@ -17,4 +17,4 @@ those are known when it is sent. A saved mutator whose guess took an id is remem
 each run of the app. It also forgot the ids of a stored insert that it could no longer send. See `TestAForgottenIDIsMissingAlsoAfterARestart` and
 `TestTheIDOfAStoredInsertThatCannotBeSentIsMissing`.
 
-**What lost, and what remains.** In TypeScript, an id that the app keeps across a reload is taken for an ordinary number if the device does not remember it. That is [C41](bug-C41-a-forgotten-id-after-a-reload.md).
+**What lost, and what remains.** In TypeScript, an id that the app keeps across a reload was still taken for an ordinary number if the device did not remember it. That was [C41](bug-C41-a-forgotten-id-after-a-reload.md).

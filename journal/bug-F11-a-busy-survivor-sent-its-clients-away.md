@@ -10,4 +10,4 @@ After the fixes of F2 and F10, on the same cores, none did either, and recovery 
 
 **Test.** `TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp` fails without the fix. The run showed the bug only by chance, and so is no test.
 
-**Cost.** The clients of a node that really has too many stay on it 10 s longer.
+**Cost.** The clients of a node that really has too many stay on it 10 s longer. That is later than promise 34 says, and is the known issue D7.

@@ -21,4 +21,4 @@ A relation with a costly test may become a personal part.
 took up to 0.3 ms under a collation, so a list of the guess and 15 such texts gave a signal of milliseconds. Both are marked now: any test whose values have over 256 bytes together is costly. A scan still seeks to a cursor that is that long.
 The test has both, and runs each rule also as the rule of a column family. The simulation has no long values, so it was run once with that bound at 3 bytes.
 
-**What remains.** Comparisons and indexes still touch hidden rows, at a microsecond or two each, as docs/security.md says.
+**What remains.** Comparisons and indexes still touch hidden rows, at a microsecond or two each, as docs/security.md says. That is the known issue D4.

@@ -1,0 +1,28 @@
+//go:build knownbugs
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestAnInsertThatATriggerMakesAllowedIsToldOfItsConstraint(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE post (id int PRIMARY KEY, n int UNIQUE, room int);
+			CREATE FUNCTION place() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.room := 1; RETURN NEW; END $$;
+			CREATE TRIGGER place BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION place()`,
+		config: `{"tables": {"post": {}},
+			"rules": {"post": {"write": ["room", "=", 1], "insert": {"columns": ["id", "n"]}, "update": false}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	w.must(u.write(client.Insert("post", client.Values{"id": 1, "n": 1})).Wait(w.ctx()))
+	err := u.write(client.Insert("post", client.Values{"id": 2, "n": 1})).Wait(w.ctx())
+	if code := codeOf(err); code != protocol.Constraint {
+		t.Errorf("an allowed insert that broke a constraint was told %s", code)
+	}
+}
