@@ -8,4 +8,4 @@
 
 **Test.** `TestAGoClientsRestoredStateRepeatsNoWrite`.
 
-**Cost.** None. A backup from before the client first connected has no id, so nothing can tell that its writes were sent. That is [P31](bug-P31-backup-from-before-the-first-connection.md).
+**Cost.** None. A backup from before the client first connected has no id, so this could not tell that its writes were sent. That was mended as [P31](bug-P31-backup-from-before-the-first-connection.md).
