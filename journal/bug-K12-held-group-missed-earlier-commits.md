@@ -13,3 +13,5 @@ The move waits for a second at most. A view that takes longer has made that comm
 In a quarter of the simulation's lagging cases, sockets stay busy across migrations, and `TestRandomLags` asserts that such patches are made.
 
 **Cost.** One more pass over the groups at each migration. A group whose views are behind moves up to a second later.
+
+**The attack on the fix.** After [T10](bug-T10-a-held-group-missed-a-new-row.md), 48,000 further lagging cases and 25,000 of other kinds had no wrong answer. One had a needless refusal with another cause ([E41](bug-E41-a-query-opened-inside-a-transaction-was-refused.md)).

@@ -278,7 +278,7 @@ func (p *patcher) refusePassedOver() {
 	g, now := p.group, p.hub.now()
 	for i := len(g.queries.all) - 1; i >= 0 && g.queries.mayAnswer(); i-- {
 		switch s := g.queries.all[i]; {
-		case s.state != ready || s.complete:
+		case s.state != ready || s.complete || s.awaitsCommit():
 		case s.passedOver == 0:
 			s.passedOver = max(now, 1)
 		case now-s.passedOver >= p.hub.config.Limits.Wait:
@@ -286,6 +286,15 @@ func (p *patcher) refusePassedOver() {
 			s.refuse(g.waitedTooLong())
 		}
 	}
+}
+
+// awaitsCommit reports whether a ready query's only results are from inside a transaction whose end has yet to come.
+func (s *subscription) awaitsCommit() bool {
+	views := s.group.hub.views
+	span := views.Span(0)
+	last, _ := views.Whole(span)
+	s.views(span.Narrow)
+	return span.From > last.Tick
 }
 
 // awaitNews has the group woken when it may be sent more than what holds at a tick.
