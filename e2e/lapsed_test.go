@@ -234,3 +234,34 @@ func TestATriggerMayChangeTheRowThatGrantsItsInsertInAWriteThatLeavesATeam(t *te
 		client.Delete("member", client.Values{"id": 2}), client.Insert("post", client.Values{"id": 1}),
 		client.Upsert("post", client.Values{"id": 2, "team": 1}), client.Upsert("member", client.Values{"id": 1, "team": 1, "person": 1}))
 }
+
+func TestAWriteCannotOutliveItsRightThroughATriggerThatGrantsItAgain(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	w.exec(`CREATE FUNCTION rejoin() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO member VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET person = 1; RETURN NULL; END $$;
+		CREATE TRIGGER rejoin AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION rejoin()`)
+	u := w.connect(1, client.Options{})
+	for _, revoke := range []string{"DELETE FROM member", "UPDATE member SET person = 2"} {
+		for _, op := range []client.Op{
+			client.Insert("post", client.Values{"id": 0, "team": 1}),
+			client.Insert("post", client.Values{"id": 0}),
+			client.Upsert("post", client.Values{"id": 0, "team": 1}),
+		} {
+			var write *client.Write
+			w.atGate("1", func() { write = u.write(op) }, func() {
+				w.exec(revoke + " WHERE id IN (SELECT id FROM member WHERE id = 1 FOR UPDATE SKIP LOCKED)")
+				if w.value("SELECT count(*) FROM member WHERE (id, person) = (1, 1)") == "0" {
+					t.Errorf("%s did not wait for %+v, whose trigger undoes it", revoke, op)
+				}
+			})
+			w.must(write.Wait(w.ctx()))
+			w.exec("LOCK member, post; DELETE FROM post")
+
+			if err := w.racedBy(revoke+" WHERE id = 1", u, op); codeOf(err) != protocol.Forbidden {
+				t.Fatalf("%+v met %s, and gave %v", op, revoke, err)
+			}
+			w.exec("LOCK member, post; DELETE FROM member; INSERT INTO member VALUES (1, 1, 1)")
+		}
+	}
+}

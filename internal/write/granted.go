@@ -10,8 +10,9 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A rule with a subquery can stop holding while its write is under way. So each operation notes the rows for which such
-// a rule has held, and the write ends by judging those again, after all else that can take time.
+// A rule with a subquery can stop holding while its write is under way. So each operation locks the rows that grant it,
+// before any trigger could make them anew. Locks do not keep out every revocation, so it also notes the rows for which
+// such a rule has held, and the write ends by judging those again, after all else that can take time.
 //
 // That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
 // again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
@@ -21,12 +22,16 @@ import (
 type manner struct {
 	patient  bool // it has failed before
 	firm     bool // a rule did not hold to its end
-	lenient  bool // a firm attempt could not lock a row that grants a new one, so perhaps its own trigger changes that
+	lenient  bool // an attempt could not lock a row that grants a new one, so perhaps its own trigger changes that
 	defaults bool // an operation failed before its rule could be tested; see defaults.go
 }
 
-// verdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
-const verdictLapsed = "lapsed"
+const (
+	// A rule which held for an operation no longer holds at the end of the write.
+	verdictLapsed = "lapsed"
+	// A row that grants a new one was changed before it could be locked, by another transaction or by a BEFORE trigger.
+	verdictUnlocked = "unlocked"
+)
 
 // grants is what one attempt at a write relies on.
 type grants struct {
@@ -48,38 +53,84 @@ func hasSubquery(c *query.Cond) bool { return len(appendTablesRead(nil, c)) > 0 
 // whenGranted adds the arm of a CASE for a rule that holds, and sees to it that the rule holds to the end of the write.
 func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 	b.add(" WHEN ")
-	switch {
-	case !hasSubquery(rule):
+	if !hasSubquery(rule) {
 		b.cond(rule, s)
-	case !b.grants.firm:
-		b.relyOn(rule, s, func() { b.cond(rule, s) })
-	default:
-		b.lockingCond(rule, s)
-		// If the lock finds no row where the snapshot shows one, another transaction has just changed it, or this statement.
-		otherwise := ""
-		if b.checking { // another row may have come in its place
-			otherwise = verdictRaced
-		} else if !b.grants.lenient && (rule == b.fresh || needs(rule, b.regenerates)) { // the check may have locked none
-			otherwise = verdictLapsed
-		}
-		if otherwise == "" {
+		b.add(" THEN ")
+		then()
+		return
+	}
+	unlocked := b.ifUnlocked(rule)
+	test := func() {
+		b.briefly(func() { b.lockingCond(rule, s) })
+		if unlocked == "" {
 			b.add(" OR ")
-		} else {
-			b.add(" THEN ")
-			then()
-			b.add(" WHEN ")
-			then = func() { b.add("'", otherwise, "'") }
+			b.cond(rule, s)
 		}
-		b.cond(rule, s)
+	}
+	if b.grants.firm {
+		test()
+	} else {
+		b.relyOn(rule, s, test)
 	}
 	b.add(" THEN ")
 	then()
+	if unlocked != "" {
+		b.add(" WHEN ")
+		b.cond(rule, s)
+		b.add(" THEN '", unlocked, "'")
+	}
+}
+
+// ifUnlocked returns the verdict, or none if the rule counts as held, for a lock that finds no row where the snapshot
+// shows one. Another transaction has then just changed that row, or this very statement.
+func (b *opBuilder) ifUnlocked(rule *query.Cond) string {
+	switch {
+	case b.checking: // another row may have come in its place
+		return verdictRaced
+	case b.grants.lenient:
+		return ""
+	case needs(rule, b.regenerates), rule == b.fresh && (b.grants.firm || needs(rule, b.lacks)): // the check may have locked none
+		return verdictUnlocked
+	}
+	return ""
 }
 
 func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
 	b.locking = true
 	b.cond(rule, s)
 	b.locking = false
+}
+
+// briefly adds a test whose locks a first attempt hardly waits for, since their holder may be waiting for one of its own.
+func (b *sqlBuilder) briefly(test func()) {
+	if b.grants.patient {
+		test()
+		return
+	}
+	const set = "pg_catalog.set_config('lock_timeout', "
+	b.add("CASE WHEN ", set, "'50ms', true) IS NULL THEN NULL WHEN ")
+	test()
+	b.add(" THEN ", set, "NULL, true) IS NOT NULL ELSE ", set, "NULL, true) IS NULL END")
+}
+
+// lockRowFirst adds an arm of a CASE that is never taken. It locks the operation's row before those that grant it, which is
+// the order of any transaction whose trigger counts in a parent row.
+func (b *opBuilder) lockRowFirst() {
+	if b.verb == insert || !hasSubquery(b.stored.Before) && !hasSubquery(b.stored.After) {
+		return
+	}
+	lock := func() {
+		b.add("EXISTS (SELECT")
+		b.fromRow()
+		b.add(" FOR NO KEY UPDATE)")
+	}
+	b.add(" WHEN ")
+	if len(b.grants.relied) > 0 { // an earlier operation holds such rows already
+		b.briefly(lock)
+	} else {
+		lock()
+	}
+	b.add("::int", eq, "2 THEN NULL")
 }
 
 // relyOn adds the test of a rule, and notes the row if that holds.
@@ -131,35 +182,25 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 
 // appendEnd adds the statements that judge the rules again.
 //
-// The rows that grant the write are locked only now, so that a write which waits for its own row holds no other.
-// The deferred triggers and constraints come next, and a revocation of a locked row waits for those. After them
+// The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
 // nothing is left that takes time, and a last look sees the revocations that no lock keeps out.
 func (g *grants) appendEnd(statements []statement) []statement {
 	if len(g.relied) == 0 {
 		return statements
 	}
-	for place := range g.relied {
-		if !g.firm {
-			statements = append(statements, g.judge(place, true))
-		}
-	}
 	statements = append(statements, statement{
 		sql: "SELECT" + mark + "levada.finish($1)", args: [][]byte{strconv.AppendBool(nil, g.revokes)},
 	})
 	for place := range g.relied {
-		statements = append(statements, g.judge(place, false))
+		statements = append(statements, g.judge(place))
 	}
 	return statements
 }
 
 // judge returns the statement that tests a rule again for each row that was noted.
-func (g *grants) judge(place int, locking bool) statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, locking: locking, othersOnly: g.firm}
-	b.add("SELECT", mark, "levada.expect(CASE")
-	if locking && !g.patient { // whoever has that row may be waiting for one of this write's
-		b.add(" WHEN pg_catalog.set_config('lock_timeout', '50ms', true) IS NULL THEN NULL")
-	}
-	b.add(" WHEN EXISTS (SELECT")
+func (g *grants) judge(place int) statement {
+	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.firm}
+	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
 	b.add(" WHERE ")
 	b.cond(r.rule, s)

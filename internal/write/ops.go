@@ -309,7 +309,9 @@ func (b *opBuilder) refusal(why *protocol.Error) string {
 // check gives a row that the user can neither write nor read the verdict of a missing row. It locks a row that exists.
 func (b *opBuilder) check() {
 	b.checking = true
-	b.add("SELECT levada.expect(CASE WHEN ")
+	b.add("SELECT levada.expect(CASE")
+	b.lockRowFirst()
+	b.add(" WHEN ")
 	b.noteStart()
 	b.add(" THEN ")
 	switch {

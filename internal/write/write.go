@@ -223,8 +223,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		})
 		o = judge(statements, r)
 		switch {
-		case o.retry == errLapsed && !t.lenient:
-			t.firm, t.lenient = true, t.firm
+		case o.retry == errLapsed && !t.firm:
+			t.firm = true
+		case o.retry == errUnlocked && !t.lenient:
+			t.lenient = true
 		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
 			t.defaults = true
 		default:
