@@ -265,3 +265,29 @@ func TestAWriteCannotOutliveItsRightThroughATriggerThatGrantsItAgain(t *testing.
 		}
 	}
 }
+
+// No lock keeps a board open, since many users rely on it.
+func TestATriggerCannotMakeUpForABoardThatWasClosedMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{selfServedTeams.ddl + `; CREATE TABLE board (id int PRIMARY KEY, open bool); INSERT INTO board VALUES (3, true)`,
+		`{"tables": {"member": {}, "board": {}, "post": {}}, "rules": {"post": {` + allColumns + `, "write": {"or": [` + inTeamOfRow + `,
+			{"exists": {"from": "board", "on": {"id": "team"}, "where": ["open", "=", true]}}]}}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, effect := range []string{"UPDATE board SET open = true", "INSERT INTO member VALUES (3, 3, 1)"} {
+		for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
+			w.exec(`CREATE FUNCTION undo() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + effect + `; RETURN NULL; END $$;
+				CREATE CONSTRAINT TRIGGER undo AFTER INSERT ON post INITIALLY ` + when + ` FOR EACH ROW EXECUTE FUNCTION undo()`)
+			post := client.Insert("post", client.Values{"id": 0, "team": 3})
+			var write *client.Write
+			w.atGate("1", func() { write = u.write(post) }, func() { w.exec("UPDATE board SET open = false") })
+			if err := write.Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+				t.Fatalf("with the %s trigger %q, the write gave %v", when, effect, err)
+			}
+			w.exec("UPDATE board SET open = true")
+			w.atGate("1", func() { write = u.write(post) }, func() { w.exec("UPDATE board SET open = true") })
+			w.must(write.Wait(w.ctx()))
+			w.exec("DROP FUNCTION undo CASCADE; DELETE FROM post; DELETE FROM member WHERE id = 3")
+		}
+	}
+}

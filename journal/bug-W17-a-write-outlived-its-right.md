@@ -15,7 +15,7 @@ And Postgres grants a shared lock past a waiting update, so a user's overlapping
 **Cost.** A row lock for each granting row. One user's writes that rely on the same membership take turns, also from several devices, and wait while the app changes that row. A revocation waits for the write that is under way.
 Two users who take each other's right at the same moment wait for each other for half a second, until one gives way.
 
-**What it left** was [W40](bug-W40-a-ban-stops-no-write-under-way.md), whose fix moved these locks to the end of the write.
+**What it left** was [W40](bug-W40-a-ban-stops-no-write-under-way.md), whose fix also judges the rules again at the end of the write.
 
 A row that names the user in either of two columns, as a chat does, was at first kept only from being deleted. An `or` now counts if each of its parts names the user (`TestAChangeOfARowThatNamesTheUserInEitherColumnStopsAWrite`).
 

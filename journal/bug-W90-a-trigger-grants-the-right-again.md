@@ -1,14 +1,23 @@
-# W90. A trigger can give a write the right that was just revoked (open)
+# W90. A trigger could give a write the right that was just revoked
 
-**How it shows.** A trigger adds a post's author to the post's team, unless the author is a member. A member posts, and the membership is deleted after the rule was tested and before the trigger runs.
-The trigger inserts it again, the write's [last judgement](bug-W40-a-ban-stops-no-write-under-way.md) finds that row, and the write is saved. `TestAWriteCannotOutliveItsRightThroughATriggerThatGrantsItAgain` shows it.
+**How it showed.** A trigger adds a post's author to the post's team, unless the author is a member. A member posted, and the membership was deleted after the rule was tested and before the trigger ran.
+The trigger inserted it again, the write's [last judgement](bug-W40-a-ban-stops-no-write-under-way.md) found that row, and the write was saved. So it was if the trigger updated the row back, or opened a board that had just been closed.
 
-**Cause.** Since [W71](bug-W71-an-owners-write-stalls-with-another.md), a write locks the rows that grant it only at its end. Its operations show whether they grant the right anew, and it then locks them at once. Its triggers do not show that.
+**Cause.** Since [W71](bug-W71-an-owners-write-stalls-with-another.md), a write locked the rows that grant it only at its end. And the last judgement trusted the write's own rows.
 
-**What was weighed.**
+**Fix** (internal/write/granted.go).
 
-- Locking at once in every write is W71's deadlock, for each app whose trigger counts in a parent row.
-- So is running again, with locks, each write whose granting row is its own at the end. A row's `xmin` does not tell one that a trigger has counted in from one that it has made.
-- `FOR KEY SHARE` at once would stop only deletions, and a user's overlapping writes could then put off the revocation for ever.
+- An operation locks the rows that grant it at its check again, as in W17, but after its own row. That order is all that W71 needs.
+- A row that many users rely on is locked only against deletion. So a rule that looks for one must hold at the end without the rows that the write has written, unless nobody has committed since the write began.
+  Otherwise the write runs again firmly, and a real revocation fails its first check. This replaces the guess, from a write's operations, of whether it grants itself a right.
 
-**Meanwhile,** let such a trigger do nothing for a user whom the rule admits only as a member, or revoke with a ban that a `not exists` finds.
+**Tests.** `TestAWriteCannotOutliveItsRightThroughATriggerThatGrantsItAgain` and `TestATriggerCannotMakeUpForABoardThatWasClosedMeanwhile`. Those of W17, W40, W70 and W71 are unchanged.
+
+**Cost.** A row's `xmin` does not tell one that a trigger has counted in from one that it has changed back. So on a busy database, a write whose trigger counts in a shared row that grants it runs twice, and an insert whose
+`BEFORE` trigger does so runs three times. Sequences skip accordingly, and the last run locks every granting row against change. Twelve users who wrote to two such boards saved about 3,300 writes in 5 s in place of 4,700, and with a `BEFORE`
+trigger 2,900 in place of 4,800. None took half a second. A write whose rule reads a default, and whose `BEFORE` trigger changes the granting row, runs twice.
+
+**What failed.** The first test for own rows called a volatile function, which brought back W70's plan. `levada.own` is now declared stable.
+
+**What is left.** W100: a trigger that deletes a ban which committed during the write. There was no row to lock, and none is left to see. Postgres's count of deleted rows does not say whose ban it was,
+and a lock on the table of bans was rejected in W40. W101 and W102 are in W40's entry. The run that is spared the test for own rows, because it cannot lock its granting row, belongs to W102.

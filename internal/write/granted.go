@@ -16,7 +16,7 @@ import (
 //
 // That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
 // again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
-// A write that may give itself anew what it relies on is firm from the start, since it would pass by its own rows.
+// So does a write that passes only by rows which it has written, since it may have made up for a revocation with them.
 
 // manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type manner struct {
@@ -180,6 +180,14 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 	return s
 }
 
+// While the snapshot is the one with which the write began, nobody has committed, and so nobody has revoked anything.
+const (
+	snapshotSetting = "'levada.snapshot'"
+	snapshot        = "pg_catalog.pg_current_snapshot()::text"
+)
+
+var undisturbed = snapshot + eq + "pg_catalog.current_setting(" + snapshotSetting + ")"
+
 // appendEnd adds the statements that judge the rules again.
 //
 // The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
@@ -187,6 +195,10 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 func (g *grants) appendEnd(statements []statement) []statement {
 	if len(g.relied) == 0 {
 		return statements
+	}
+	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
+		note := statement{sql: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
+		statements = slices.Insert(statements, 1, note) // after the claim
 	}
 	statements = append(statements, statement{
 		sql: "SELECT" + mark + "levada.finish($1)", args: [][]byte{strconv.AppendBool(nil, g.revokes)},
@@ -200,6 +212,7 @@ func (g *grants) appendEnd(statements []statement) []statement {
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) statement {
 	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.firm}
+	b.doubtsOwn = g.doubtsOwn(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
 	b.add(" WHERE ")
@@ -210,6 +223,8 @@ func (g *grants) judge(place int) statement {
 
 // notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.
 func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
+	defer func(doubts bool) { b.doubtsOwn = doubts }(b.doubtsOwn)
+	b.doubtsOwn = false
 	test := func() {
 		b.add("NOT EXISTS (")
 		b.subquery("", c.Query, s)
@@ -230,24 +245,29 @@ func (p *policy) revokes(o *operation) bool {
 	return p.lookups.Absent[o.table.ID] || p.changesLookup(o)
 }
 
-// regrants reports whether an operation may make a row that meets an exists on which the write has relied so far.
-func (p *policy) regrants(o *operation) bool {
-	return (o.verb == insert || o.verb == upsert || p.changesLookup(o)) &&
-		slices.ContainsFunc(o.relies.relied, func(r reliance) bool { return seeks(r.rule, o.table) })
-}
-
 func (p *policy) changesLookup(o *operation) bool {
 	return slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
 		return slices.Contains(o.changed, column) || o.regenerates(column)
 	})
 }
 
-// seeks is reads, without what is under a not exists.
-func seeks(c *query.Cond, t *row.Table) bool {
-	if c.Op == query.Exists {
-		return c.Query.Table == t || seeks(c.Query.Where, t)
+// doubtsOwn reports whether a rule must hold at the end without the write's own rows. A lenient write is spared that:
+// run firmly, it could not lock what grants it either, and would not be judged again at all.
+func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && !g.lenient && replaceable(r.rule) }
+
+// replaceable reports whether a part of a rule can fail despite its locks, and a row of the write's own then make it hold.
+func replaceable(c *query.Cond) bool {
+	if c.Op == query.And {
+		return slices.ContainsFunc(c.Parts, replaceable)
 	}
-	return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return seeks(part, t) })
+	return c.Op != query.NotExists && escapesLocks(c)
+}
+
+func escapesLocks(c *query.Cond) bool {
+	if c.Op == query.Exists {
+		return !namesUser(c.Query.Where) || escapesLocks(c.Query.Where)
+	}
+	return c.Op == query.NotExists || slices.ContainsFunc(c.Parts, escapesLocks)
 }
 
 // lockingSubquery adds a SELECT that locks the rows which meet a subquery. Postgres cannot turn a subquery that locks into

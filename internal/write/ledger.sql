@@ -305,7 +305,8 @@ BEGIN
 END $$;
 
 -- own says whether this transaction wrote a row that it can see. Only then can that row's writer still be in progress.
-CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql
+-- It is stable because Postgres makes no join of a subquery that calls a volatile function.
+CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql STABLE
 RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) = 'in progress' ELSE false END;
 

@@ -105,10 +105,6 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 			statements, entered = append(statements, o.enter(tables)), tables
 		}
 		statements, last = o.appendStatements(statements), o
-		if !t.firm && p.regrants(o) {
-			t.firm = true
-			return p.compile(t, write, claims)
-		}
 	}
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))

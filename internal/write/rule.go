@@ -21,6 +21,7 @@ type sqlBuilder struct {
 	op         int  // the operation's number
 	locking    bool // the subqueries lock the rows that they find
 	othersOnly bool // the subqueries pass over the rows that this transaction has written
+	doubtsOwn  bool // each exists does so, if another transaction has committed meanwhile
 }
 
 // subject is the row that a condition tests: a stored row, new values, or the one overlaid with the other.
@@ -205,6 +206,9 @@ func (b *sqlBuilder) subquery(columns string, q *query.Query, parent subject) su
 	}
 	if b.othersOnly {
 		b.add("NOT levada.own(", child.alias, ".xmin) AND ")
+	} else if b.doubtsOwn {
+		// The planner takes this form to hold for nearly all rows, as it does.
+		b.add("CASE WHEN ", undisturbed, " OR NOT levada.own(", child.alias, ".xmin) THEN 0 END IS NOT NULL AND ")
 	}
 	b.cond(q.Where, child)
 	return child
