@@ -114,7 +114,7 @@ func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
 	})
 	release := sync.OnceFunc(func() { close(goOn) })
 	defer release()
-	turns, results := int64((cores.Most()+1)/2), make(chan error, 1000)
+	turns, results := int64(max(cores.Most()/2, 1)), make(chan error, 1000)
 	dial := func(n, waiting int64) (conns []net.Conn) {
 		for range n {
 			tcp, err := net.Dial("tcp", r.address)

@@ -38,9 +38,9 @@ type tlsWaiter struct {
 	hasTurn chan bool
 }
 
-// newTLSLine leaves half of the cores to the clients that are connected.
+// newTLSLine leaves at least half of several cores to the clients that are connected.
 func newTLSLine(cores int, patience time.Duration) *tlsLine {
-	return &tlsLine{free: (cores + 1) / 2, patience: patience, byNetwork: map[netip.Addr]int{}}
+	return &tlsLine{free: max(cores/2, 1), patience: patience, byNetwork: map[netip.Addr]int{}}
 }
 
 // takeTurn reports false if no turn came in time. Otherwise the caller must end it.
