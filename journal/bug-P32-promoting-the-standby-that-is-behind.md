@@ -18,3 +18,7 @@ expecting a delivery while one of two standbys was away, which was this bug. It 
 **What a review found (U62).** Since every recorded standby is awaited, one wrong record stops all delivery for good. Two kinds of ordinary work made one. A standby that was given a slot, as Levada's own message advises, was still awaited without it.
 Now a new standby with a slot takes the place of an absent one without, if it has the same name. And a role without `pg_read_all_stats` took `pg_basebackup` for a standby if that ran under another name; it is now known by its temporary slot.
 The tests are `TestAStandbyThatIsGivenASlotIsNotAlsoAwaitedWithoutIt` and `TestABackupUnderAnotherNameIsNoStandby`. A standby without a slot that is replaced under another name cannot be told from one that is away, and still needs the operator.
+
+**A standby whose clock ran ahead counted twice (U70).** If it had no slot and came back while its last connection still lingered, that connection's last answer seemed later than the new one's start: the first time is the standby's, the second the primary's.
+Two servers were recorded, and delivery stopped for good. Now no clocks are compared. `levada.sender` has the WAL's position when a tailer first saw each connection, and one counts only once it has flushed past that of the latest.
+So a second standby of one name counts up to half a second later, and `doctor` shows one until a tailer has run. The test is `TestStandbysOfOneNameAreCountedWhateverTheirClocksSay`.

@@ -44,3 +44,15 @@ Three wrong answers were left, and are mended too:
 - A migration that began with `LOCK TABLE` covered up a hidden one, since the lock was taken for a sign of its own `TRUNCATE`.
 - **U61.** On Postgres 15 and 16, versions had the old rows for up to 250 ms after `ALTER EVENT TRIGGER ... DISABLE` and a migration. Now a commit is delivered only once a snapshot that shows it also shows the triggers as they were.
   That costs one small query at most every 2 ms, so commits arrive up to that and a round trip later. The test is `TestNoVersionFollowsAMigrationForWhichTheEventTriggerWasDisabled`.
+
+## What a second review found
+
+Those repairs could harm the app's own migrations, from Postgres 17. The tests are in `internal/upstream/ordinary_test.go`.
+
+- **U71. A migration failed by its `statement_timeout`** or `transaction_timeout` while it waited for a tailer's look. It now waits for at most half of either.
+- **U72. While no tailer ran, migrations of two tables waited for each other** without limit, if both tables had an unnoted change, as from a partition's `TRUNCATE`. Each needed the lock of `levada.vouched`.
+  The second now tries for that lock within the same bound, and then leaves its table unnoted, so that it is backfilled.
+- **U73. A restore in one transaction took quadratic time,** since each `ALTER` read all of `pg_locks`: 1,500 tables took 14 s and not 2. Only a transaction's first 200 such commands do so now.
+  For the later ones, a hidden migration that they queue behind is a case of U52.
+
+An upgrade from the last release gave the same functions and tables as a new installation, with the fourth trigger. A role that is no superuser ran 320 statements on synced tables under short timeouts, with and without a tailer, and none failed.

@@ -13,3 +13,5 @@ whose `levada.epoch` is on that host's own timeline, which shows that a tailer h
 
 **What Levada cannot know.** If the old primary never stops, the two servers are exactly as they would be had the standby been split off for a test, and the app, with the same URL, stays on the first too. A process that starts while
 only the former primary answers finds what it would if there had been no failover.
+
+A backup that is restored at another address, onto an earlier timeline than a running process has reached, looks like a former primary while the new one is down. It is refused until that process is restarted.

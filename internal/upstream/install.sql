@@ -43,6 +43,9 @@ create table if not exists levada.standby (
 -- How many servers have that name.
 alter table levada.standby add if not exists servers int not null default 1;
 
+-- The connections of physical replication, each with how far the WAL had come when a tailer first saw it.
+create table if not exists levada.sender (began timestamptz primary key, seen_at pg_lsn not null);
+
 -- The physical slots that a tailer has seen, whether or not they are standbys'.
 create table if not exists levada.physical_slot (name text primary key);
 

@@ -1,7 +1,11 @@
 package upstream
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
@@ -69,5 +73,63 @@ func TestAMigrationThatWasQueuedBehindANewFileHoldsUpNoDelivery(t *testing.T) {
 		_, err = second.Exec(f.ctx, "alter table t drop added; commit")
 		f.must(err)
 		f.verify()
+	}
+}
+
+// The slot's holder never looks, like a tailer that is frozen.
+func TestAMigrationDoesNotTimeOutInWaitingForATailer(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), migratedTables)
+	f.tail.Close()
+	f.awaitSQL("count(*) = 0 from pg_replication_slots where active and database = current_database()")
+	holder, err := pgconn.Connect(f.ctx, f.url+"&replication=database")
+	f.must(err)
+	defer hangUp(holder)
+	f.must(pglogrepl.StartReplication(f.ctx, holder, ask[string](f, "select slot::text from levada.epoch"), 0,
+		pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names 'levada'"}}))
+	for _, timeout := range []string{"statement_timeout", "transaction_timeout"} {
+		conn := pgtest.Connect(t, f.url)
+		for _, sql := range []string{"truncate t", "set " + timeout + " = '5s'", "alter table t add " + timeout + " int"} {
+			_, err = conn.Exec(f.ctx, sql)
+			f.must(err)
+		}
+	}
+}
+
+// Each must make a late note, and the first holds the lock for that until it commits.
+func TestMigrationsOfTwoTablesDoNotWaitForEachOtherWhileNoTailerRuns(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), migratedTables)
+	f.tail.Close()
+	f.exec("truncate t", "set local event_triggers = off; alter table m alter n type int using n + 1")
+	between := f.heartbeat()
+	first := pgtest.Connect(t, f.url)
+	_, err := first.Exec(f.ctx, "begin; alter table t add added int")
+	f.must(err)
+	f.exec("set local statement_timeout = '20s'; alter table m alter n type int using n + 1")
+	_, err = first.Exec(f.ctx, "commit")
+	f.must(err)
+	f.retail(TailOptions{})
+	for f.version < between {
+		_, err := f.step()
+		f.must(err)
+	}
+	if m := f.schema.Table("m"); m != nil && m.Column("n") >= 0 {
+		t.Fatal("m.n is still served")
+	}
+	f.verify()
+}
+
+// Reading pg_locks takes as long as there are locks, and such a transaction takes more with each command.
+func TestARestoreInOneTransactionDoesNotReadAllLocksAtEachCommand(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	conn := pgtest.Connect(t, f.url)
+	_, err := conn.Exec(f.ctx, "begin; set local track_functions = pl;"+strings.Repeat("alter table other set logged;", 300))
+	f.must(err)
+	var calls int
+	f.must(conn.QueryRow(f.ctx, "select pg_stat_get_xact_function_calls('levada.contended'::regproc)").Scan(&calls))
+	if calls > 200 {
+		t.Fatalf("read them %d times", calls)
 	}
 }

@@ -19,8 +19,9 @@ import (
 //
 // Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats. Several of those can
 // have one name, so a row says how many servers have answered under it at once. A sender that has not been answered since
-// the latest began may be what is left of the same server's last connection. If one of them is away, a new standby
-// that has its name and a slot is taken for it, just as one without a slot would be.
+// the latest began may be what is left of the same server's last connection. An answer's time is by the standby's clock, so
+// its place in the WAL must show that. If one of them is away, a new standby that has its name and a slot is taken for it,
+// just as one without a slot would be.
 const (
 	thisTimelineSQL = `(` + systemIDSQL + ` || '/' || ` + timelineSQL + `)`
 
@@ -33,8 +34,9 @@ const (
 				or (temporary and slot_name ~ '^pg_basebackup_') is true
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
 			replay_lsn is not null or r.state is null as may_replay,
-			reply_time > max(r.backend_start) over (partition by r.application_name) as answered
+			flush_lsn > max(coalesce(seen_at, 'FFFFFFFF/FFFFFFFF')) over (partition by r.application_name) as answered
 		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
+			left join levada.sender on began = r.backend_start
 		where a.datid is null and a.usesysid is not null), -- Postgres 18 lists a session before it has either
 	caught_up as (
 		select * from sender where may_replay and not archives
@@ -88,7 +90,8 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 	if code := sqlState(err); code == undefinedTable || code == undefinedColumn { // not installed, or not yet upgraded
 		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, ` + thisTimelineSQL + ` as timeline ` +
 			idleSlotsSQL + `) s`
-		return db.readStandbys(ctx, conn, strings.Replace(standbysSQL, "levada.standby", unrecorded, 1))
+		const unseen = `(select null::timestamptz as began, null::pg_lsn as seen_at) unseen`
+		return db.readStandbys(ctx, conn, strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen).Replace(standbysSQL))
 	}
 	return s, err
 }
@@ -99,14 +102,18 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 		coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).Scan(&s.Synchronous, &s.List)
 }
 
-// recordStandbys makes levada.standby say who the standbys are now, and levada.physical_slot which slots keep WAL. It
-// writes nothing if that has not changed.
+// recordStandbys makes levada.standby say who the standbys are now, levada.sender which connections there are, and
+// levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers from (`+standbysSQL+`) s),
 		gone as (delete from levada.standby where (name, slot, timeline) not in (select name, slot, timeline from now)),
 		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical' and restart_lsn is not null),
 		dropped as (delete from levada.physical_slot where name not in (table slots)),
-		made as (insert into levada.physical_slot table slots except table levada.physical_slot on conflict do nothing)
+		made as (insert into levada.physical_slot table slots except table levada.physical_slot on conflict do nothing),
+		senders as (select r.backend_start from pg_stat_replication r join pg_stat_activity using (pid)
+			where datid is null and r.backend_start is not null),
+		closed as (delete from levada.sender where began not in (table senders)),
+		opened as (insert into levada.sender select backend_start, pg_current_wal_lsn() from senders on conflict do nothing)
 		insert into levada.standby select * from now except select * from levada.standby
 		on conflict (name, slot, timeline) do update set servers = excluded.servers`)
 	return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -244,5 +245,51 @@ func TestABackupUnderAnotherNameIsNoStandby(t *testing.T) {
 	f.must(recordStandbys(f.ctx, pgtest.Connect(t, f.url)))
 	if names := ask[[]string](f, "select array(select name from levada.standby)"); len(names) > 0 {
 		t.Fatalf("took %q for standbys", names)
+	}
+}
+
+// A standby whose machine has lost power leaves a sender behind, which was last answered by that machine's clock.
+func TestStandbysOfOneNameAreCountedWhateverTheirClocksSay(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		f, primary := followServer(t, localpg.Options{Settings: map[string]string{"wal_sender_timeout": "0"}})
+		f.tail.Close()
+		flushed := func() pglogrepl.LSN {
+			return pglogrepl.LSN(ask[uint64](f, "select pg_current_wal_flush_lsn() - '0/0'"))
+		}
+		answer := func(conn *pgconn.PgConn) {
+			at := flushed()
+			f.must(pglogrepl.SendStandbyStatusUpdate(f.ctx, conn,
+				pglogrepl.StandbyStatusUpdate{WALWritePosition: at, ClientTime: time.Now().Add(skew)}))
+			f.awaitSQL(fmt.Sprintf("flush_lsn = '%s' and state = 'streaming' from pg_stat_replication where pid = %d", at, conn.PID()))
+		}
+		connect := func() *pgconn.PgConn {
+			conn, err := pgconn.Connect(f.ctx, primary.URL("postgres")+"&replication=true&application_name=spare")
+			f.must(err)
+			t.Cleanup(func() { hangUp(conn) })
+			slot := fmt.Sprint("temporary", conn.PID())
+			f.must(conn.Exec(f.ctx, "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY PHYSICAL").Close())
+			f.must(pglogrepl.StartReplication(f.ctx, conn, slot, flushed(),
+				pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}))
+			answer(conn)
+			return conn
+		}
+		control := pgtest.Connect(t, f.url)
+		want := func(servers int, alive ...*pgconn.PgConn) {
+			for range 2 {
+				f.exec("insert into t select max(id) + 1 from t", "checkpoint")
+				for _, conn := range alive {
+					answer(conn)
+				}
+				f.must(recordStandbys(f.ctx, control))
+			}
+			if got := ask[int](f, "select servers from levada.standby"); got != servers {
+				t.Fatalf("with clocks that are off by %v, %d servers count as %d", skew, servers, got)
+			}
+		}
+		want(1, connect())
+		back := connect()
+		want(1, back)
+		want(2, back, connect())
 	}
 }

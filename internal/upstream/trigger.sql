@@ -71,19 +71,29 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
   began numeric := pg_current_wal_insert_lsn() - '0/0';
+  deadline timestamptz := least(clock_timestamp() + '5 s', -- the migration must not time out for our sake
+    statement_timestamp() + nullif(current_setting('statement_timeout'), '0')::interval / 2,
+    transaction_timestamp() + nullif(current_setting('transaction_timeout', true), '0')::interval / 2);
 begin
-  for tries in 1..1000 loop
+  for tries in 1..2000 loop
     if (select strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0 from levada.synced where name = of_name)
       or (select last_value > began from levada.vouched)
     then
       return false;
     end if;
-    exit when not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active)
+    if clock_timestamp() > deadline
+      or not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active)
       or tries = 1 and exists ( -- we have called levada.lock_vouched already, so no tailer can look
-        select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid));
+        select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid))
+    then
+      if pg_try_advisory_xact_lock(x'6c65766164610004'::bigint) then -- levada.lock_vouched would wait for other migrations
+        return true;
+      end if;
+      exit when clock_timestamp() > deadline;
+    end if;
     perform pg_sleep(0.005);
   end loop;
-  return true;
+  raise lock_not_available;
 end $$;
 
 -- Notes those of these tables whose catalog has changed in this transaction.
@@ -216,8 +226,11 @@ begin
     insert into levada.detaching select where tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
     perform set_config('levada.unseen', levada.unseen(), true)
     where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
-    perform set_config('levada.unseen', concat(current_setting('levada.unseen', true), levada.contended()), true)
-    where levada.avoidable() and tg_tag ~ '^(ALTER|DROP)|INDEX|TRIGGER';
+    -- That reads every lock, and a restore takes more with each command. So a tally limits how often a transaction does it.
+    perform set_config('levada.unseen', concat(current_setting('levada.unseen', true), levada.contended()), true),
+      set_config('levada.tally', tally || '|', true)
+    from concat(current_setting('levada.tally', true)) tally
+    where levada.avoidable() and tg_tag ~ '^(ALTER|DROP)|INDEX|TRIGGER' and length(tally) < 200;
     return;
   elsif tg_event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
