@@ -24,3 +24,6 @@ their proxies. So a copy of a row that had been in Vue's `reactive` lost its bou
   [take groups and joins away](bug-Q24-a-bpchar-loses-its-trailing-spaces.md) from every such column, for spaces that no comparison can see. We did not build that.
 
 No digit is lost in either case, and a mutator can copy a row exactly with `INSERT … SELECT`. `packages/client/test/q50.known.ts` shows the second.
+
+**A second attack (C82).** Rows in a tab that does not lead, and rows that were read from storage after a reload, have their marks in Chromium and in Firefox. But a column that is newer than the app's schema was written without its type.
+So an app that saved or copied `{...row}` after a migration turned that column's JSON `null` into SQL's NULL, `19.90` into `19.9`, and lost its bounds. The type now comes from the replica. See `packages/client/test/added.test.ts`.

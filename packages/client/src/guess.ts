@@ -11,7 +11,7 @@ import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
-import type { ColumnSchema, Json, Schema } from "./schema.ts";
+import type { ColumnSchema, ColumnType, Json, Schema } from "./schema.ts";
 import { Plan } from "./view/plan.ts";
 import { View } from "./view/view.ts";
 
@@ -72,6 +72,16 @@ export interface Scene {
   readonly report: Report;
 }
 
+/** The type of a column that is newer than the app's schema. Its rows have it all the same, and `{...row}` writes it. */
+function addedType(replica: Replica, name: string, column: string): ColumnType | undefined {
+  try {
+    const table = replica.table(name);
+    return table.types[table.column(column)];
+  } catch {
+    return undefined;
+  }
+}
+
 /** A column of JSON as the device last had it, in the row that has the same key as the given one. */
 function storedBefore(replica: Replica, name: string, row: object, column: string): Stored | undefined {
   try {
@@ -111,7 +121,7 @@ export function rowWriter<Returns>(
       let keep: string[] | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
-          const type = own(columns, column);
+          const type = own(columns, column) ?? addedType(replica, table, column);
           const json = holdsJson(type);
           const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
           if (json && !before && name !== "insert") (keep ??= []).push(column);
