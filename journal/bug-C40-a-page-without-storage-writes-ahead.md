@@ -21,3 +21,13 @@ With C41, W65, K11 and C60, the bundle grew by about 1.1 KB. C70 added 0.2 KB.
 
 **What lost.** To hold the writes would keep them only in memory, and lose them without a word when the page is reloaded to mend its storage.
 To mark the queue as overtaken would give up writes that mostly conflict with nothing.
+
+**A second attack** closed two gaps. The note was missing if `localStorage` was full. It is now there also while nothing is queued, with the same length, so that it needs no room later;
+and where there is neither a note nor room for one, the page assumes a queue. And a SQLite file that is "malformed" had every write rejected for good. No later start can read its queue either, so the client now writes from memory.
+See "know of a queue though localStorage was filled" in tabs.test.ts, and "whose file is malformed" in unread.test.ts. The cost is one key in `localStorage` until the user logs out, and with C82 0.1 KB of the bundle.
+A tab that C70 holds up is never stuck past a reload or a logout, and its error says so.
+
+**What is open.** In each case a page sees the same in two histories.
+
+- **C80.** IndexedDB does not open, and `localStorage` has room but no note. That is so on a device where IndexedDB has never worked, which must be able to write, and on one with a queue whose note the app has cleared.
+- **C81.** SQLite says that the file "is not a database". That is so if its header is destroyed, and if an encrypted file has not been given its key, in which case the next start sends its queue. So the client rejects writes, and its error says to delete a damaged file.

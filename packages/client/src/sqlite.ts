@@ -18,6 +18,7 @@ const setUp = [
  */
 export function sqliteStorage(execute: Execute): StorageDriver {
   const open = new Set<string>();
+  const queued = new Map<string, boolean>(); // for a second client in this process, which cannot open the database
   let turn: Promise<unknown> = Promise.resolve();
   /** A connection has one transaction at a time, and the clients of several users may share it. */
   function inTurn<T>(action: () => Promise<T>): Promise<T> {
@@ -32,7 +33,11 @@ export function sqliteStorage(execute: Execute): StorageDriver {
 
   return {
     sharedByTabs: false,
-    queueNote: new Map<string, boolean>(), // for a second client in this process, which cannot open the database
+    queueNote: {
+      set: (name, value) => void queued.set(name, value),
+      // No later start can read a malformed file either. One that "is not a database" may only lack its key.
+      get: (name, error) => (/disk image is malformed/.test(String(error)) ? false : queued.get(name)),
+    },
     async open(name) {
       await run(setUp).catch(rethrow);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");

@@ -15,6 +15,8 @@ interface TabOptions {
   serial?: boolean;
   /** A global, or `locks`, that the browser is to lack. */
   without?: string;
+  /** IndexedDB is there, but does not open. */
+  broken?: boolean;
 }
 
 /** Notes each write of a comment, so that one applied twice or out of order shows. */
@@ -45,13 +47,20 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
   });
 
   /** Loads the app in a tab, or reloads it. */
-  async function load(page: T, { project = 1, user = 1, cutOff = false, serial, without }: TabOptions = {}) {
+  async function load(page: T, { project = 1, user = 1, cutOff = false, serial, without, broken }: TabOptions = {}) {
     await page.goto(site.url);
     if (without)
       await page.evaluate(
         (name) => void Object.defineProperty(name === "locks" ? navigator : globalThis, name, { value: undefined }),
         without,
       );
+    if (broken) {
+      await page.evaluate(() => {
+        indexedDB.open = () => {
+          throw new DOMException("the disk does not answer", "UnknownError");
+        };
+      });
+    }
     const token = cutOff ? undefined : tokenFor(user);
     await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, token, project, serial });
     return page;

@@ -166,10 +166,31 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
     expect(await texts(page)).not.toContain("ahead");
     await drained(await open());
-    await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+    await expect.poll(() => page.evaluate(() => Object.values(localStorage))).toEqual(["0"]);
     await page.evaluate(() => tab.comment(4, 100, "behind"));
     await expect.poll(() => outcomes(page)).toEqual(["rejected", "saved"]);
     expect(await applied()).toEqual(["1", "2", "4"]);
+  });
+
+  test.each(["before", "after"])("know of a queue though localStorage was filled %s the first load", async (when) => {
+    const page = await open();
+    await setOffline(page, true);
+    await page.evaluate((clear) => {
+      if (clear) localStorage.clear();
+      for (let [size, full] = [1 << 23, ""]; size >= 1; size /= 2) {
+        try {
+          localStorage.setItem("app", full + "x".repeat(size));
+          full += "x".repeat(size);
+        } catch {
+          // Half as much may fit.
+        }
+      }
+      return tab.comment(1, 100, "queued");
+    }, when === "before");
+    if (when === "after") await page.evaluate(() => localStorage.removeItem("app"));
+    await load(page, { broken: true });
+    await page.evaluate(() => tab.comment(2, 100, "ahead"));
+    await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
   });
 
   test("have a damaged row mended by the leader, even offline", async () => {

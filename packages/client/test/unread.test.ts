@@ -1,5 +1,7 @@
 /** A page that cannot read its storage must not write ahead of what is queued there. */
 import { DatabaseSync } from "@photostructure/sqlite";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, queries, type StorageDatabase, type StorageDriver } from "../src/index.ts";
@@ -168,4 +170,23 @@ test("a client whose disk is too full for a first database writes from memory", 
   expect(await client.update("issue", { id: 104, title: "no room" }).outcome).toEqual({ status: "saved" });
   expect(client.status.current.storage).toBe("memory");
   await client.close();
+});
+
+test.each([200, 4096])("a client whose file is malformed from byte %d writes from memory", async (from) => {
+  const folder = mkdtempSync(`${tmpdir()}/levada-`);
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  async function run(title: string, offline: boolean) {
+    const db = new DatabaseSync(`${folder}/db`);
+    const client = load(sqliteStorage((sql, params) => db.prepare(sql).all(...params)));
+    client.setOffline(offline);
+    const write = client.update("issue", { id: 105, title });
+    const result = await (offline ? write.queued : write.outcome);
+    await client.close();
+    db.close();
+    return result;
+  }
+  expect(await run("queued", true)).toBe(true);
+  writeFileSync(`${folder}/db`, readFileSync(`${folder}/db`).fill(255, from));
+  for (const title of ["first", `second ${from}`]) expect(await run(title, false)).toEqual({ status: "saved" });
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 105")).toEqual([`second ${from}`]);
 });

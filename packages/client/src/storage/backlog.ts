@@ -7,7 +7,8 @@ const POLL_MS = 500;
 
 export const overtakes: Problem = {
   code: "storage",
-  message: "earlier writes may wait in the device's storage, which cannot be read, and would undo this one: reload",
+  message:
+    "earlier writes may wait in the device's storage, which cannot be read, and would undo this one: reload, or delete it if it is damaged",
 };
 
 export class Backlog {

@@ -12,18 +12,25 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+function tryLocalStorage(change: () => void): void {
+  try {
+    change();
+  } catch {
+    // It is missing, full or forbidden.
+  }
+}
+
+/** The note is there also while nothing is queued, and keeps its length, so that it can be changed when there is no room. */
 const queueNote: NonNullable<StorageDriver["queueNote"]> = {
-  set(name, queued) {
-    try {
-      if (queued) localStorage.setItem(name, "writes are queued");
-      else localStorage.removeItem(name);
-    } catch {
-      // It is missing, full or forbidden.
-    }
-  },
+  set: (name, queued) => tryLocalStorage(() => localStorage.setItem(name, queued ? "1" : "0")),
   get(name, error) {
     try {
-      return localStorage.getItem(name) !== null;
+      const note = localStorage.getItem(name);
+      if (note) return note !== "0";
+      // That there is none says nothing if there is no room for one.
+      localStorage.setItem(`${name}?`, "0");
+      localStorage.removeItem(`${name}?`);
+      return false;
     } catch {
       // As in a worker. Nothing can have been queued if IndexedDB is missing or forbidden too.
       return error ? !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error).name) : undefined;
@@ -58,8 +65,12 @@ export const indexedDBStorage: StorageDriver = {
   async wipe(name) {
     queueNote.set(name, false);
     const remove = () => result(indexedDB.deleteDatabase(name));
-    // A browser aborts the requests that it has while it clears the site's data.
-    if (globalThis.indexedDB) await remove().catch(remove);
+    try {
+      // A browser aborts the requests that it has while it clears the site's data.
+      if (globalThis.indexedDB) await remove().catch(remove);
+    } finally {
+      tryLocalStorage(() => localStorage.removeItem(name)); // only now has every tab stopped setting it
+    }
   },
 };
 
