@@ -18,3 +18,7 @@ numbers would be rejected. So to a page with no storage an earlier page's id is 
 That is open as C71, and packages/client/test/c71.known.ts shows it.
 
 **What an attack tried.** 40,000 Snowflake ids, random numbers of 16 digits and times in microseconds, after 1,100 inserts: none was taken for a temporary id.
+
+**Why a check in the id does not mend C71.** Whatever the check, the share of an app's own numbers that a page takes for ids is the number of ids that any page of the user could have given out, over the 4 × 10¹⁵ that there are.
+A hash of the user only moves that set. Today's 2 × 10⁹ starts, ten tables and only the first id of each write already make it 5 in a million, and all 1,000 ids of a write 5 in a thousand. Such a number, perhaps a card's or an order's, could never be saved by that user.
+One in a billion would leave 400 blocks. Two runs would then share blocks, and a write would get the real id of another row, which is worse than C71. Longer ids do not fit in a double, and an `int4` key is read as one.

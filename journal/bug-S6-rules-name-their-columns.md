@@ -23,3 +23,5 @@ The lab says `"all"` for a workload's table that its clients never write with th
 
 **What an attack found (S23).** The reset still worked through a cascade: a user deleted the row that its row of credits refers to, and inserted both again. A delete that only `write` grants now cascades into no table
 where that would reset such a column, even if that table has a condition of its own for deletes, since nothing judges a cascade by it. See `TestACascadeResetsNothingThatItsUserGainsBy`. An upsert resets nothing: it sets only the columns that it gives.
+
+A second attack deleted a list with its items, which is saved, though the items have unlisted and unsynced columns. A team whose members have a `role` that a rule reads and `insert` does not list is rejected until the team's `delete` has a condition, as the error says.

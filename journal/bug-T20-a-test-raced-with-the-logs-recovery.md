@@ -8,3 +8,5 @@ In that run the stream was made 0.2 s after the log's restart, while the node wa
 **Fix.** The test wipes the log once more after that node has stopped. It has the same faults and assertions as before, and one more wipe.
 
 **Cost.** None.
+
+**Review.** The test was at fault: a node that finds what it has missed in the log needs no checkpoint. The first wipe still happens under load, with the tailer alive, and clients must still become current after it. The assertions are the same.
