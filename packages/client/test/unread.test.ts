@@ -181,7 +181,9 @@ test.each([200, 4096])("a client whose file is malformed from byte %d writes fro
     client.setOffline(offline);
     const write = client.update("issue", { id: 105, title });
     const result = await (offline ? write.queued : write.outcome);
+    expect(client.status.current.storage).toBe(offline ? "device" : "memory");
     await client.close();
+    if (offline) db.exec("PRAGMA journal_mode = DELETE"); // so that all is in the one file
     db.close();
     return result;
   }
