@@ -17,3 +17,6 @@ Each run has the whole of `timeoutMs`. A handler locks tables for one mutator at
 **The attack on the fix.** One user's four clients each inserted a row and counted in another, while the app updated a different row of the counter's table. The first fix locked every table touched, as often as anybody lost,
 and its locks deadlocked with the other mutators. The app's update was stalled for 11.1 of 12 s, and 60 writes were saved. With the narrower locks and their budget it waited 25 ms at most, and 2,099 were saved.
 With a mutator of 300 ms, the stalls fell from 7.3 s to 0.9 s.
+
+A second attack found two mutators that were still tried for ever, since the rehearsal did not show their table. In one, a deferred trigger changed the hot row; the rehearsal now runs those. The other broke a constraint
+after it had changed that row, and its locks were gone with the error. The rehearsal now has a savepoint, and Postgres's counts outlast the return to it. Partitions, views, upserts and plain triggers were saved as they were.

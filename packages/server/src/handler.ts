@@ -4,7 +4,7 @@ import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
 import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
-import { changesSoFar, LockBudget, tablesTouched } from "./tables.ts";
+import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
 export interface HandlerOptions<S extends Schema> {
@@ -180,10 +180,15 @@ async function decide<S extends Schema>(
 
 /** Returns the lists of tables to try with. A failure at this weaker isolation says nothing of the write. */
 async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
-  const before = await changesSoFar(session);
-  await runMutator(options, call, session).catch(() => {});
+  const before = await countsSoFar(session);
+  await session.query("SAVEPOINT levada_rehearsal");
+  await runMutator(options, call, session)
+    .then(() => session.query("SET CONSTRAINTS ALL IMMEDIATE")) // deferred triggers change rows too
+    .catch(() => {});
   if (session.trouble) throw session.trouble;
-  const choices = session.lastError ? [] : await tablesTouched(session, before);
+  const failed = session.lastError !== undefined;
+  if (failed) await session.query("ROLLBACK TO levada_rehearsal");
+  const choices = await tablesTouched(session, before, failed);
   await session.query("ROLLBACK");
   return choices;
 }

@@ -2,10 +2,12 @@
 import type { Session } from "./session.ts";
 
 /** Postgres's counts for a transaction include those of the connection's last few, so only their growth tells. */
-export async function changesSoFar(session: Session): Promise<unknown> {
+const counts = `SELECT relid, n_tup_upd + n_tup_del AS changes, seq_scan + coalesce(idx_scan, 0) AS scans
+  FROM pg_catalog.pg_stat_xact_user_tables`;
+
+export async function countsSoFar(session: Session): Promise<unknown> {
   const { rows } = await session.query(
-    `SELECT jsonb_object_agg(relid, n_tup_upd + n_tup_del)::text AS counts
-     FROM pg_catalog.pg_stat_xact_user_tables WHERE n_tup_upd + n_tup_del > 0`,
+    `SELECT jsonb_agg(c)::text AS counts FROM (${counts}) c WHERE changes + scans > 0`,
   );
   return rows[0]!.counts;
 }
@@ -13,18 +15,19 @@ export async function changesSoFar(session: Session): Promise<unknown> {
 /**
  * Returns the lists of tables to lock, the better first: those in which the transaction has updated or deleted rows, and
  * then also those in which it has inserted or locked any. A foreign key locks rows, so the second may hold up much more.
+ * A transaction that has failed has no locks left to show, so for it any table that it has read counts as locked.
  */
-export async function tablesTouched(session: Session, before: unknown): Promise<string[]> {
+export async function tablesTouched(session: Session, before: unknown, failed: boolean): Promise<string[]> {
   const { rows } = await session.query(
-    `SELECT string_agg(DISTINCT name, ', ') FILTER (WHERE changed) AS changed, string_agg(DISTINCT name, ', ') AS touched
-     FROM pg_catalog.pg_locks JOIN pg_catalog.pg_class c ON c.oid = relation,
-       LATERAL (SELECT 'ONLY ' || relation::regclass::text AS name,
-         pg_stat_get_xact_tuples_updated(relation) + pg_stat_get_xact_tuples_deleted(relation)
-           > coalesce(($1::text::jsonb ->> relation::text)::int8, 0) AS changed) AS found
-     WHERE pid = pg_backend_pid() AND mode IN ('RowShareLock', 'RowExclusiveLock') AND relkind = 'r' AND relpersistence <> 't'
-       AND relnamespace NOT IN ('levada'::regnamespace, 'pg_catalog'::regnamespace)
-       AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(relation, 'UPDATE, DELETE, TRUNCATE')`,
-    [before],
+    `SELECT string_agg(name, ', ' ORDER BY name) FILTER (WHERE changed) AS changed, string_agg(name, ', ' ORDER BY name) AS touched
+     FROM (${counts}) now JOIN pg_catalog.pg_class c ON c.oid = relid
+       LEFT JOIN jsonb_to_recordset($1::text::jsonb) was (relid oid, changes int8, scans int8) USING (relid),
+       LATERAL (SELECT 'ONLY ' || relid::regclass::text AS name, now.changes > coalesce(was.changes, 0) AS changed) AS found
+     WHERE (changed OR $2::boolean AND now.scans > coalesce(was.scans, 0) OR relid IN (
+         SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND mode IN ('RowShareLock', 'RowExclusiveLock')))
+       AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'levada'::regnamespace
+       AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(relid, 'UPDATE, DELETE, TRUNCATE')`,
+    [before, failed],
   );
   return [...new Set([rows[0]!.changed, rows[0]!.touched])].filter((list) => typeof list === "string");
 }

@@ -41,11 +41,12 @@ test("and it loses none of their changes", async () => {
 });
 
 /** Gives the tables that each run of a mutator has had locked. Another changes its row in each run that lets it. */
-async function locksOfRuns(statements: string) {
+async function locksOfRuns(statements: string, outcome = "done", ddl = "") {
   const runs: string[] = [];
   const { pool, post } = await startBackend(
     `CREATE TABLE hot (id int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0);
-     CREATE TABLE maker (id int PRIMARY KEY); INSERT INTO maker VALUES (1); CREATE TABLE log (maker int REFERENCES maker)`,
+     CREATE TABLE maker (id int PRIMARY KEY); INSERT INTO maker VALUES (1); CREATE TABLE log (maker int REFERENCES maker);
+     ${ddl}`,
     async (tx) => {
       const locks = await sql<{ name: string }>(
         tx,
@@ -58,7 +59,9 @@ async function locksOfRuns(statements: string) {
     },
   );
   // On a busy machine, the wait for the locks may time out.
-  while ((await post()) !== "done");
+  let answer = await post();
+  while (typeof answer === "number" && !pool.ending) answer = await post();
+  expect(answer).toBe(outcome);
   return new Set(runs.filter(Boolean));
 }
 
@@ -70,6 +73,19 @@ test("unless a row that it only locks is the hot one", async () => {
   const locks = await locksOfRuns("UPDATE maker SET id = 1; SELECT FROM hot FOR UPDATE");
   expect(locks).toEqual(new Set(["maker", "hot,maker"]));
 });
+
+test("the hot row may be one that a deferred trigger changes", async () => {
+  const ddl = `CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE hot SET n = 0; RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER tally AFTER INSERT ON log INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tally()`;
+  expect(await locksOfRuns("INSERT INTO log VALUES (1)", "done", ddl)).toEqual(new Set(["hot"]));
+});
+
+test.each(["UPDATE hot SET n = 0", "SELECT FROM hot FOR UPDATE"])(
+  "a mutator that breaks a constraint after %s is rejected",
+  async (first) => {
+    expect([...(await locksOfRuns(`${first}; INSERT INTO log VALUES (2)`, "rejected"))].join()).toContain("hot");
+  },
+);
 
 test("tables are locked for one mutator at a time, and for a tenth of the time at most", async () => {
   vi.useFakeTimers();
