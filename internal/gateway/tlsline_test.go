@@ -126,3 +126,12 @@ func TestOnOneCoreTheNewestOfACrowdIsSignedForEarly(t *testing.T) {
 		t.Errorf("the newest but one was signed for after %d others", place)
 	}
 }
+
+// The test of a real listener has this machine's cores, and with an even number it cannot tell how half is rounded.
+func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
+	for cores, want := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 5: 2, 32: 16} {
+		if turns := newTLSLine(cores, time.Second).free; turns != want {
+			t.Errorf("%d cores have %d turns, want %d", cores, turns, want)
+		}
+	}
+}
