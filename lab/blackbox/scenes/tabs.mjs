@@ -25,6 +25,13 @@ function sqlite(name) {
   });
 }
 
+/** Whether the device may still have had a queue when a write was made. A queue is sent in order, which also dates those whose outcomes no tab learned. */
+function behindQueue(s, w) {
+  const queue = s.devices.filter(({ user }) => user === w.user).flatMap((d) => d.writes).filter(({ queued, t }) => queued && t <= w.end);
+  const sent = queue.filter(({ status, end }) => status !== "unknown" && end < w.t);
+  return queue.some((q) => !sent.includes(q) && (q.status !== "unknown" || !sent.some(({ t }) => t > q.t)));
+}
+
 await stage({
   sql: "create table tick (id int primary key, n int not null); call oracle.record('tick'); insert into tick select i, 0 from generate_series(1, 20) i;",
   rules: { tick: { read: true } },
@@ -45,9 +52,11 @@ await stage({
       });
       const close = (b.close = (tab) => (b.tabs.splice(b.tabs.indexOf(tab), 1), tab.close()));
       // docs/client.md: a write is `unknown` if its tab closes, or if storage fails and leaves it to another tab.
+      // A tab whose storage has failed rejects writes as `storage`, but only until the queue has been sent.
       const write = (tab, rows, valid) => tab.write(valid ? "valid" : "invalid", (trace) => tab.client.write((w) => { for (let part = 0; part < rows; part++) w.insert("trace", { ...trace, part: valid ? part : -1 }); }), {
         parts: Array.from({ length: rows }, (_, part) => part), valid,
-        right: (w) => (w.status === "unknown" ? w.code === "closed" || (w.queued && most > 1 && tab.failed) : w.status === (valid ? "saved" : "rejected")),
+        right: (w) => (w.status === "unknown" ? w.code === "closed" || (w.queued && most > 1 && tab.failed)
+          : w.code === "storage" ? w.status === "rejected" && !w.queued && tab.failed && behindQueue(s, w) : w.status === (valid ? "saved" : "rejected")),
       });
       const offline = (on) => b.tabs.forEach((tab) => tab.client.setOffline(on));
       const fill = () => { full.add(name); b.tabs.forEach((tab) => (tab.failed = true)); };
