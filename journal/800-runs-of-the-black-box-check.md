@@ -240,3 +240,39 @@ To look for the crash of seed 270729, `shapes` then ran 21 times for 15 s, seven
 | 271006 | `strand-node-and-restart-others` | 12,839 | 1 | held, and nobody was disconnected | 63 |
 | 271007 | `tabs` | 1,307 | 32 | held | 41 |
 | 271008 | `writes` | 2,671 | 6 | held | 16 |
+
+## Seed 270905 at `f4ec6db2`: 21 runs of 22 held
+
+Three runs at once had eight cores and a network namespace, at a load of 59 to 100. A first start had no namespace, and we stopped it after 6 s, before it had any verdict.
+A few unit tests ran on the same cores during the first run, at the lowest priority.
+
+| seed | states | faults | outcome | p99 without faults, ms | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|--:|
+| 270905 | 214,332 | 6 | held | 68 | 24 |
+| 270906 | 93,112 | 11 | held | 386 | 50 |
+| 270907 | 50,075 | 12 | held | 523 | 80 |
+| 270908 | 65,423 | 20 | held | 150 | 48 |
+| 270909 | 54,517 | 21 | held | 164 | 24 |
+| 270910 | 46,665 | 10 | held | 416 | 25 |
+| 270911 | 70,967 | 33 | held | 110 | 18 |
+| 270912 | 41,119 | 14 | held | 68 | 17 |
+| 270913 | 47,356 | 30 | held | 143 | 16 |
+| 270914 | 8,020 | 4 | held | 267 | 38 |
+| 270915, 270916 | 54,238 | 4 | held | 66, 37 | 14, 10 |
+| 270917 to 270920 | 22,777 | 15 | held | | 5 |
+| 270921, `tabs` | 2,145 | 46 | **`right-outcome`**, 141 times | | 7 |
+| 270922 to 270926 | 24,865 | 42 | held | | 5 to 7 |
+
+At 270921, seven tabs whose storage had filled up rejected valid writes as `storage`. None of those writes took effect, and no other was lost or repeated. There were two causes.
+
+- **The scene was out of date.** Since C70, such a tab rejects writes until the device's queue has been sent. The scene now allows that, but only in a tab whose storage was filled, and only while there may be a queue.
+- **The tabs went on rejecting after that, which is the product's fault,** [P60](bug-P60-a-tab-without-localstorage-stays-blocked.md). That happens only without `localStorage`, and the check's browser had none.
+  It has one now, as a page has. So the standard pass no longer shows P60, which has a test of its own.
+
+We tried the changed scene six times at once, on the product of `c312db07`. None of these replaces the run that failed.
+
+| seed | run | outcome |
+|--:|---|---|
+| 270921, 270931 to 270933 | `tabs` | held, with 4, 54, 58 and 26 such rejections |
+| 270921 | with `localStorage` taken away again | **`right-outcome`**, for 104 of 108 rejections, so the scene still tells P60 from what is allowed |
+| 270934 | `--plant silent-quota` | caught |
