@@ -12,6 +12,7 @@ It looks more often as the expiry nears.
 
 `exp`, `iat`, `nbf` and `jti` may differ, unless a rule or a declared query reads one of them. Otherwise a user could keep an old `iat` for ever.
 A token with other claims extends nothing, since the old claims must not outlive their own token. That client is closed at the expiry, and comes again with the new claims.
+Nothing is extended before the welcome. A client has no place in the line by then, and loses only a connection.
 
 **The tests.** `TestAnExtendedTokenOutlastsEachWaitForTheFirstPatch` and `TestOnlyATokenThatGrantsTheSameExtendsAnother` run the gateway on a simulated clock.
 `TestATokenIsExtendedWhileItWaitsForItsPatch` and `extend.test.ts` have the clients. We did not starve a cluster again as at seed 270407.
