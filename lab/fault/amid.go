@@ -75,7 +75,7 @@ func pastDeadlocks(do func() error) error {
 // mayEndEpoch says that a fault beside the migration has given cause for a new epoch.
 func (s *Stage) mayEndEpoch() bool { return s.epochTurns.Load() > 0 || s.excuseEpoch() }
 
-var epochReason = regexp.MustCompile(`starting a new epoch, once .* reason="(.*)"`)
+var epochReason = regexp.MustCompile(`starting a new epoch, once .* reason="([^"]*)"`)
 
 // excuseEpoch allows a crash to end an epoch for one reason alone, which docs/postgres.md gives: it came amid a
 // migration that no event trigger noted. Tailers must have given no other.
