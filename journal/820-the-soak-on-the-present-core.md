@@ -1,7 +1,7 @@
 # 820. The soak on the present core, and a second look at changed checks
 
-**43 of 46 runs passed.** [The table](../docs/faults.md) has them by fault, and [soak.txt](../docs/runs/soak.txt) has each verdict. No run was repeated.
-There was no time for the other 60 runs, so 7 of the faults did not run at all: `migrate+lose-slot`, `migrate-no-trigger+restart-postgres`, `migrate-no-trigger+failover-postgres`, `guests:pause-node`, `guests:wipe-records`, `guests:lose-slot`, `guests:bad-links`. Six runs were at `332f124`, and the rest at `be7606b`, which has the mended checker and [P50](bug-P50-a-token-expired-while-its-client-waited.md).
+**49 of 54 runs passed.** [The table](../docs/faults.md) has them by fault, and [soak.txt](../docs/runs/soak.txt) has each verdict. No run was repeated.
+There was no time for the other 52 runs. Six runs were at `332f124`, and the rest at `be7606b`, which has the mended checker and [P50](bug-P50-a-token-expired-while-its-client-waited.md).
 
 ## The runs that failed
 
@@ -11,6 +11,12 @@ The checker still expected nothing of that write to be shown. It now demands the
 **`migrate-no-trigger` on Quaydesk** was not valid: three clients left their nodes, in the seconds after `ticket` was retyped. Two of them have histories. They were on different nodes, and heard nothing for 2.0 and 2.1 s, while other clients there got patches.
 Other sockets of all three nodes went up to 1.56 s without the heartbeat that is due after 1.4 s, so the heartbeats seem to have been late everywhere at once. The load processes lagged by 470 ms at p99, and Postgres or the lab stood still in seven seconds.
 That points to the cores. But the nodes also withheld four heartbeats during the run, as they do when they owe a drop, and we cannot tell from whom. **The cause is not proved,** and nothing was changed for it.
+- Tallyboard's `migrate-no-trigger+restart-postgres` ended before it was checked. A crash amid a migration ended the epoch, as it may without the trigger, but the lab misread the reasons in the log, whose line had gained a field.
+  That is mended, and the run was not repeated.
+- Quaydesk's `guests:wipe-records` ended before it was checked, since no client was asked for its content after the records were wiped. Only six had lost their node, and they may all have given it in their hellos. **We did not trace that.**
+
+**One figure stands out in a run that passed.** `pause-node` had a stall of 8.9 s, where the soak before had 2.1. Its report counts one client that had just arrived and was first given a version over 5 s old.
+Most likely the frozen node answered it on waking, before it had caught up. We did not trace that.
 
 ## Changes to the checks, read by someone who did not make them
 
