@@ -1,0 +1,6 @@
+# A run of the soak. No migration should cost a client its socket.
+. lab/known/labrun.sh
+on_cores 4 7
+OUT=$scratch STARTED=known scripts/soak.sh one migrate-no-trigger quaydesk && exit 0
+tail -n 3 "$scratch"/*.txt | cut -c1-400
+exit 1
