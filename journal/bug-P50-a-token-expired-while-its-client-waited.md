@@ -18,3 +18,8 @@ Nothing is extended before the welcome. A client has no place in the line by the
 `TestATokenIsExtendedWhileItWaitsForItsPatch` and `extend.test.ts` have the clients. We did not starve a cluster again as at seed 270407.
 
 **The cost.** The protocol has one more field. An older node takes such a message for an ordinary token, so upgrade nodes before clients.
+
+**The attack.** Expired, forged, empty and signed-out tokens, another user's, and one with a further claim extend nothing, in the line or on a live socket. The tests fail without the fix.
+A token in the line is checked before it is paid for, but only one at each look (at most 20 a second), and only in the first 16 KB of input.
+One hole was found (P70). A client that only ever extended kept the `iat` and `jti` of its first token, and a rule that came to read them later was given those until the last extension ran out.
+Extensions now lapse with such a change of rules, and the socket is closed within the 250 ms that any expired token has. `TestAnExtensionLapsesOnceARuleReadsTheTimeOfTheToken` shows it.

@@ -21,6 +21,7 @@ const claimWarningGap = 10 * time.Minute
 // Such a claim grants nothing, and all that its user sees is that rows are absent. Any goroutine may use the monitor.
 type claimMonitor struct {
 	missing, mistyped atomic.Int64 // tokens
+	own               atomic.Pointer[ownReading]
 
 	mu       sync.Mutex
 	schema   *row.Schema // whose rules these are
@@ -60,6 +61,21 @@ func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
 		m.schema, m.warnings = schema, map[query.UnusableClaim]*timerate.Sometimes{}
 	}
 	return m.rules
+}
+
+type ownReading struct {
+	schema *row.Schema
+	reads  bool
+}
+
+// readsOwn reports whether a rule or a declared query reads one of ownClaims. It takes no lock, since heartbeats ask.
+func (m *claimMonitor) readsOwn(schema *row.Schema) bool {
+	last := m.own.Load()
+	if last == nil || last.schema != schema {
+		last = &ownReading{schema, schema != nil && (readsOwnClaim.Match(schema.Rules) || readsOwnClaim.Match(schema.Queries))}
+		m.own.Store(last)
+	}
+	return last.reads
 }
 
 func (m *claimMonitor) warning(claim query.UnusableClaim) *timerate.Sometimes {

@@ -25,17 +25,23 @@ type credentials struct {
 	server  *Server
 	source  netip.Addr // of the client, as far as the node can tell
 	who     auth.Identity
-	expires atomic.Int64 // when the token does, in Unix milliseconds
+	expires atomic.Int64 // when the token does, or the last that extends it, in Unix milliseconds
+	own     atomic.Int64 // the same without extensions
 
 	client string
 	issued time.Time // when that id was
 }
 
-func (c *credentials) expired(now time.Time) bool { return now.UnixMilli() >= c.expires.Load() }
+// expired disregards extensions if the rules have come to tell the tokens apart since.
+func (c *credentials) expired(now time.Time) bool {
+	at := now.UnixMilli()
+	return at >= c.expires.Load() || at >= c.own.Load() && c.server.claims.readsOwn(c.server.schema())
+}
 
 // accept takes a socket's first token.
 func (c *credentials) accept(ctx context.Context, token string) (err error) {
 	if c.who, err = c.verify(ctx, token); err == nil {
+		c.own.Store(c.who.Expires.UnixMilli())
 		c.expires.Store(c.who.Expires.UnixMilli())
 	}
 	return err
@@ -54,6 +60,7 @@ func (c *credentials) renew(ctx context.Context, token string, apply func(query.
 	// The engine may keep us waiting, and serves the old claims meanwhile. They must not outlive their own token.
 	c.expires.Store(min(c.expires.Load(), who.Expires.UnixMilli()))
 	apply(who.Claims)
+	c.own.Store(who.Expires.UnixMilli())
 	c.expires.Store(who.Expires.UnixMilli())
 	return nil
 }
@@ -65,7 +72,7 @@ func (c *credentials) extend(ctx context.Context, token string) (_ auth.Identity
 	if err != nil || !maps.EqualFunc(lasting(who.Claims), lasting(c.who.Claims), slices.Equal) {
 		return who, false
 	}
-	if s := c.server.schema(); s != nil && (readsOwnClaim.Match(s.Rules) || readsOwnClaim.Match(s.Queries)) {
+	if c.server.claims.readsOwn(c.server.schema()) {
 		return who, false
 	}
 	c.expires.Store(max(c.expires.Load(), who.Expires.UnixMilli()))

@@ -96,3 +96,22 @@ func TestOnlyATokenThatGrantsTheSameExtendsAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExtensionLapsesOnceARuleReadsTheTimeOfTheToken(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := helloOf(1)
+		hello.Token = briefToken(t, `{"sub": 1}`)
+		p, _ := r.connect(hello)
+		for range 3 {
+			time.Sleep(2 * time.Second)
+			p.send(&protocol.Token{Token: briefToken(t, `{"sub": 1}`), Extend: true})
+		}
+		time.Sleep(time.Second)
+		r.change(func(s *State) {
+			s.Epoch.Schema = &row.Schema{Rules: []byte(`{"doc": {"where": ["until", ">", {"auth": "iat"}]}}`)}
+		})
+		if took := elapsed(func() { p.expectError(protocol.TokenExpired) }); took > 250*time.Millisecond {
+			t.Errorf("the rule was given the iat of an expired token for %v", took)
+		}
+	})
+}
