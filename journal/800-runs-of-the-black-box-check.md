@@ -276,3 +276,39 @@ We tried the changed scene six times at once, on the product of `c312db07`. None
 | 270921, 270931 to 270933 | `tabs` | held, with 4, 54, 58 and 26 such rejections |
 | 270921 | with `localStorage` taken away again | **`right-outcome`**, for 104 of 108 rejections, so the scene still tells P60 from what is allowed |
 | 270934 | `--plant silent-quota` | caught |
+
+## Seed 271005 at `5ab909d8`: 20 runs of 22 held
+
+Six runs at once had all 32 cores and a network namespace, at a load of 10 to 25. The seeds 271005 to 271008 had been used once before, with other flags.
+
+| seed | states | faults | outcome | p99 without faults, ms | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|--:|
+| 271005 | 222,140 | 5 | held | 34 | 14 |
+| 271006 | 96,362 | 11 | held | 48 | 12 |
+| 271007 | 66,066 | 16 | held | 51 | 11 |
+| 271008 | 61,240 | 26 | held | 49 | 9 |
+| 271009 | 61,856 | 24 | held | 58 | 12 |
+| 271010 | 53,332 | 12 | held | 56 | 11 |
+| 271011 | 91,019 | 33 | held | 60 | 11 |
+| 271012 | 45,477 | 12 | held | 35 | 9 |
+| 271013 | 43,346 | 24 | held | 112 | 10 |
+| 271014 | 8,626 | 6 | held | 22 | 5 |
+| 271015, 271016 | 55,290 | 4 | held | 18, 19 | 5 |
+| 271017 to 271019 | 23,332 | 9 | held | | 4 |
+| 271020, `hostile` | 1,078 | 6 | **`bounded-memory`**, with 1,115 MiB | | 3 |
+| 271021, `tabs` | 2,479 | 43 | **`right-outcome`**, six times | | 4 |
+| 271022 to 271026 | 25,672 | 42 | held | | |
+
+**Both are the product's fault.** At 271020 one user took too much of a node's memory, which is [P62](bug-P62-wide-queries-on-many-cores.md). At 271021 a tab rejected writes though nothing was queued, which is [P61](bug-P61-two-tabs-leave-a-note-of-no-queue.md).
+
+To trace P62 and write its test, we ran that attack nine more times, alone but for the second line.
+
+| seed | cores | growth, MiB | outcome |
+|--:|---|--:|---|
+| 271031, 271041 to 271044 | 32 | 1,122, 1,514, 1,044, 1,427, 1,312 | **`bounded-memory`** |
+| 1, the whole scene | 32 | 1,318 | **`bounded-memory`** |
+| 1 | 32, with `GOMAXPROCS=32` | 516 | held |
+| 1 | 8, with `GOMAXPROCS=32` | 443 | held |
+| 271032 | 8 | 437 | held |
+
+Neither this pass nor the last showed a wrong row, lost or repeated a write, or had a crash. Nor did they break `within-a-second`, so they do not tell us the cause at seed 270809.
