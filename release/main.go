@@ -44,6 +44,8 @@ type release struct {
 func main() {
 	out := flag.String("out", "bin/release", "the `folder` to fill")
 	built := flag.String("binary", "", "for tests: package this `file`, for this platform alone, and build nothing")
+	// This saves building the packages; the gain was not measured. It is off because a release needs them, so turn it
+	// on only in a test of the image. It has no journal entry.
 	onlyImage := flag.Bool("only-image", false, "for tests: write only the container image")
 	flag.Parse()
 	if err := run(*out, *built, *onlyImage); err != nil {

@@ -96,6 +96,8 @@ func postgresCommand() *cobra.Command {
 	flags.StringVar(&options.Listen, "listen", "127.0.0.1", "the `address` to listen on; whoever reaches it is trusted")
 	flags.IntVar(&options.Port, "port", 5432, "the port")
 	flags.StringToStringVar(&settings, "set", nil, "`NAME=VALUE`, as in postgresql.conf")
+	// This spares Postgres its syncs to disk; the gain was not measured. It is off because a crash then loses commits.
+	// Turn it on only for the checker's own database. It has no journal entry.
 	flags.BoolVar(&disposable, "disposable", false, "fast and not durable, for the checker to replay into")
 	return command
 }

@@ -100,6 +100,8 @@ func monitorCommand() *cobra.Command {
 		})
 	host, _ := os.Hostname()
 	command.Flags().StringVar(&name, "name", host, "this machine's name in the report, unlike any other's")
+	// This has the report count the records' cost. It is off because most machines do not hold them; turn it on for the
+	// one that does. It has no measured gain and no journal entry.
 	command.Flags().BoolVar(&records, "records", false,
 		"the Postgres here holds the records, so it counts in shared_cores")
 	return command
@@ -117,6 +119,8 @@ func markCommand() *cobra.Command {
 		})
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().DurationVar(&lasts, "for", 0, "how long until it is undone; the recovery is found by itself")
+	// This tells the lab that versions no longer say what a client holds. It is off because most faults keep the copy;
+	// turn it on for one that loses the slot. It has no measured gain and no journal entry.
 	command.Flags().BoolVar(&copiesAfresh, "copies-afresh", false,
 		"the nodes must copy the database again, as after a failover that loses their slot")
 	return command

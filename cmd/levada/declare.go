@@ -34,6 +34,8 @@ func declareCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
+	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
+	// measured gain and no journal entry.
 	cmd.Flags().BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
 	return cmd
 }

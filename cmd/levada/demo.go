@@ -60,6 +60,8 @@ func demoCommand() *cobra.Command {
 	flags.IntVar(&d.nodes, "nodes", 0, "run a cluster: this many nodes, three log servers and a record database")
 	flags.IntVar(&d.port, "port", defaultPort, "of the first node; its admin port and the other nodes' follow it; 0 for any free ones")
 	flags.Float64Var(&d.scale, "scale", 0.005, "of the data and the traffic; 1 is 50 million rows")
+	// This keeps the rows still, and is off because the demo is there to show them change. Turn it on to watch only
+	// your own writes. It has no measured gain and no journal entry.
 	flags.BoolVar(&d.quiet, "no-traffic", false, "make no writes")
 	flags.StringVar(&d.mutators, "mutators", "", "the `URL` of a backend for named mutators")
 	return cmd

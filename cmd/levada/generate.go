@@ -63,6 +63,8 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
 	flags.StringVar(&out, "out", "", "the `file` to write (default: standard output)")
+	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
+	// measured gain and no journal entry.
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
 	return cmd
 }

@@ -36,6 +36,8 @@ func (a *adminPort) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&a.addr, "admin", defaultAdmin, "the admin `address` of any node")
 	cmd.Flags().StringVar(&a.token, "admin-token", "", "the node's; best set in the environment (default: the one in --data)")
 	cmd.Flags().StringVar(&a.data, "data", defaultData, "the node's `folder`, if the node is on this machine")
+	// This gives output that a program can read, and is off because people read the default. Turn it on in a script. It
+	// has no measured gain and no journal entry.
 	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
 }
 

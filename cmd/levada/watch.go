@@ -46,6 +46,8 @@ func watchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&w.addrs, "addrs", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "of the nodes")
 	flags.StringVar(&w.token, "token", "", "to use instead of signing one")
+	// These two give output that a program can read, and an end. They are off because the command is for a person who
+	// watches a query. Turn them on in a script. They have no measured gain and no journal entry.
 	flags.BoolVar(&w.json, "json", false, "print each result as a line of JSON")
 	flags.BoolVar(&w.once, "once", false, "print the first complete result, and exit")
 	return cmd

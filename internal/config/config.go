@@ -52,12 +52,22 @@ type Config struct {
 	Project    Project                    `json:"project"`
 
 	// FailoverMayLoseWrites chooses availability: commits are delivered without waiting for an asynchronous standby.
+	// Sync then goes on while a standby is away, and a commit is spared the standby's flush and a query, which are at
+	// least 2 ms apart; the gain under load was not measured. It is off because a failover can then take back a write
+	// that was reported saved. Turn it on if you would rather lose those writes than stall. See
+	// journal/bug-U15-failover-took-back-a-saved-write.md and journal/bug-P32-promoting-the-standby-that-is-behind.md.
 	FailoverMayLoseWrites bool `json:"failover_may_lose_writes"`
 
 	file *file
 }
 
 // The values of text_order, which decides about the columns whose order in Postgres Levada cannot reproduce.
+//
+// levadaOrder gains sorted lists on such columns, as on a database with the C library's en_US.UTF-8; it has no measured
+// gain in speed. It is off because the answer is then not Postgres's: 69 of 71 pages of song titles differed. Turn it
+// on if a list need not have the order of the same SQL, as levada init does. A table's byte_order is the same choice
+// for one column, and suits text that people do not read. See
+// journal/bug-Q4-text-order-ignores-the-columns-collation.md.
 const (
 	postgresOrder = "postgres" // a query that depends on that order is refused
 	levadaOrder   = "levada"   // it is answered in Levada's order

@@ -40,6 +40,9 @@ func garbageRoom(live, percent uint64) uint64 { return max(live*percent/100, lea
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
+	// Setting GOGC makes collections rarer. The node does not set a high one, because GOGC=200 took 230 MB for no clear
+	// gain (journal/100-the-first-slice.md); on the present engine the gain was not measured. Set it if memory is to
+	// spare and large changes meet collections. See journal/586-the-stalls-were-garbage-collection.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -31,6 +31,11 @@ type Config struct {
 	Buckets int
 	// Kept bounds the ticks that are kept for views that are behind.
 	Kept Kept
+
+	// The next three switches gain only coverage in tests, which was not measured for each. They are off because each
+	// makes a node do more work for the same answers, so turn them on only in a test. See
+	// journal/151-making-the-rare-common.md, which has the method, and 341,270 unshared views with no failure.
+
 	// Unshared gives each subscriber views of its own. A test uses it to show that sharing changes no answer.
 	Unshared bool
 	// Polled routes no change, and has every view look at every tick. A test uses it to reach that rare path.

@@ -11,6 +11,8 @@ import (
 	"github.com/levada-sync/levada/internal/upstream"
 )
 
+// rewrite saves editing the expected file by hand, and is off because the test could then never fail. Turn it on after
+// an intended change to the generator. It has no measured gain and no journal entry.
 var rewrite = flag.Bool("rewrite", false, "replace testdata/shop.ts")
 
 func TestMain(m *testing.M) { pgtest.Main(m) }

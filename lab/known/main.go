@@ -15,6 +15,8 @@ import (
 )
 
 func main() {
+	// This takes a second in place of minutes, and is off because it runs no test. Turn it on after an edit to the
+	// list. It has no journal entry.
 	check := flag.Bool("check", false, "only check the list against the tests' files and README.md")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "usage, from the project's root: known [-check] [ID or area's letter]...")

@@ -25,6 +25,8 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly log?: (message: string, problem: Problem) => void;
   /** Keeps apart the data of several apps on one origin. */
   readonly name?: string;
+  // connectOnServer gains a live client outside a browser, and no speed. It is off because a build once put one user's rows
+  // into static HTML. Turn it on only as the next comment says. See journal/561-no-rows-on-a-server-but-this-requests.md.
   /**
    * A client that is made in Node or on any other server does nothing, so that a module which browsers and the server
    * both load cannot put one user's rows on another's page. Set this in a script, a test or a worker that acts for one user.
