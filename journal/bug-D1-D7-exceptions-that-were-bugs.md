@@ -1,10 +1,10 @@
 # D1 to D7. Exceptions in the documents that were open bugs
 
-**How it showed.** We compared each promise with its first wording. Seven had gained an exception, or had one on another page, with no known issue and no test. Each promise now has its full strength again, and each break has a test that is expected to fail. All seven are open.
+**How it showed.** We compared each promise with its first wording. Seven had gained an exception, or had one on another page, with no known issue and no test. Each promise now has its full strength again, and each break has a test that is expected to fail. All seven were open when we wrote this.
 
 | | promise | what happens | why it is open |
 |---|---|---|---|
-| D1 | 82 | `not (meta.org = claim)` lets in the claim `"7"` where the row has `7`. | A part of a `jsonb` value has no declared type, so no claim is of the wrong type for it. Denying wherever the two types differ might mend it, and has not been tried. |
+| D1 | 82 | `not (meta.org = claim)` lets in the claim `"7"` where the row has `7`. | [Since fixed](bug-D1-a-claim-of-another-type-passed-a-denial-by-json.md). |
 | D2 | 27 | A write is given up although the cause of its backend's 500 would pass. | [The node cannot tell that from a mutator that always crashes](bug-W63-given-up-for-trouble-that-would-pass.md), which must be given up. |
 | D3 | 2 | A very old backup of a device repeats its queued writes. | [No bounded ledger can prevent it](bug-P31-backup-from-before-the-first-connection.md). |
 | D4 | 70, 80 | A query's time tells of hidden rows. | A node must look at a row to find that it is hidden. [The engine that let no hidden value steer](410-a-hidden-value-steers-nothing.md) made honest searches over ten times dearer. |

@@ -64,6 +64,7 @@ var operators = map[query.Op]string{
 	query.ILike: "ilike", query.NotILike: "not ilike", query.IsNull: "is null", query.NotNull: "is not null",
 	query.Contains: "contains", query.NotContains: "does not contain", query.Overlaps: "overlaps",
 	query.NotOverlaps: "does not overlap", query.Exists: "exists", query.NotExists: "not exists",
+	query.HasType: "has a type among", query.LacksType: "has no type among",
 }
 
 func (w words) cond(t *row.Table, c *query.Cond) string {
@@ -94,7 +95,8 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 	switch test += " " + operators[op]; op {
 	case query.IsNull, query.NotNull:
 		return test
-	case query.In, query.NotIn, query.Contains, query.NotContains, query.Overlaps, query.NotOverlaps:
+	case query.In, query.NotIn, query.Contains, query.NotContains, query.Overlaps, query.NotOverlaps,
+		query.HasType, query.LacksType:
 		return test + " (" + w.values(t, c) + ")"
 	}
 	return test + " " + w.values(t, c)

@@ -154,7 +154,7 @@ func (r *reference) mayRead(of *record, family int) bool {
 		r.whole = newReference(r.Case, r.db, r.binding)
 		r.whole.rule = true
 	}
-	return r.whole.eval(r.failClosed(rule, false), of) == yes
+	return r.whole.eval(r.asRule(rule), of) == yes
 }
 
 // mayReadAll reports whether the user may read all these families of a row.
@@ -253,7 +253,7 @@ func (t *translator) mayRead(s scope, family int) string {
 	if rule == nil || s.rule {
 		return "true"
 	}
-	return t.cond(t.failClosed(rule, false), scope{s.table, s.alias, true})
+	return t.cond(t.asRule(rule), scope{s.table, s.alias, true})
 }
 
 // shownColumns returns an expression for what spellColumns writes.

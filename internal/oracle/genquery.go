@@ -45,6 +45,8 @@ func (g *generator) rules() {
 // rule may defer to the rule of an earlier table, as a comment does to its issue's.
 func (a *author) rule(t *Table, earlier []*Table) any {
 	switch n := a.IntN(100); {
+	case a.c.Seed >= FirstJSONClaimSeed && a.c.Seed < FirstLagSeed && a.chance(70):
+		return a.ruleByJSON(t, 3)
 	case n < 30:
 		return a.isMember()
 	case n < 36:

@@ -99,6 +99,8 @@ func (r *reference) testInside(column *Column, have any, path []any, op string, 
 		have = fields(have)[key.(string)]
 	}
 	switch elements, isList := have.([]any); {
+	case op == hasOtherType:
+		return truthOf(column.Type == "jsonb" && r.hasOtherType(have, operand))
 	case op == "in":
 		some := no
 		for _, v := range r.list(operand) {
@@ -136,6 +138,9 @@ func (r *reference) testInside(column *Column, have any, path []any, op string, 
 }
 
 func (t *translator) testInside(name string, column *Column, path []any, op string, operand any) string {
+	if column.Type != "jsonb" && op == hasOtherType {
+		return "false"
+	}
 	if column.Type != "jsonb" {
 		wide := &Column{Type: column.element().palette().types[0] + "[]"}
 		operator := map[string]string{"contains": " @> ", "overlaps": " && "}[op]
@@ -146,6 +151,8 @@ func (t *translator) testInside(name string, column *Column, path []any, op stri
 	}
 	name = "nullif(" + name + ", 'null')"
 	switch {
+	case op == hasOtherType:
+		return t.hasOtherType(name, operand)
 	case takesElements(op):
 		return fmt.Sprintf("CASE WHEN jsonb_typeof(%s) = 'array' THEN coalesce(%[1]s @> %s (%s), false) END", name,
 			map[string]string{"contains": "ALL", "overlaps": "ANY"}[op], literalSQL(&Column{Type: "jsonb[]"}, append([]any{}, t.list(operand)...)))

@@ -106,6 +106,9 @@ func TestRandomNested(t *testing.T) {
 	}
 }
 
+// TestRandomJSONClaims runs cases whose rules compare claims with parts of JSON of any type. It takes the same flags.
+func TestRandomJSONClaims(t *testing.T) { runSeeds(t, FirstJSONClaimSeed+*firstSeed) }
+
 // TestRandomLags runs cases in which commits keep coming while single views stand still for seconds. It takes the same flags.
 func TestRandomLags(t *testing.T) {
 	total := runSeeds(t, FirstLagSeed+*firstSeed)

@@ -59,7 +59,7 @@ func (r *reference) readable(table string) []*record {
 	rows, ok := r.shown[table]
 	if rule := r.Rules[table]; !ok && rule != nil {
 		whole := newReference(r.Case, r.db, r.binding)
-		whole.rule, rule = true, r.failClosed(rule, false)
+		whole.rule, rule = true, r.asRule(rule)
 		for _, candidate := range r.db[table] {
 			if whole.eval(rule, candidate) == yes {
 				rows = append(rows, candidate)

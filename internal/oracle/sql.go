@@ -158,7 +158,7 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 	if rule := t.Rules[s.table.Name]; !s.rule && rule == nil {
 		terms = append(terms, "false")
 	} else if !s.rule {
-		terms = append(terms, t.cond(t.failClosed(rule, false), scope{s.table, s.alias, true}))
+		terms = append(terms, t.cond(t.asRule(rule), scope{s.table, s.alias, true}))
 	}
 	text := fmt.Sprintf("SELECT * FROM %s %s WHERE %s ORDER BY %s",
 		quoteName(s.table.Name), s.alias, strings.Join(terms, " AND "), s.orderBy(q))

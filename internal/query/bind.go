@@ -65,7 +65,7 @@ func (b *binder) newCond(t *condTemplate) *Cond {
 	before := b.unusable
 	c := b.bindCond(t)
 	if t.nested {
-		c = nest(c, t.path)
+		c = b.denyOtherTypes(t, nest(c, t.path))
 	}
 	// A list, an And, an Or and an Exists can only lose by a NULL inside them. The rest could gain.
 	if b.rule && b.unusable > before && t.op != In && t.op != Overlaps && t.op != And && t.op != Or && t.op != Exists {

@@ -16,6 +16,7 @@ import (
 // NULL)" is true for everybody. So in a rule, a test of an unusable claim is false whether or not it is negated, and so
 // is a "not exists" that has such a test anywhere inside it. Negations have been pushed down to just those two places,
 // so a token with an unusable claim is granted no more than it would be with any value in that claim's place.
+// A part of a jsonb value has its type row by row, and jsonclaim.go does the like for it.
 
 const (
 	// subjectClaim names the user.

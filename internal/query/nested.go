@@ -115,6 +115,9 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 		return false
 	}
 	part := cell.At(c.Nested.Path)
+	if op == HasType || op == LacksType {
+		return hasType(part, values, steps) == (op == HasType)
+	}
 	if op.TakesElements() {
 		elements, isList := part.Elements()
 		return isList && testElements(op, row.Scalar, elements, values, steps)

@@ -63,6 +63,7 @@ type parser struct {
 	schema     *row.Schema
 	rule       bool
 	ruleParts  ruleParts // nil for a query
+	denying    bool      // it is inside an odd number of "not exists", so a test that holds can only take rows away
 	tables     []*row.Table
 	params     []string
 	uses       []int

@@ -19,6 +19,7 @@ type condTemplate struct {
 	is         bool // an Equal or NotEqual for which NULL is a value like any other
 	nested     bool // it tests the inside of its column: its elements, or what path leads to
 	breaksTies bool // see ties
+	denying    bool // see parser.denying
 	path       []string
 	order      []row.Sort
 	inclusive  bool
@@ -65,7 +66,7 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 	if err != nil {
 		return nil, err
 	}
-	return p.ruleParts.intern(c, tree, t, negated), nil
+	return p.ruleParts.intern(c, tree, rulePart{table: t, negated: negated, denying: p.denying}), nil
 }
 
 func (p *parser) newCond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
@@ -88,7 +89,10 @@ func (p *parser) newCond(tree any, t *row.Table, negated bool, depth int) (*cond
 		case tree["or"] != nil:
 			return p.parts(choose(negated, Or, And), tree["or"], t, negated, depth)
 		case tree["exists"] != nil:
+			outer := p.denying
+			p.denying = outer != negated
 			q, err := p.query(tree["exists"], t, depth)
+			p.denying = outer
 			if err != nil {
 				return nil, fmt.Errorf("exists: %w", err)
 			} else if q.Aggregate != nil {
@@ -163,7 +167,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
-	c.breaksTies = p.ties.areBrokenBy(t, name, triple[0])
+	c.breaksTies, c.denying = p.ties.areBrokenBy(t, name, triple[0]), p.denying
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}

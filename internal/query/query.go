@@ -87,6 +87,8 @@ const (
 	And
 	Or
 	Mention // false, but it would be true for the user whose id is in the Column; only in a common view (common.go)
+	HasType // this and the next are only the Op of a NestedTest in a rule (jsonclaim.go)
+	LacksType
 )
 
 // Cond is a condition on one row.

@@ -15,13 +15,13 @@ type ruleParts map[rulePart]*condTemplate
 
 // rulePart is everything that parsing a condition of a rule depends on.
 type rulePart struct {
-	table   *row.Table
-	negated bool
-	text    string
+	table            *row.Table
+	negated, denying bool
+	text             string
 }
 
-// intern returns the earlier condition with the same source, if there is one.
-func (parts ruleParts) intern(c *condTemplate, tree any, t *row.Table, negated bool) *condTemplate {
+// intern returns the earlier condition with the same source, if there is one. It fills in the key's text.
+func (parts ruleParts) intern(c *condTemplate, tree any, key rulePart) *condTemplate {
 	if _, isObject := tree.(map[string]any); parts == nil || !isObject {
 		return c
 	}
@@ -29,7 +29,7 @@ func (parts ruleParts) intern(c *condTemplate, tree any, t *row.Table, negated b
 	if err != nil {
 		return c
 	}
-	key := rulePart{t, negated, string(text)}
+	key.text = string(text)
 	if earlier := parts[key]; earlier != nil {
 		earlier.repeated = true
 		return earlier

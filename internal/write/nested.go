@@ -11,7 +11,7 @@ import (
 func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 	op, t, part := c.Nested.Op, s.table.Type(c.Column), s.column(c.Column)
 	all := op == query.Contains || op == query.NotContains
-	if op == query.NotContains || op == query.NotOverlaps {
+	if op == query.NotContains || op == query.NotOverlaps || op == query.LacksType {
 		b.add("NOT ")
 	}
 	if t.Kind == row.Array {
@@ -29,6 +29,12 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 	part = "(CASE WHEN " + part + ne + "'null'::jsonb THEN " + part + " END)"
 	when := func(kind, then string) string {
 		return "(CASE WHEN pg_catalog.jsonb_typeof(" + part + ")" + eq + "'" + kind + "' THEN " + then + " END)"
+	}
+	if op == query.HasType || op == query.LacksType {
+		list := "coalesce(" + when("array", part) + ", pg_catalog.jsonb_build_array(" + part + "))"
+		b.add("EXISTS (SELECT FROM pg_catalog.jsonb_array_elements(", list, ") elements(element) WHERE ",
+			toJSONB("pg_catalog.jsonb_typeof(elements.element)"), eq, "ANY(", b.operands(row.Scalar, c.Values), "::jsonb[]))")
+		return
 	}
 	if op.TakesElements() {
 		quantifier := map[bool]string{true: "ALL(", false: "ANY("}[all]

@@ -46,3 +46,28 @@ func TestRulesReadClaimsAsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimOfAnotherTypeThanAPartOfJSONPassesNoDenial(t *testing.T) {
+	t.Parallel()
+	conn := must(connect(t.Context(), pgtest.Database(t, `CREATE TABLE p (id int PRIMARY KEY, meta jsonb);
+		INSERT INTO p VALUES (1, '{"a": 7}'), (2, '{"a": 8}'), (3, '{"a": "7"}'), (4, '{"a": [8, "7"]}'), (5, '{}')`)))
+	defer conn.Close(t.Context())
+	tables := must(loadCatalog(t.Context(), conn))
+	const test = `[["meta", "a"], "=", {"auth": "org"}]`
+	for rule, want := range map[string]string{
+		test: "1", `{"not": ` + test + `}`: "2", `[["meta", "a"], "is not", {"auth": "org"}]`: "2 5",
+		`{"not": {"exists": {"from": "p", "on": {"id": "id"}, "where": ` + test + `}}}`: "2 5",
+		`{"not": [["meta", "a"], "overlaps", [{"auth": "org"}]]}`:                       "",
+	} {
+		k := &checker{byteOrder: true}
+		only := &era{catalog: tables, rules: must(parseRules([]byte(`{"p": {"read": ` + rule + `}}`)))}
+		trial := &trial{judge: &judge{k, only, conn}, claims: map[string]json.RawMessage{"org": []byte("7")}}
+		var ids []string
+		for _, row := range must(trial.ask(t.Context(), k.queries.ask([]byte(`{"from": "p"}`), nil), false)).Rows {
+			ids = append(ids, strings.Trim(row.Tag, "p()"))
+		}
+		if got := strings.Join(ids, " "); got != want {
+			t.Errorf("%s grants %q, want %q", rule, got, want)
+		}
+	}
+}

@@ -18,11 +18,7 @@ func (x *translation) inside(c *condition, o operand) string {
 		list := x.list(o.Type.Elem, c.value)
 		return fmt.Sprintf("%s::%s[]%scoalesce(%s, '{NULL}')", o.plain, castType(o.Type.Elem), operator, list)
 	}
-	part := o.plain
-	for _, key := range c.path {
-		part += " -> " + quote(key) + "::text"
-	}
-	part = "nullif(" + part + ", 'null')"
+	part := c.partOf(o)
 	when := func(kind, then string) string {
 		return fmt.Sprintf("(CASE WHEN jsonb_typeof(%s) = '%s' THEN %s END)", part, kind, then)
 	}
@@ -48,6 +44,40 @@ func (x *translation) inside(c *condition, o operand) string {
 	}
 	return fmt.Sprintf("CASE jsonb_typeof(%s) WHEN 'string' THEN %s %s (%[1]s #>> '{}') WHEN 'number' THEN %[4]s END",
 		value, text, c.operator, when("number", part+" "+c.operator+" "+value))
+}
+
+func (c *condition) partOf(o operand) string {
+	part := o.plain
+	for _, key := range c.path {
+		part += " -> " + quote(key) + "::text"
+	}
+	return "nullif(" + part + ", 'null')"
+}
+
+// denyOtherTypes gives a rule's test the value that denies, for a row whose jsonb part has another type than a claim in
+// the test. A list may still grant by those of its elements that do match.
+func (x *translation) denyOtherTypes(test string, c *condition, o operand, s source) string {
+	takesList := c.operator == "in" || c.operator == "contains" || c.operator == "overlaps"
+	if !s.raw || o.Type.Kind == "array" || takesList && !s.denying {
+		return test
+	}
+	var values []json.RawMessage
+	if json.Unmarshal(c.value, &values) != nil {
+		values = []json.RawMessage{c.value}
+	}
+	var claims []string
+	for _, value := range values {
+		if _, name := x.resolve(nil, value); name != "" {
+			claims = append(claims, x.scalars(value)...)
+		}
+	}
+	differs := fmt.Sprintf("EXISTS (SELECT FROM jsonb_path_query(%s, 'lax $[*]') e, unnest(ARRAY[%s]::jsonb[]) claim "+
+		"WHERE jsonb_typeof(e) IN ('string', 'number', 'boolean') AND jsonb_typeof(e) <> jsonb_typeof(claim))",
+		c.partOf(o), strings.Join(claims, ", "))
+	if s.denying {
+		return "(" + test + ") OR " + differs
+	}
+	return "(" + test + ") AND NOT " + differs
 }
 
 // scalars returns SQL for the JSON scalars that a VALUE lists, or for the one that it is.

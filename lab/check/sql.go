@@ -33,6 +33,8 @@ type source struct {
 	table *table
 	alias string
 	raw   bool // it is read for a rule, and so sees every row
+	// denying says that an odd number of the rule's conditions around this place are negated.
+	denying bool
 }
 
 func (x *translation) fail(err error) {
@@ -48,7 +50,7 @@ func (x *translation) source(name string, raw bool) source {
 		t = &table{}
 	}
 	x.aliases++
-	return source{t, "t" + strconv.Itoa(x.aliases), raw}
+	return source{table: t, alias: "t" + strconv.Itoa(x.aliases), raw: raw}
 }
 
 func replicaTable(t *table) string { return "pg_temp.lab_replica_" + strconv.Itoa(t.Index) }
@@ -260,12 +262,13 @@ func (x *translation) test(c *condition, o operand) string {
 func (x *translation) condition(c *condition, s source) string {
 	var sql string
 	before := x.unusable
+	s.denying = s.raw && s.denying != c.negated
 	switch c.form {
 	case formTest:
 		if o := x.operand(s, c.column); c.operator == "search" {
 			sql = x.search(c, s)
 		} else if c.testsInside() {
-			sql = x.inside(c, o)
+			sql = x.denyOtherTypes(x.inside(c, o), c, o, s)
 		} else {
 			sql = x.test(c, o)
 		}
@@ -275,6 +278,7 @@ func (x *translation) condition(c *condition, s source) string {
 		sql = x.cursor(c.query, s)
 	case formExists:
 		child := x.source(c.query.From, s.raw)
+		child.denying = s.denying
 		sql = fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s)", x.from(child), x.matching(c.query, child, s))
 	case formAnd, formOr:
 		parts, joint := []string{"true"}, " AND "

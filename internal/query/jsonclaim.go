@@ -1,0 +1,80 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A part of a jsonb value has no declared type, so only a row can say that a claim is of the wrong type for it. The
+// claim "7" differs from the 7 of a row, and would pass a rule that means to keep 7 out. So wherever a rule could grant
+// because a claim and a part do not match, it also asks for the part's type.
+//
+// HasType holds if a part, or an element of a part that is a list, has one of the JSON types that the Values name.
+// LacksType holds otherwise, also for a part that is missing.
+
+// The names of the types that a claim can have, as jsonb_typeof gives them, in cells of row.Scalar.
+var booleanName, numberName, stringName = row.Cell(`"boolean`), row.Cell(`"number`), row.Cell(`"string`)
+
+// typeName returns nil for NULL, a list or an object. No claim equals those, whatever its type.
+func typeName(scalar row.Cell) row.Cell {
+	switch t, _ := row.Unwrap(scalar); {
+	case t != nil && t.Kind == row.Text:
+		return stringName
+	case t != nil:
+		return numberName
+	case string(scalar) == "true" || string(scalar) == "false":
+		return booleanName
+	}
+	return nil
+}
+
+// denyOtherTypes makes a rule's nested test grant nothing by a row whose part has another type than a claim in the test.
+func (b *binder) denyOtherTypes(t *condTemplate, test *Cond) *Cond {
+	holdsIfTypesDiffer := t.op == NotEqual || t.op == NotIn || t.op == NotContains || t.op == NotOverlaps
+	if !b.rule || t.table.Type(t.column).Kind != row.JSON || holdsIfTypesDiffer == t.denying {
+		return test // which already denies where the types differ
+	}
+	others := b.otherTypes(t)
+	if len(others) == 0 {
+		return test
+	}
+	types := &Cond{Op: choose(t.denying, LacksType, HasType), Column: t.column, Values: others}
+	return combine(choose(t.denying, And, Or), test, nest(types, t.path))
+}
+
+// otherTypes names each type that some claim of a test, or some element of one, does not have.
+func (b *binder) otherTypes(t *condTemplate) []row.Cell {
+	defer func(bytes int) { b.operands.bytes = bytes }(b.operands.bytes)
+	b.operands.bytes = 0 // the test itself has counted these values
+	var claims []row.Cell
+	for _, v := range t.operands {
+		switch {
+		case v.source != fromClaim:
+		case t.isPattern():
+			claims = append(claims, stringName) // a pattern is a string, as that name is
+		case t.list:
+			claims = append(claims, b.list(v, row.Scalar)...)
+		default:
+			claims = append(claims, b.value(v, row.Scalar))
+		}
+	}
+	return slices.DeleteFunc([]row.Cell{booleanName, numberName, stringName}, func(name row.Cell) bool {
+		return !slices.ContainsFunc(claims, func(claim row.Cell) bool { return !slices.Equal(typeName(claim), name) })
+	})
+}
+
+func hasType(part row.Part, names row.Row, steps *Steps) bool {
+	scalars, isList := part.Elements()
+	if !isList {
+		scalars = scalars.Append(part.Scalar())
+	}
+	for len(scalars) > 0 {
+		var scalar row.Cell
+		scalar, scalars = scalars.Next()
+		if name := typeName(scalar); name != nil && contains(row.Scalar, names, name, steps) {
+			return true
+		}
+	}
+	return false
+}
