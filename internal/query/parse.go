@@ -70,6 +70,7 @@ type parser struct {
 	operands   int
 	subqueries int
 	tests      int
+	nested     int // how many of the tests are nested, since only those depend on denying
 	aggregates bool
 	literals   operandReader
 	ties       ties

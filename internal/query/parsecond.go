@@ -62,11 +62,13 @@ func choose(negated bool, plain, negation Op) Op {
 }
 
 func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
+	nested := p.nested
 	c, err := p.newCond(tree, t, negated, depth)
 	if err != nil {
 		return nil, err
 	}
-	return p.ruleParts.intern(c, tree, rulePart{table: t, negated: negated, denying: p.denying}), nil
+	key := rulePart{table: t, negated: negated, denying: p.denying && p.nested > nested}
+	return p.ruleParts.intern(c, tree, key), nil
 }
 
 func (p *parser) newCond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
@@ -171,6 +173,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}
+	p.nested += int(bit(c.nested))
 	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.ignoresCase() {
 		return nil, fmt.Errorf("%s.%s %w", t.Name, t.Columns[c.column].Name, err)
 	}
