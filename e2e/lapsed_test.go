@@ -291,3 +291,50 @@ func TestATriggerCannotMakeUpForABoardThatWasClosedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+// The write leaves a team, and so runs again. Each run in turn waits in its trigger, before that touches the membership.
+func TestARevocationStopsAWriteWhoseBeforeTriggerChangesWhatGrantsIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	w.exec("CREATE SEQUENCE runs; CREATE TABLE slow AS SELECT 0 AS run")
+	u := w.connect(1, client.Options{})
+	for _, touch := range []string{
+		"UPDATE member SET person = person WHERE id = 1",
+		"INSERT INTO member VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET person = 1",
+	} {
+		w.exec(`CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
+				IF nextval('runs') = (SELECT run FROM slow) THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
+				IF currval('runs') <= (SELECT run FROM slow) THEN ` + touch + `; END IF; RETURN NEW; END $$;
+			CREATE OR REPLACE TRIGGER touch BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION touch()`)
+		begin := func(slowRun string) *client.Write {
+			w.exec(`LOCK member, post; DELETE FROM post; DELETE FROM member; INSERT INTO member VALUES (1, 1, 1), (2, 2, 1);
+				ALTER SEQUENCE runs RESTART; UPDATE slow SET run = ` + slowRun)
+			return u.write(client.Delete("member", client.Values{"id": 2}), client.Insert("post", client.Values{"id": 1}))
+		}
+		w.must(begin("1000").Wait(w.ctx()))
+		last := w.value("SELECT last_value FROM runs")
+		for _, run := range []string{"1", last} {
+			for _, revoke := range []string{"DELETE FROM member WHERE id = 1", "UPDATE member SET person = 2 WHERE id = 1"} {
+				var write *client.Write
+				w.atGate("1", func() { write = begin(run) }, func() { w.exec(revoke) })
+				if err := write.Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+					t.Errorf("with the trigger %q, run %s met %q, and the write gave %v", touch, run, revoke, err)
+				}
+			}
+		}
+	}
+}
+
+// Postgres records such a change, and the other transaction's lock, as one multixact.
+func TestATriggerMayChangeAGrantingRowThatAnotherTransactionRefersTo(t *testing.T) {
+	t.Parallel()
+	w := start(t, selfServedTeams, devcluster.Options{})
+	w.exec(`CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE member SET person = person; RETURN NEW; EXCEPTION WHEN no_data_found THEN RETURN NULL; END $$;
+		CREATE TRIGGER touch BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION touch()`)
+	u := w.connect(1, client.Options{})
+	u.save(client.Insert("post", client.Values{"id": 1}))
+	_, err := pgtest.Connect(w, w.Upstream).Exec(w.ctx(), "BEGIN; SELECT FROM member FOR KEY SHARE")
+	w.must(err)
+	u.save(client.Insert("post", client.Values{"id": 2}), client.Insert("post", client.Values{"id": 3, "team": 1}))
+}

@@ -22,16 +22,11 @@ import (
 type manner struct {
 	patient  bool // it has failed before
 	firm     bool // a rule did not hold to its end
-	lenient  bool // an attempt could not lock a row that grants a new one, so perhaps its own trigger changes that
 	defaults bool // an operation failed before its rule could be tested; see defaults.go
 }
 
-const (
-	// A rule which held for an operation no longer holds at the end of the write.
-	verdictLapsed = "lapsed"
-	// A row that grants a new one was changed before it could be locked, by another transaction or by a BEFORE trigger.
-	verdictUnlocked = "unlocked"
-)
+// verdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
+const verdictLapsed = "lapsed"
 
 // grants is what one attempt at a write relies on.
 type grants struct {
@@ -59,14 +54,7 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 		then()
 		return
 	}
-	unlocked := b.ifUnlocked(rule)
-	test := func() {
-		b.briefly(func() { b.lockingCond(rule, s) })
-		if unlocked == "" {
-			b.add(" OR ")
-			b.cond(rule, s)
-		}
-	}
+	test := func() { b.briefly(func() { b.lockingCond(rule, s) }) }
 	if b.grants.firm {
 		test()
 	} else {
@@ -74,25 +62,9 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 	}
 	b.add(" THEN ")
 	then()
-	if unlocked != "" {
-		b.add(" WHEN ")
-		b.cond(rule, s)
-		b.add(" THEN '", unlocked, "'")
-	}
-}
-
-// ifUnlocked returns the verdict, or none if the rule counts as held, for a lock that finds no row where the snapshot
-// shows one. Another transaction has then just changed that row, or this very statement.
-func (b *opBuilder) ifUnlocked(rule *query.Cond) string {
-	switch {
-	case b.checking: // another row may have come in its place
-		return verdictRaced
-	case b.grants.lenient:
-		return ""
-	case needs(rule, b.regenerates), rule == b.fresh && (b.grants.firm || needs(rule, b.lacks)): // the check may have locked none
-		return verdictUnlocked
-	}
-	return ""
+	b.add(" WHEN ") // another transaction has just changed what the snapshot shows, and another row may have come in its place
+	b.cond(rule, s)
+	b.add(" THEN '", verdictRaced, "'")
 }
 
 func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
@@ -251,9 +223,8 @@ func (p *policy) changesLookup(o *operation) bool {
 	})
 }
 
-// doubtsOwn reports whether a rule must hold at the end without the write's own rows. A lenient write is spared that:
-// run firmly, it could not lock what grants it either, and would not be judged again at all.
-func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && !g.lenient && replaceable(r.rule) }
+// doubtsOwn reports whether a rule must hold at the end without the write's own rows.
+func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && replaceable(r.rule) }
 
 // replaceable reports whether a part of a rule can fail despite its locks, and a row of the write's own then make it hold.
 func replaceable(c *query.Cond) bool {
@@ -272,16 +243,26 @@ func escapesLocks(c *query.Cond) bool {
 
 // lockingSubquery adds a SELECT that locks the rows which meet a subquery. Postgres cannot turn a subquery that locks into
 // a join, and would run it for each candidate. So the inner ones lock in a second step, for a row that has been found.
+//
+// A statement cannot lock a row that it has changed itself, as by a BEFORE trigger. That change holds the lock already.
 func (b *sqlBuilder) lockingSubquery(q *query.Query, parent subject) {
-	if len(appendTablesRead(nil, q.Where)) == 0 {
-		b.subquery("", q, parent)
-		b.add(b.grantLock(q.Where))
-		return
+	nested, columns := hasSubquery(q.Where), ""
+	if nested {
+		columns = " *"
 	}
-	b.add("SELECT FROM (")
-	found := b.subquery(" *", q, parent)
-	b.add(" OFFSET 0", b.grantLock(q.Where), ") ", found.alias, " WHERE ") // the offset keeps the steps apart
-	b.cond(q.Where, found)
+	b.add("SELECT FROM (SELECT * FROM (")
+	found := b.subquery(columns, q, parent)
+	b.add(" OFFSET 0", b.grantLock(q.Where), ") locked") // the offset keeps the steps apart
+	if !b.checking {
+		b.add(" UNION ALL ")
+		changed := b.subquery(columns, q, parent)
+		b.add(" AND levada.changed_here(", changed.alias, ".xmax)")
+	}
+	b.add(" OFFSET 0) ", found.alias)
+	if nested {
+		b.add(" WHERE ")
+		b.cond(q.Where, found)
+	}
 }
 
 // grantLock returns the lock for a row that meets a subquery's condition. A row that names the user, as a membership

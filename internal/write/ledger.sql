@@ -310,6 +310,24 @@ CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql S
 RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) = 'in progress' ELSE false END;
 
+-- changed_here says whether this transaction has updated or deleted a version of a row that it could not lock, given that
+-- version's xmax. If others had locked the row as well, that is the id of a multixact, which SQL cannot tell from a
+-- transaction's. So it is read as each in turn, and either reading may fail.
+CREATE OR REPLACE FUNCTION levada.changed_here(changer xid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  BEGIN
+    IF levada.own(changer) THEN
+      RETURN true;
+    END IF;
+  EXCEPTION WHEN invalid_parameter_value THEN
+    NULL;
+  END;
+  RETURN EXISTS (SELECT FROM pg_get_multixact_members(changer) WHERE mode IN ('nokeyupd', 'upd') AND levada.own(xid));
+EXCEPTION WHEN internal_error OR invalid_parameter_value THEN
+  RETURN false;
+END $$;
+
 -- use_path changes the search path once a statement's names are bound. It claims to be immutable so that the planner calls
 -- it, since the planner also reads the bodies of the app's SQL functions, which may need that path.
 CREATE OR REPLACE FUNCTION levada.use_path(path text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$

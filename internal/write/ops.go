@@ -225,7 +225,6 @@ type opBuilder struct {
 	row      subject
 	given    []string // by column, the expression for its value, once it has been used
 	refusals []*protocol.Error
-	checking bool // the statement is the operation's first check
 }
 
 func (o *operation) newBuilder() *opBuilder {

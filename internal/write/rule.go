@@ -19,6 +19,7 @@ type sqlBuilder struct {
 	// These are for granted.go.
 	grants     *grants
 	op         int  // the operation's number
+	checking   bool // the statement is the operation's first check, and changes nothing
 	locking    bool // the subqueries lock the rows that they find
 	othersOnly bool // the subqueries pass over the rows that this transaction has written
 	doubtsOwn  bool // each exists does so, if another transaction has committed meanwhile

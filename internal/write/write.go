@@ -225,8 +225,6 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
-		case o.retry == errUnlocked && !t.lenient:
-			t.lenient = true
 		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
 			t.defaults = true
 		default:
