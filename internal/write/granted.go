@@ -17,16 +17,16 @@ import (
 // That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
 // again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
 // So does a write that passes only by rows which it has written, since it may have made up for a revocation with them.
+// The end of a write is in ending.go.
 
 // manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type manner struct {
-	patient  bool // it has failed before
-	firm     bool // a rule did not hold to its end
-	defaults bool // an operation failed before its rule could be tested; see defaults.go
+	patient   bool // it has failed before
+	firm      bool // a rule did not hold to its end
+	atCommit  bool // its deferred triggers failed when they were run early; see ending.go
+	witnessed bool // it may have lifted a ban that came meanwhile; see witness.go
+	defaults  bool // an operation failed before its rule could be tested; see defaults.go
 }
-
-// verdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
-const verdictLapsed = "lapsed"
 
 // grants is what one attempt at a write relies on.
 type grants struct {
@@ -143,54 +143,13 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 	s, record := subject{table: t, alias: "r", values: make([]string, len(t.Columns))}, "p.packed"
 	for i, c := range t.Columns {
 		if c.Type.Kind == row.JSON { // the record would take its text for a string
-			name := "E'" + strings.NewReplacer(`\`, `\\`, "'", "''").Replace(c.Name) + "'"
+			name := literal([]byte(c.Name))
 			s.values[i], record = "(p.packed"+builtin("->>")+name+")::"+c.Type.Name, record+builtin("-")+name
 		}
 	}
 	name := tableName(t)
 	b.add(" FROM ", function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
 	return s
-}
-
-// While the snapshot is the one with which the write began, nobody has committed, and so nobody has revoked anything.
-const (
-	snapshotSetting = "'levada.snapshot'"
-	snapshot        = "pg_catalog.pg_current_snapshot()::text"
-)
-
-var undisturbed = snapshot + eq + "pg_catalog.current_setting(" + snapshotSetting + ")"
-
-// appendEnd adds the statements that judge the rules again.
-//
-// The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
-// nothing is left that takes time, and a last look sees the revocations that no lock keeps out.
-func (g *grants) appendEnd(statements []statement) []statement {
-	if len(g.relied) == 0 {
-		return statements
-	}
-	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
-		note := statement{sql: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
-		statements = slices.Insert(statements, 1, note) // after the claim
-	}
-	statements = append(statements, statement{
-		sql: "SELECT" + mark + "levada.finish($1)", args: [][]byte{strconv.AppendBool(nil, g.revokes)},
-	})
-	for place := range g.relied {
-		statements = append(statements, g.judge(place))
-	}
-	return statements
-}
-
-// judge returns the statement that tests a rule again for each row that was noted.
-func (g *grants) judge(place int) statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.firm}
-	b.doubtsOwn = g.doubtsOwn(r)
-	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
-	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
-	b.add(" WHERE ")
-	b.cond(r.rule, s)
-	b.add(" IS NOT TRUE) THEN '", verdictLapsed, "' ELSE ", sqlOK, " END)")
-	return statement{sql: string(b.text), args: b.args, op: r.op}
 }
 
 // notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.

@@ -289,19 +289,77 @@ BEGIN
     string_to_table(current_setting('levada.relied_' || n || '_' || page, true), E'\n') line WHERE line <> '';
 END $$;
 
--- finish does now what the commit would do. Writes that may take away each other's rights then commit one at a time, so
--- that the later one sees the earlier. The key spells "levafin". It keeps its caller's search path, for the triggers.
+-- take_turn makes writes that may take away each other's rights commit one at a time, so that the later one sees the
+-- earlier. The key spells "levafin".
+CREATE OR REPLACE FUNCTION levada.take_turn(revokes boolean) RETURNS void LANGUAGE sql
+RETURN CASE WHEN revokes THEN pg_advisory_xact_lock(x'6c65766166696e'::bigint) END;
+
+-- finish does now what the commit would do. It keeps its caller's search path, for the triggers. It can fail where the
+-- commit would not: here each statement of a deferred trigger is checked at once, and there at the end.
 CREATE OR REPLACE FUNCTION levada.finish(revokes boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   SET LOCAL lock_timeout TO DEFAULT;
-  BEGIN
-    SET CONSTRAINTS ALL IMMEDIATE;
-  EXCEPTION WHEN integrity_constraint_violation OR raise_exception THEN
-    NULL; -- Only the commit can tell: here each statement of a deferred trigger is checked at once, and there at the end.
-  END;
-  IF revokes THEN
-    PERFORM pg_catalog.pg_advisory_xact_lock(x'6c65766166696e'::bigint);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  PERFORM levada.take_turn(revokes);
+END $$;
+
+-- finish_at_commit has the commit run some statements after all the app's deferred triggers. A row of levada.finishing
+-- that is queued puts a trigger of ours at the end of the commit's queue. No row outlives its transaction.
+CREATE UNLOGGED TABLE IF NOT EXISTS levada.finishing (queued boolean NOT NULL);
+
+CREATE OR REPLACE FUNCTION levada.finish_at_commit(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL lock_timeout TO DEFAULT;
+  PERFORM pg_catalog.set_config('levada.last_statements', statements::text, true);
+  SET CONSTRAINTS levada.in_turn DEFERRED;
+  INSERT INTO levada.finishing VALUES (true);
+END $$;
+
+-- others_wrote says whether any command has written between the latest queued row and now. Only such a command can have
+-- queued another trigger behind that row's.
+CREATE OR REPLACE FUNCTION levada.others_wrote() RETURNS boolean LANGUAGE sql
+BEGIN ATOMIC
+  INSERT INTO levada.finishing VALUES (false)
+  RETURNING cmin::text::int8 <> 1 + (SELECT max(f.cmin::text::int8) FROM levada.finishing f WHERE f.queued);
+END;
+
+CREATE OR REPLACE FUNCTION levada.finish_if_last() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  statements CONSTANT text[] := pg_catalog.current_setting('levada.last_statements');
+  statement  text;
+BEGIN
+  IF levada.others_wrote() THEN
+    PERFORM levada.finish_at_commit(statements);
+    RETURN NULL;
   END IF;
+  DELETE FROM levada.finishing;
+  FOREACH statement IN ARRAY statements LOOP
+    EXECUTE statement;
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'levada.finishing'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER in_turn AFTER INSERT ON levada.finishing INITIALLY DEFERRED
+      FOR EACH ROW WHEN (NEW.queued) EXECUTE FUNCTION levada.finish_if_last();
+    ALTER TABLE levada.finishing ENABLE ALWAYS TRIGGER in_turn;
+  END IF;
+END $$;
+
+-- changes returns a count that grows with each row that this transaction updates or deletes in some tables or their
+-- children, and if asked with each that it inserts. It is NULL if Postgres does not count.
+CREATE OR REPLACE FUNCTION levada.changes(tables text[], inserts boolean) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN (
+    WITH RECURSIVE family (id) AS (
+      SELECT to_regclass(name)::oid FROM unnest(tables) name
+      UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
+    SELECT sum(pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
+      + inserts::int * pg_stat_get_xact_tuples_inserted(id))
+    FROM family WHERE current_setting('track_counts')::boolean);
 END $$;
 
 -- own says whether this transaction wrote a row that it can see. Only then can that row's writer still be in progress.

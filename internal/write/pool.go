@@ -52,6 +52,10 @@ type statement struct {
 	op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
 
 	refusals []*protocol.Error // that its verdict may name
+	early    bool              // it runs the deferred triggers before the commit
+	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
+	// The transaction must have had its BEGIN, and the last statement is its COMMIT.
+	decide func(verdict string) []byte
 }
 
 // attempt is one transaction.
@@ -80,6 +84,7 @@ type pool struct {
 	timeout time.Duration // of an attempt
 	history func() uint64 // as in Config
 	*places
+	beside     semaphore // the one place of those attempts that another waits for
 	watchdog   *watchdog
 	roundTrips atomic.Int64
 	replaced   atomic.Int64 // connections that had gone silent
@@ -133,7 +138,7 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size)}
+	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size), beside: make(semaphore, 1)}
 	p.history = func() uint64 { return 0 }
 	p.watchdog = newWatchdog(p)
 	return p, nil
@@ -151,7 +156,19 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 			return result{err: err, failed: -1}
 		}
 	}
+	return p.runPlaced(ctx, a)
+}
 
+// runBeside runs an attempt for which another is waiting. Those that wait may have all the ordinary places.
+func (p *pool) runBeside(ctx context.Context, a attempt) result {
+	if err := p.beside.acquire(ctx); err != nil {
+		return result{err: err, failed: -1}
+	}
+	defer p.beside.release()
+	return p.runPlaced(ctx, a)
+}
+
+func (p *pool) runPlaced(ctx context.Context, a attempt) result {
 	c, err := p.take(ctx, a.schema)
 	if err != nil {
 		return result{err: err, failed: -1}
@@ -251,9 +268,29 @@ func (p *pool) give(c *conn) {
 	}
 }
 
-// exec sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
-// back at the first error.
+// exec runs a transaction, in one round trip unless a statement has to wait for a verdict.
 func (p *pool) exec(f *flight, statements []statement) result {
+	pause := slices.IndexFunc(statements, func(s statement) bool { return s.decide != nil })
+	if pause < 0 {
+		return p.send(f, statements)
+	}
+	r := p.send(f, statements[:pause])
+	if r.err == nil {
+		rest := slices.Clone(statements[pause:])
+		rest[0].args = [][]byte{rest[0].decide(r.verdict)}
+		p.watchdog.heard(f)
+		r = p.send(f, rest)
+		r.failed += pause
+	}
+	if f.conn.TxStatus() != 'I' && f.conn.Exec(context.Background(), "ROLLBACK").Close() != nil {
+		f.conn.close()
+	}
+	return r
+}
+
+// send sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
+// back at the first error.
+func (p *pool) send(f *flight, statements []statement) result {
 	var batch pgconn.Batch
 	c := f.conn
 	room := min(len(c.prepared)+maxPrepares, maxPrepared)

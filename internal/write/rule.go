@@ -15,6 +15,7 @@ type sqlBuilder struct {
 	text    []byte
 	args    [][]byte
 	aliases int
+	inline  bool // the values become literals after all, for a statement that a trigger runs
 
 	// These are for granted.go.
 	grants     *grants
@@ -39,8 +40,20 @@ func (b *sqlBuilder) add(parts ...string) {
 }
 
 func (b *sqlBuilder) arg(text []byte) string {
+	if b.inline {
+		return literal(text)
+	}
 	b.args = append(b.args, text)
 	return "$" + strconv.Itoa(len(b.args))
+}
+
+var literalEscapes = strings.NewReplacer(`\`, `\\`, "'", "''")
+
+func literal(text []byte) string {
+	if text == nil {
+		return "NULL"
+	}
+	return "E'" + literalEscapes.Replace(string(text)) + "'"
 }
 
 func quote(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

@@ -213,11 +213,15 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 
 // runOps runs a write's row operations, and again at once if another manner would tell more.
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
+	t.witness = &witness{ask: func(statements []statement) result {
+		return w.pool.runBeside(ctx, attempt{statements: statements, schema: policy.of})
+	}}
 	for t.patient = patient; ; {
 		statements, rejection := policy.compile(t, p.write, p.claims)
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}
+		foundBefore := t.witness.found
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
 		})
@@ -225,6 +229,13 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
+		case o.retry == errLifted && t.witness.err != nil:
+			return outcome{retry: t.witness.err}, false
+		case o.retry == errLifted && !t.witnessed:
+			t.firm, t.witnessed = true, true
+		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
+		case o.rejection != nil && r.failed < len(statements) && statements[r.failed].early:
+			t.atCommit = true
 		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
 			t.defaults = true
 		default:

@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A post is stopped by a ban that is active, and a reply by one that has no pardon. The nth call of the function gate waits
+// while the advisory lock n is taken. Triggers run in the order of their names.
+var appeals = app{`
+	CREATE TABLE ban (person int PRIMARY KEY, active bool DEFAULT true, seen int DEFAULT 0) PARTITION BY HASH (person);
+	CREATE TABLE all_bans PARTITION OF ban FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+	CREATE TABLE pardon (person int PRIMARY KEY);
+	CREATE TABLE post (id int PRIMARY KEY); CREATE TABLE reply (id int PRIMARY KEY);
+	CREATE TABLE entry (id int PRIMARY KEY); CREATE TABLE line (entry int REFERENCES entry INITIALLY DEFERRED);
+	CREATE TABLE later (id int);
+	CREATE SEQUENCE runs;
+	CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS
+		$$ BEGIN PERFORM pg_advisory_xact_lock_shared(nextval('runs')); RETURN NULL; END $$;
+	CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO line VALUES (NEW.id); INSERT INTO entry VALUES (NEW.id); INSERT INTO later VALUES (3); RETURN NULL; END $$;
+	CREATE FUNCTION put_off() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO later VALUES (NEW.id - 1); RETURN NULL; END $$;
+	CREATE CONSTRAINT TRIGGER put_off AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION put_off()`,
+	`{"tables": {"ban": {}, "pardon": {}, "post": {}, "reply": {}}, "rules": {
+		"ban": {` + allColumns + `, "write": true, "delete": true},
+		"post": {` + allColumns + `, "write": {"not": {"exists": {"from": "ban", "on": {},
+			"where": {"and": [["person", "=", {"auth": "sub"}], ["active", "=", true]]}}}}},
+		"reply": {` + allColumns + `, "write": {"not": {"exists": {"from": "ban", "on": {}, "where": {"and": [["person", "=", {"auth": "sub"}],
+			{"not": {"exists": {"from": "pardon", "on": {"person": "person"}}}}]}}}}}}}`,
+}
+
+// disturbed sends a write of the app appeals, and commits something while each of its runs is at the gate: a ban during
+// the run with the given number. It returns how many runs came there.
+func (w *world) disturbed(u *user, banAt int, ops ...client.Op) (runs int, err error) {
+	gate := pgtest.Connect(w, w.Upstream)
+	defer gate.Close(w.ctx())
+	_, err = gate.Exec(w.ctx(), "ALTER SEQUENCE runs RESTART; SELECT pg_advisory_lock(n) FROM generate_series(1, 10) n")
+	w.must(err)
+	write, ended := u.write(ops...), make(chan error, 1)
+	go func() { ended <- write.Wait(w.ctx()) }()
+	for ; ; runs++ {
+		w.until("the write ends or is at the gate", func() bool {
+			return len(ended) > 0 || w.value(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted
+				AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`) == "1"
+		})
+		if len(ended) > 0 {
+			return runs, <-ended
+		}
+		if runs+1 == banAt {
+			w.exec("INSERT INTO ban VALUES (1)")
+		}
+		w.exec("SELECT pg_current_xact_id()")
+		_, err = gate.Exec(w.ctx(), "SELECT pg_advisory_unlock($1)", runs+1)
+		w.must(err)
+	}
+}
+
+// wantEachRunStopped shows that an insert is saved, and that it is not if a ban comes during any one of its runs.
+func (w *world) wantEachRunStopped(u *user, table, why string) {
+	const reset = `LOCK post, reply; DELETE FROM post; DELETE FROM reply; DELETE FROM line; DELETE FROM entry;
+		DELETE FROM pardon; DELETE FROM ban; INSERT INTO ban VALUES (2)`
+	insert := client.Insert(table, client.Values{"id": 1})
+	w.exec(reset)
+	runs, err := w.disturbed(u, 0, insert)
+	if err != nil || runs == 0 {
+		w.Fatalf("%s, a write that met no ban gave %v after %d runs", why, err, runs)
+	}
+	for run := 1; run <= runs; run++ {
+		w.exec(reset)
+		if _, err := w.disturbed(u, run, insert); codeOf(err) != protocol.Forbidden {
+			w.Errorf("%s, a write that met a ban in run %d of %d gave %v", why, run, runs, err)
+		}
+	}
+}
+
+func TestABanStopsAWriteWhoseTriggerLiftsIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, c := range []struct{ table, effect string }{
+		{"post", "DELETE FROM ban"},
+		{"post", "UPDATE ban SET active = false"},
+		{"post", "INSERT INTO ban VALUES (1) ON CONFLICT (person) DO UPDATE SET seen = 1"},
+		{"reply", "INSERT INTO pardon VALUES (1)"},
+		{"reply", "DELETE FROM ban WHERE person = 2"},
+	} {
+		for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
+			on := " AFTER INSERT ON " + c.table + " INITIALLY " + when + " FOR EACH ROW EXECUTE FUNCTION "
+			w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + c.effect + `; RETURN NULL; END $$;
+				CREATE CONSTRAINT TRIGGER gate` + on + `gate(); CREATE CONSTRAINT TRIGGER lift` + on + `lift()`)
+			w.wantEachRunStopped(u, c.table, "with the "+when+" trigger "+c.effect)
+			w.exec("DROP FUNCTION lift CASCADE; DROP TRIGGER gate ON " + c.table)
+		}
+	}
+}
+
+func TestAWriteMayLiftAnOldBanAndRelyOnThat(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec("INSERT INTO ban VALUES (1); CREATE TRIGGER gate AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION gate()")
+	u := w.connect(1, client.Options{})
+	_, err := w.disturbed(u, 0, client.Delete("ban", client.Values{"person": 1}), client.Insert("post", client.Values{"id": 1}))
+	w.must(err)
+}
+
+// The trigger book fails when it is run early. The gate is in a trigger that three others have queued in turn.
+func TestABanStopsAWriteWhoseDeferredTriggersAreLeftToTheCommit(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec(`CREATE CONSTRAINT TRIGGER book AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book();
+		CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate()`)
+	u := w.connect(1, client.Options{})
+	w.wantEachRunStopped(u, "post", "with its triggers left to the commit")
+
+	w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 1; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION lift()`)
+	w.wantEachRunStopped(u, "post", "with a trigger that lifts the ban in the commit")
+
+	w.exec(`CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 2; RETURN NULL; END $$;
+		CREATE TRIGGER tidy AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION tidy()`)
+	w.wantEachRunStopped(u, "post", "with a witness before that commit")
+	if left := w.value("SELECT count(*) FROM levada.finishing"); left != "0" {
+		t.Errorf("%s rows have outlived their transactions", left)
+	}
+}
