@@ -107,7 +107,7 @@ func TestAWriteMayLiftAnOldBanAndRelyOnThat(t *testing.T) {
 	w.must(err)
 }
 
-// The trigger book fails when it is run early. The gate is in a trigger that three others have queued in turn.
+// The trigger book fails when it is run early. The gate is in a trigger that four others have queued in turn.
 func TestABanStopsAWriteWhoseDeferredTriggersAreLeftToTheCommit(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})

@@ -26,8 +26,8 @@ needs a lock which the revocation waits for. `FOR SHARE` on a busy board lets ov
   The fix of [W90](bug-W90-a-trigger-grants-the-right-again.md) covers this, and triggers that do the same.
 - **A firm write passed by a row that was gone.** Its rule read a default, and so was tested only in `RETURNING`. The lock waited for the revocation and found nothing, and the test without a lock then used the statement's old snapshot.
   Such a write now runs once more, with a new snapshot. Only that run accepts a row which it cannot lock, as it must if its own `BEFORE` trigger changes that row, to number issues for example.
-  A revocation during that last run does not stop it. That is W102: the statement's snapshot shows the old row either way, and a later one also shows what the write's own triggers have taken away.
+  A revocation during that last run does not stop it. That was [W102](bug-W102-a-row-that-could-not-be-locked.md): the statement's snapshot shows the old row either way, and a later one also shows what the write's own triggers have taken away.
 - All notes went to one setting, which each note copied. Deleting 200 rows of 32 KB, whose rule read that text, took 6.6 s, and 700 did not end. The notes now fill pages, and 700 take 0.7 s.
 - `SET CONSTRAINTS ALL IMMEDIATE` also checks each statement inside a deferred trigger at once, so a trigger that inserted a child before its parent rejected a good write. If the early run fails for a constraint or a `RAISE`, it is now undone
   and left to the commit. Such a write's deferred triggers run twice, the second time after the last judgement, so a ban that commits during them does not stop it.
-  That is W101. Postgres has no command that runs deferred triggers and leaves what they queue deferred.
+  That was [W101](bug-W101-triggers-ran-after-the-last-look.md). Postgres has no command that runs deferred triggers and leaves what they queue deferred.

@@ -19,5 +19,4 @@ trigger 2,900 in place of 4,800. None took half a second. A write whose rule rea
 
 **What failed.** The first test for own rows called a volatile function, which brought back W70's plan. `levada.own` is now declared stable.
 
-**What is left.** W100: a trigger that deletes a ban which committed during the write. There was no row to lock, and none is left to see. Postgres's count of deleted rows does not say whose ban it was,
-and a lock on the table of bans was rejected in W40. W101 and W102 are in W40's entry. The run that is spared the test for own rows, because it cannot lock its granting row, belongs to W102.
+**What it left** was [W100](bug-W100-a-trigger-lifted-the-ban.md) and [W102](bug-W102-a-row-that-could-not-be-locked.md).

@@ -32,7 +32,7 @@ const (
 // Config is what a Writer needs.
 type Config struct {
 	URL         string        // of the app's database
-	Connections int           // the most that it opens; by default 16
+	Connections int           // the most that it opens for writes, besides the watchdog's and the witness's; by default 16
 	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
