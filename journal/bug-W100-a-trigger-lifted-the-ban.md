@@ -8,7 +8,7 @@
 
 **Fix** (internal/write/witness.go). Another transaction does have that view.
 
-1. A write compares Postgres's count of the rows that it has updated or deleted, at its start and at its end, in the tables that its rules read under a `not exists`. Under a second `not exists`, inserts count too.
+1. A write compares Postgres's count of the rows that it has updated or deleted, at its start and at its end, in the tables that its rules read under a `not exists`. Under a second `not exists`, inserts count too. A `TRUNCATE` shows by the table's new file.
 2. If the count has grown and somebody has committed meanwhile, the write runs again, firmly. A ban that stopped the first run now fails the check.
 3. That run waits before its last judgement, while a second connection, the witness, looks for its bans among the committed rows. Whatever the write has lifted had committed by then, and the last judgement sees any later ban.
 
@@ -20,8 +20,7 @@ This closes two more holes that we saw on the way. A firm run passed over a new 
 
 **Cost.** A write under a `not exists` has two more small statements, in the same round trip. On a busy database, one that also updates or deletes rows of that table runs twice, as when a post may be edited only while it has no replies.
 The second run holds its locks for two more round trips. A node has one connection for witnesses, beyond those for writes, so they take turns. Postgres ends a run whose node leaves it waiting for 5 s.
+A trigger that truncates the table keeps the witness out, so its write is saved only at a moment when nobody else commits.
 With `track_counts` off, every write under a `not exists` is treated as one that has changed the table.
 
 **What was rejected.** A lock on the table of bans for the second run would stop the app's own writers, and wait behind any vacuum there. Under `REPEATABLE READ` the trigger cannot see the new ban, but neither can the last judgement.
-
-**What is not covered.** Postgres counts no rows for a `TRUNCATE`. A trigger that truncates the table of bans during a client's write is not noticed.

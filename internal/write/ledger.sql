@@ -348,8 +348,8 @@ BEGIN
   END IF;
 END $$;
 
--- changes returns a count that grows with each row that this transaction updates or deletes in some tables or their
--- children, and if asked with each that it inserts. It is NULL if Postgres does not count.
+-- changes returns a text that changes when this transaction updates, deletes or truncates rows of some tables or their
+-- children, and if asked when it inserts any. It is NULL if Postgres does not count rows.
 CREATE OR REPLACE FUNCTION levada.changes(tables text[], inserts boolean) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -358,7 +358,7 @@ BEGIN
       SELECT to_regclass(name)::oid FROM unnest(tables) name
       UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
     SELECT sum(pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
-      + inserts::int * pg_stat_get_xact_tuples_inserted(id))
+      + inserts::int * pg_stat_get_xact_tuples_inserted(id)) || ' ' || coalesce(sum(pg_relation_filenode(id)::int8), 0)
     FROM family WHERE current_setting('track_counts')::boolean);
 END $$;
 

@@ -45,12 +45,12 @@ func (bans *banTables) add(c *query.Cond, negated bool) {
 	bans.add(c.Query.Where, negated)
 }
 
-// changes returns the SQL of a count that grows when this transaction may have lifted a ban.
+// changes returns the SQL of a text that changes when this transaction may have lifted a ban.
 func (bans banTables) changes(b *sqlBuilder) string {
 	return "levada.changes(" + b.arg(arrayText(&row.Type{Kind: row.Text}, bans.names)) + ", " + strconv.FormatBool(bans.nested) + ")"
 }
 
-// noteStart returns the statement that notes the snapshot and that count, with which the last look compares its own.
+// noteStart returns the statement that notes the snapshot and that text, with which the last look compares its own.
 func (bans banTables) noteStart() statement {
 	var b sqlBuilder
 	b.add("SELECT", mark, "pg_catalog.set_config(", snapshotSetting, ", ", snapshot, ", true)")
