@@ -40,15 +40,11 @@ func (g *grants) appendEnd(statements []statement, w *witness) []statement {
 	case bans.names != nil || slices.ContainsFunc(g.relied, g.doubtsOwn):
 		statements = slices.Insert(statements, 1, bans.noteStart()) // after the claim
 	}
-	if last := g.lastLook(bans); g.atCommit {
-		statements = append(statements, leaveToCommit(append([]statement{{sql: "SELECT levada.take_turn(" + revokes + ")"}}, last...)))
-	} else {
-		statements = append(statements, last...)
+	last := g.lastLook(bans)
+	if g.atCommit {
+		return append(statements, leaveToCommit(slices.Insert(last, 0, statement{sql: "SELECT levada.take_turn(" + revokes + ")"})))
 	}
-	if witnessed {
-		statements = append(statements, statement{sql: "COMMIT" + mark})
-	}
-	return statements
+	return append(statements, last...)
 }
 
 func (g *grants) lastLook(bans banTables) (statements []statement) {

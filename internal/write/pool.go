@@ -54,7 +54,7 @@ type statement struct {
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
 	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
-	// The transaction must have had its BEGIN, and the last statement is its COMMIT.
+	// The transaction must have had its BEGIN, and the pool adds the COMMIT.
 	decide func(verdict string) []byte
 }
 
@@ -276,7 +276,7 @@ func (p *pool) exec(f *flight, statements []statement) result {
 	}
 	r := p.send(f, statements[:pause])
 	if r.err == nil {
-		rest := slices.Clone(statements[pause:])
+		rest := slices.Concat(statements[pause:], []statement{{sql: "COMMIT"}})
 		rest[0].args = [][]byte{rest[0].decide(r.verdict)}
 		p.watchdog.heard(f)
 		r = p.send(f, rest)
@@ -320,7 +320,7 @@ func (p *pool) send(f *flight, statements []statement) result {
 		if rows.NextRow() {
 			verdict = string(rows.Values()[0])
 		}
-		if _, err := rows.Close(); err != nil {
+		if tag, err := rows.Close(); err != nil || tag.String() == "COMMIT" {
 			break
 		}
 		r.failed, r.verdict = r.failed+1, verdict

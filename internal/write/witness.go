@@ -77,8 +77,8 @@ type witness struct {
 	err   error  // why it could not look
 }
 
-// statements returns those with which a firm write waits for the witness. They turn it into a transaction that needs a
-// COMMIT, which Postgres ends if the node falls silent.
+// statements returns those with which a firm write waits for the witness. Postgres ends the write if its node falls
+// silent meanwhile.
 func (w *witness) statements(g *grants) []statement {
 	notes := "SELECT" + mark + "pg_catalog.jsonb_build_array(pg_catalog.current_setting('search_path'), pg_catalog.to_jsonb(ARRAY["
 	for place := range g.relied {
