@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -56,4 +57,46 @@ func TestAConstraintIsToldOnlyIfTheRuleHoldsForWhatPostgresMakes(t *testing.T) {
 		u.refuse(protocol.Constraint, "made_n_key", op("made", client.Values{"id": 3, "n": 10}))
 		u.refuse(protocol.Forbidden, "", op("made", client.Values{"id": 3, "n": 20}))
 	}
+}
+
+// A trigger puts a post in the room of its topic, and counts it. The user may write only in room 1.
+func TestAnInsertThatATriggerMakesAllowedIsToldOfItsConstraint(t *testing.T) {
+	t.Parallel()
+	rule := `{"write": ["room", "=", 1], "insert": {"columns": ["id", "topic", "n", "tags"]}, "update": false}`
+	w := start(t, app{`
+		CREATE TABLE topic (id int PRIMARY KEY, room int, posts int DEFAULT 0); INSERT INTO topic VALUES (1, 1), (2, 2);
+		CREATE TABLE post (id int PRIMARY KEY, gone int NOT NULL, topic int, tags char(2)[], room int NOT NULL,
+			n int NOT NULL CONSTRAINT small CHECK (n < 9) CONSTRAINT known REFERENCES topic,
+			place int GENERATED ALWAYS AS IDENTITY) PARTITION BY HASH (id);
+		ALTER TABLE post DROP gone; CREATE TABLE posts PARTITION OF post FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE FUNCTION place() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE topic SET posts = posts + 1 WHERE id = NEW.topic AND NEW.place > 0 AND NEW.tags = '{ab}' RETURNING room INTO NEW.room;
+			RETURN NEW; END $$;
+		CREATE TRIGGER place BEFORE INSERT ON post FOR EACH ROW WHEN (NEW.topic > 0) EXECUTE FUNCTION place();
+		CREATE TABLE named (id int PRIMARY KEY, topic int, n int UNIQUE, tags text[], room int); INSERT INTO named VALUES (1, 1, 1);
+		CREATE FUNCTION by_name() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN NEW.room := 1 + (TG_TABLE_NAME = 'named')::int; RETURN NEW; END $$;
+		CREATE TRIGGER by_name BEFORE INSERT ON named FOR EACH ROW EXECUTE FUNCTION by_name()`,
+		`{"tables": {"post": {}, "named": {}}, "rules": {"post": ` + rule + `, "named": ` + rule + `}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	post := func(id, topic int, n any) client.Values {
+		return client.Values{"id": id, "topic": topic, "n": n, "tags": []string{"ab"}}
+	}
+	u.save(client.Insert("post", post(1, 1, 1)))
+	u.refuse(protocol.Constraint, "pkey", client.Insert("post", post(1, 1, 2)))
+	u.refuse(protocol.Forbidden, "", client.Insert("post", post(1, 2, 2)))
+	for _, op := range []func(string, client.Values) client.Op{client.Insert, client.Upsert} {
+		for constraint, n := range map[string]any{"small": 9, "known": 3, "needs a value": nil} {
+			u.refuse(protocol.Constraint, constraint, op("post", post(2, 1, 1)), op("post", post(3, 1, n)))
+			for _, topic := range []int{0, 2, 3} { // none, a hidden one, and a missing one
+				u.refuse(protocol.Forbidden, "", op("post", post(2, topic, n)))
+			}
+		}
+		u.refuse(protocol.Forbidden, "", op("named", post(2, 1, 1)))
+	}
+	w.until("only the saved post is counted", func() bool { return w.value("SELECT sum(posts) FROM topic") == "1" })
+
+	w.apply(app{config: `{"tables": {"post": {}}, "rules": {"post": ` + strings.Replace(rule, `"n"`, `"n", "room"`, 1) + `}}`})
+	u.refuse(protocol.Constraint, "small", client.Insert("post", post(2, 1, 9))) // although it could have given the room
 }

@@ -13,7 +13,7 @@ The second run also follows a failure of the rule itself, so it tells a stranger
 **Cost.** Such a rejected write runs twice, and its defaults are computed three times.
 
 **What must stay `forbidden`.** A `BEFORE INSERT` trigger may set the column, and Postgres does not show what the trigger made of a row that it refused. A trigger that puts the row in the user's room cannot be told from
-one that puts it in a hidden room. So with such a trigger the constraint is told only if the client could have given those columns itself. That is the known issue D6.
+one that puts it in a hidden room. So with such a trigger the constraint is told only if the client could have given those columns itself. That is [D6](bug-D6-a-trigger-made-the-insert-allowed.md), which has since been narrowed.
 
 **The attack on the fix.** The second run can succeed, and it then committed the effects of the defaults that it had computed for the rule: an invoice that is numbered from a table skipped a number.
 `levada.with_defaults` now rolls those back (`TestADefaultThatIsComputedForARuleLeavesNoTrace`). A sequence still advances, as for any write that fails.

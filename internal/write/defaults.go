@@ -12,35 +12,44 @@ import (
 // their defaults or generates them. If the rule holds with those, the user may be told why Postgres refuses the row.
 // This never refuses a row itself, since a trigger may change it.
 //
-// Defaults may have effects, so they are computed only for an operation that has already failed.
-func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(column int) bool, despiteTriggers bool) {
+// Defaults may have effects, so they are computed only for a write that has already failed. Running the triggers as well
+// takes a temporary table, so that is done only for the operation at which it failed.
+func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(column int) bool, inserts bool) {
 	var names []string
 	for _, column := range columnsRead(rule, b.table) {
 		names = append(append(names, b.table.Columns[column].Name), b.table.Columns[column].Sources...)
 	}
 	unsynced := func(name string) bool { return b.table.Column(name) < 0 } // in a stored row, it need not have its default
-	if !b.grants.defaults || b.verb != insert && slices.ContainsFunc(names, unsynced) {
+	if b.grants.failedOp == 0 || b.verb != insert && slices.ContainsFunc(names, unsynced) {
 		b.add("'", verdictUnchecked, "'")
 		return
 	}
 	var wanted []row.Cell
-	var columns []int
+	columns := slices.Clone(given)
 	s := subject{table: b.table, alias: b.row.alias, values: make([]string, len(b.given))}
+	for _, column := range given {
+		s.values[column] = b.value(column)
+	}
 	for _, name := range names {
 		wanted = append(wanted, row.Cell(name))
-		if column := b.table.Column(name); slices.Contains(given, column) {
-			columns, s.values[column] = append(columns, column), b.value(column)
-		} else if column >= 0 && stored(column) {
+		if column := b.table.Column(name); column >= 0 && !slices.Contains(given, column) && stored(column) {
 			columns = append(columns, column)
 		}
 	}
-	b.add("CASE WHEN EXISTS (SELECT")
-	made := b.fromPacked(b.table, "levada.with_defaults("+b.arg([]byte(b.name))+"::text::regclass, "+b.packed(s, columns)+", "+
-		b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))+", "+strconv.FormatBool(despiteTriggers)+
-		", pg_catalog.current_setting('search_path'))")
-	b.add(" WHERE ")
-	b.cond(rule, made)
-	b.add(") THEN ", sqlOK, " ELSE '", verdictUnchecked, "' END")
+	args := b.arg([]byte(b.name)) + "::text::regclass, " + b.packed(s, columns) + ", " + b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))
+	okIfHolds := func(function, args string) {
+		b.add(" WHEN EXISTS (SELECT")
+		made := b.fromPacked(b.table, function+"("+args+", pg_catalog.current_setting('search_path'))")
+		b.add(" WHERE ")
+		b.cond(rule, made)
+		b.add(") THEN ", sqlOK)
+	}
+	b.add("CASE")
+	okIfHolds("levada.with_defaults", args+", "+strconv.FormatBool(!inserts || b.givable))
+	if inserts && b.number == b.grants.failedOp {
+		okIfHolds("levada.with_triggers", args)
+	}
+	b.add(" ELSE '", verdictUnchecked, "' END")
 }
 
 // givable reports whether a client could give each column that an insert leaves out and its rule reads. It then learns

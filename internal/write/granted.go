@@ -25,7 +25,7 @@ type manner struct {
 	firm      bool // a rule did not hold to its end
 	atCommit  bool // its deferred triggers failed when they were run early; see ending.go
 	witnessed bool // it may have lifted a ban that came meanwhile; see witness.go
-	defaults  bool // an operation failed before its rule could be tested; see defaults.go
+	failedOp  int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 }
 
 // grants is what one attempt at a write relies on.

@@ -393,6 +393,57 @@ BEGIN
   RETURN pg_catalog.set_config('search_path', path, true) IS NOT NULL;
 END $$;
 
+-- before_insert returns the triggers that may change a new row of a table: BEFORE INSERT FOR EACH ROW.
+CREATE OR REPLACE FUNCTION levada.before_insert(target regclass)
+RETURNS TABLE (oid oid, tgrelid oid, tgparentid oid, tgfoid oid, tgenabled "char")
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT oid, tgrelid, tgparentid, tgfoid, tgenabled FROM pg_trigger WHERE tgtype & 7 = 7 AND tgenabled <> 'D'
+    AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_partition_tree(target)))
+$$;
+
+-- with_triggers returns the texts of the wanted columns as a table's defaults and BEFORE triggers make them of the given
+-- ones. Postgres does not show a row that it refuses, so this inserts it into a stand-in that has no constraints, and
+-- undoes all that. It returns no row if there is no trigger, if that fails, or if a trigger could tell the
+-- stand-in from the table.
+CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text)
+RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stand_in CONSTANT text := 'pg_temp."levada stand-in"';
+  command  text;
+  made     jsonb;
+BEGIN
+  IF NOT EXISTS (SELECT FROM levada.before_insert(target)) OR EXISTS (
+    SELECT FROM levada.before_insert(target) t JOIN pg_proc p ON p.oid = t.tgfoid
+    WHERE p.prosrc ~* '(tg_|td\W+)(relid|relname|table_)' OR t.tgrelid <> target AND t.tgparentid = 0)
+  THEN
+    RETURN;
+  END IF;
+  EXECUTE format('CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED)', stand_in, target);
+  FOR command IN
+    SELECT format('ALTER TABLE %s ', stand_in) || string_agg(format('ALTER %I DROP NOT NULL', attname) || CASE attidentity
+      WHEN '' THEN '' ELSE format(', ALTER %I SET DEFAULT nextval(%L)', attname, pg_get_serial_sequence(target::text, attname)) END, ', ')
+    FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attnotnull AND NOT attisdropped HAVING count(*) > 0
+    UNION ALL
+    SELECT replace(pg_get_triggerdef(t.oid), format(' ON %s FOR EACH ROW', target), format(' ON %s FOR EACH ROW', stand_in))
+    FROM levada.before_insert(target) t WHERE t.tgrelid = target AND t.tgenabled <> 'R'
+  LOOP
+    EXECUTE command;
+  END LOOP;
+
+  SELECT format('INSERT INTO %s %s SELECT %s', stand_in, '(' || string_agg(quote_ident(attname), ', ') || ')',
+    string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s', attname, format_type(atttypid, -1)), ', '))
+  INTO command FROM pg_attribute WHERE attrelid = target AND packed ? attname;
+  SELECT format('%s RETURNING pg_catalog.jsonb_object(ARRAY[%s])', command, string_agg(format('%L, %1$I::text', name), ', '))
+  INTO command FROM unnest(wanted) name;
+  PERFORM set_config('search_path', apps_path, true);
+  EXECUTE command INTO made USING packed;
+  RAISE no_data_found;
+EXCEPTION WHEN OTHERS THEN
+  IF made IS NOT NULL THEN
+    RETURN NEXT made;
+  END IF;
+END $$;
+
 -- with_defaults adds to the texts of a new row's given columns those that Postgres would make for the wanted ones.
 -- It returns no row if one of those fails, or if a trigger may make others.
 CREATE OR REPLACE FUNCTION levada.with_defaults(
@@ -404,10 +455,7 @@ DECLARE
   made     text;
   complete boolean := false;
 BEGIN
-  IF NOT despite_triggers AND EXISTS (
-    SELECT FROM pg_catalog.pg_trigger WHERE tgtype & 7 = 7 AND tgenabled <> 'D' -- BEFORE INSERT FOR EACH ROW
-      AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_catalog.pg_partition_tree(target))))
-  THEN
+  IF NOT despite_triggers AND EXISTS (SELECT FROM levada.before_insert(target)) THEN
     RETURN;
   END IF;
   FOR missing IN

@@ -99,7 +99,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 		if rejection != nil {
 			return nil, rejection
 		}
-		o.givable = t.defaults && p.givable(o)
+		o.givable = t.failedOp > 0 && p.givable(o)
 		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
 		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
 			statements, entered = append(statements, o.enter(tables)), tables
@@ -353,7 +353,7 @@ func (b *opBuilder) checkFresh(unwanted *protocol.Error) {
 	case unwanted != nil:
 		b.add("'forbidden'")
 	default:
-		b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, b.givable)
+		b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, true)
 	}
 }
 
@@ -403,7 +403,7 @@ func (b *opBuilder) checkChange() {
 	}
 	after := b.stored.After
 	if needs(after, b.regenerates) {
-		b.checkOnceMade(after, b.changed, func(column int) bool { return !b.regenerates(column) }, true)
+		b.checkOnceMade(after, b.changed, func(column int) bool { return !b.regenerates(column) }, false)
 	} else if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
 		b.verdict(after, b.proposed(after, b.changed), sqlOK)
 	} else {

@@ -27,6 +27,7 @@ const (
 	connectTimeout = 3 * time.Second
 	idleTime       = time.Minute
 	maxPrepared    = 256 // on one connection
+	maxWear        = 64  // attempts that wear a connection, after which it is closed
 	maxPrepares    = 8   // in one attempt, since each takes a round trip
 
 	shortStatements = 100
@@ -66,6 +67,7 @@ type attempt struct {
 	user       string       // whose it is, if it is a client's
 	history    uint64       // if set, the only run of Postgres in which it means anything
 	silences   int          // how often it has been cut off as silent
+	wears      bool         // it may make a temporary trigger, whose compiled function its connection keeps for good
 	admit      func() error // if set, may turn it away when it has its turn
 }
 
@@ -100,6 +102,7 @@ type conn struct {
 	history  uint64            // of the server; 0 until it has been asked
 	schema   *row.Schema
 	used     time.Time
+	wear     int
 }
 
 // semaphore relies on a channel serving its senders in order.
@@ -177,6 +180,9 @@ func (p *pool) runPlaced(ctx context.Context, a attempt) result {
 	if a.history != 0 && a.history != c.history {
 		return result{err: errOtherHistory, failed: -1}
 	}
+	if a.wears {
+		c.wear++
+	}
 	r := p.fly(c, a)
 	if refused, ok := errors.AsType[*pgconn.PgError](r.err); r.err != nil && (!ok || spoilsConnection(refused)) {
 		c.close()
@@ -234,7 +240,7 @@ func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
 		c = nil
 	}
 	// A prepared statement keeps the types of its arguments, so it must not outlive its schema.
-	if c != nil && (len(c.prepared) >= maxPrepared || schema != nil && c.schema != nil && c.schema != schema) {
+	if c != nil && (len(c.prepared) >= maxPrepared || c.wear >= maxWear || schema != nil && c.schema != nil && c.schema != schema) {
 		c.close()
 		c = nil
 	}

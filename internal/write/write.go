@@ -224,6 +224,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		foundBefore := t.witness.found
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
+			wears: t.failedOp > 0,
 		})
 		o = judge(statements, r)
 		switch {
@@ -236,8 +237,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
 		case o.rejection != nil && r.failed < len(statements) && statements[r.failed].early:
 			t.atCommit = true
-		case o.rejection != nil && r.verdict == verdictUnchecked && !t.defaults:
-			t.defaults = true
+		case o.rejection != nil && r.verdict == verdictUnchecked && t.failedOp == 0:
+			t.failedOp = statements[r.failed].op
 		default:
 			return o, o.rejection != nil && misfits(r.err)
 		}
