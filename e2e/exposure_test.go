@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -94,6 +96,32 @@ func TestTheBoundOnAWriteDoesNotTellTheLengthOfAHiddenValue(t *testing.T) {
 	for patient := 1; patient <= 3; patient++ {
 		if !fits(patient, most) || fits(patient, tooMuch) {
 			t.Errorf("the bound is not at %d bytes of padding for patient %d, as it is for one with no diagnosis", most, patient)
+		}
+	}
+}
+
+// The padding is in a value that the write gives, and so counts to the byte. The user may update every row, and read only the last.
+func TestTheBoundOnAWriteTellsOnlyTheMagnitudeOfAHiddenValue(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE patient (id int PRIMARY KEY, seen int, notes text, diagnosis text);
+			INSERT INTO patient VALUES (1, 0, NULL, NULL), (2, 0, repeat('x', 63), repeat('x', 2047)),
+				(3, 0, repeat('x', 4096), repeat('x', 4096)), (4, 0, repeat('x', 8191), repeat('x', 8191)),
+				(8, 0, repeat('x', 1 << 19), NULL), (9, 0, '', NULL)`,
+		config: `{"tables": {"patient": {}}, "rules": {"patient": {"read": ["id", "=", 9],
+			"update": {"before": true, "after": true, "columns": ["seen", "notes"]}, "families": [{"columns": ["diagnosis"], "read": false}]}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	see := func(patient int) client.Op { return client.Update("patient", client.Values{"id": patient, "seen": 1}) }
+	fits := func(patient, padding int) bool {
+		ops := append(slices.Repeat([]client.Op{see(8)}, 31), slices.Repeat([]client.Op{see(patient)}, 3)...)
+		ops = append(ops, client.Update("patient", client.Values{"id": 9, "notes": strings.Repeat("x", padding)}), see(99))
+		return codeOf(u.write(ops...).Wait(w.ctx())) == protocol.NotFound // so that nothing is saved, or paced
+	}
+	for _, alike := range [][2]int{{1, 2}, {3, 4}} {
+		tooMuch := sort.Search(1<<19, func(padding int) bool { return !fits(alike[0], padding) })
+		if tooMuch == 0 || !fits(alike[1], tooMuch-1) || fits(alike[1], tooMuch) {
+			t.Errorf("the bound is at %d bytes of padding for patient %d, but not for patient %d", tooMuch, alike[0], alike[1])
 		}
 	}
 }

@@ -18,7 +18,7 @@ Without it, that test's timeout is the very history of `TestAMutatorThatHangsOnA
 given up while an unrelated transaction keeps rows locked, and each failure that counts waits for the longest of them. A node reads `pg_locks` 100 times a second while a suspected mutator runs.
 
 **What cannot be seen.** A backend that answers 500 for `NOWAIT` on a row whose holders keep changing leaves no trace in Postgres. It looks exactly like one that crashes beside other writers, and that must be given up. The contract asks for 503 there.
-The same holds for any 500 whose cause would pass, from a backend that still reaches Postgres. That is the known issue D2.
+The same holds for any 500 whose cause would pass, from a backend that still reaches Postgres. That is the known issue [D2](bug-D2-a-500-that-would-have-passed.md).
 
 **The attack on the fix.** Each failure was at first compared with the one before it. Beside workers whose transactions overlap, some transaction was always in both, so a mutator that always crashed was never given up
 (`TestAMutatorThatAlwaysCrashesIsGivenUpBesideLongTransactions`). And one user's clients could fill the line for the two places; a user now has at most four writes in it.

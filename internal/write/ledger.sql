@@ -249,6 +249,10 @@ BEGIN
   END LOOP;
 END $$;
 
+-- magnitude rounds a length down to a power of two. One that is too long for any write stays so.
+CREATE OR REPLACE FUNCTION levada.magnitude(bytes bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN bytes > {{most_written}} THEN bytes ELSE 1::bigint << floor(ln(bytes::float8 + 0.5) / ln(2::float8))::int END;
+
 -- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
 -- enough operations for the small ones to matter.
 CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void

@@ -18,9 +18,11 @@ const (
 	// In Postgres, the rows that it leaves behind may take this much together, as text. That covers padding, defaults,
 	// triggers, and a short update of a long row. It is half of the longest value that can be synced.
 	maxWrittenBytes = 16 << 20
-	// A client can pad a write until it is rejected, and so learn exactly what its rows weigh. A value that a rule may hide
-	// therefore weighs the next multiple of this, also if it is NULL.
-	hiddenLengthStep = 1 << 10
+	// A client can pad a write until it is rejected, and so learn exactly what its rows weigh. Any value that an operation
+	// does not give may be hidden, if only with its row. It therefore weighs the power of two below its length, and at
+	// least leastUngiven, also if it is NULL. So does any value that its column's own rule may hide, from leastGuarded.
+	leastUngiven = 32
+	leastGuarded = 1 << 10
 
 	verdictTooLarge = "too_large"
 )
@@ -148,7 +150,9 @@ func (b *opBuilder) weigh() {
 			continue
 		}
 		if c.Guarded {
-			length = fmt.Sprint("(", length, builtin("/"), hiddenLengthStep, builtin("+"), 1, builtin("*"), hiddenLengthStep, ")")
+			length = fmt.Sprint("levada.magnitude(greatest(", length, ", ", leastGuarded, "))")
+		} else if b.lacks(i) {
+			length = fmt.Sprint("levada.magnitude(greatest(", length, ", ", leastUngiven, "))")
 		}
 		lengths = append(lengths, length)
 	}
