@@ -1,12 +1,20 @@
-# P60. A tab with no `localStorage` rejects writes also after the queue has been sent
+# P60. A tab with no `localStorage` rejected writes also after the queue has been sent
 
-**Open.** No write is lost or repeated: each is rejected at once, with the advice to reload, and that works.
+No write was lost or repeated: each was rejected at once, with the advice to reload, and that worked.
 
 **How it showed.** In [the black-box check](800-runs-of-the-black-box-check.md), at seed 270921, a tab's IndexedDB filled up while writes were queued. It then rejected all 50 of its writes in 40 s as `storage`,
 while other tabs sent that queue and ten later writes. [The client's page](../docs/client.md#when-storage-fails) says that this lasts until the queue has been sent. The check's browser had no `localStorage`, and nor has a worker.
 
-**Cause.** Since [C70](bug-C40-a-page-without-storage-writes-ahead.md), such a tab learns that the queue is gone only from the note in `localStorage`. Without one, `Backlog.leave` assumes a queue for good.
+**Found by.** The black-box check, seed 270921.
 
-**Test.** packages/client/test/p60.known.ts.
+**Cause.** Since [C70](bug-C40-a-page-without-storage-writes-ahead.md), such a tab learned that the queue was gone only from the note in `localStorage`. Without one, `Backlog.leave` assumed a queue for good.
 
-**A fix to try.** A database that is only full can still be read. The tab could read from it whether the last write that it left there has been settled. We have not tried that.
+**Fix.** A database that is only full can still be read. Before such a tab rejects a write, it reads which writes are queued there (`Backlog.refresh`). Its first look fixes the last write that it must wait for,
+so other tabs that go on queuing do not hold it up. Either the database or the note can free the tab, since a failed leader may be able to clear only one of them.
+A database whose count of writes has gone back was cleared. It is not believed, because the leader then sends its queue from memory.
+
+**Test.** "a tab with no localStorage, whose storage is full, writes again once the queue has been sent" in packages/client/test/unread.test.ts.
+
+**Cost.** One read of the queue for each batch of writes that such a tab would reject, and about 0.2 KB of the bundle.
+
+**What is left.** A tab that can read neither its database nor `localStorage` has no way to learn that the queue is gone. It rejects writes until a reload, as the client's page says.

@@ -1,12 +1,16 @@
-# P61. Two tabs that fail together leave a note of a queue that is not there
+# P61. Two tabs that failed together left a note of a queue that was not there
 
-**Open.** No write is lost or repeated: each is rejected at once, with the advice to reload, and that works.
+No write was lost or repeated: each was rejected at once, with the advice to reload, and that worked.
 
 **How it showed.** In [the black-box check](800-runs-of-the-black-box-check.md), at seed 271021, two tabs wrote within 3 ms of each other on a full device with nothing queued. The second had all six of its writes rejected as `storage`, over 8 s.
 
-**Cause,** by reading. `Group.#trade` reads [the note](bug-C40-a-page-without-storage-writes-ahead.md), sets it, and puts back what it read if storing fails. The second tab reads the note that the first has set for a write that will never be stored.
-It takes that for a queue, and puts it back after the first has cleared it. No tab with working storage is left to clear it again.
+**Found by.** The black-box check, seed 271021.
 
-**Test.** packages/client/test/p61.known.ts. Its control, in which one tab fails after the other, passes.
+**Cause.** `Group.#trade` read [the note](bug-C40-a-page-without-storage-writes-ahead.md), set it, and put back what it had read if storing failed. The second tab read the note that the first had set for a write that would never be stored.
+It took that for a queue, and put it back after the first had cleared it. No tab with working storage was left to clear it again.
 
-**A fix to try.** That for [P60](bug-P60-a-tab-without-localstorage-stays-blocked.md) should mend both: ask the database, which is only full, whether anything is queued.
+**Fix.** Only a tab that found the note clear takes it back. That works also if the database cannot be read. If it can, the second tab [asks it](bug-P60-a-tab-without-localstorage-stays-blocked.md), and need not wait for the first.
+
+**Test.** "two tabs that fail at once with no queue go on in memory" in packages/client/test/unread.test.ts.
+
+**Cost.** None beyond that of P60.

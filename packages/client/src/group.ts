@@ -185,6 +185,7 @@ export class Group {
   /** Returns the new writes that are to be stored, and rejects the others. */
   async #admit(fresh: readonly PendingWrite[]): Promise<PendingWrite[]> {
     const { screen } = this;
+    await this.#backlog.refresh();
     const blocked = this.#backlog.blocks();
     const reasons = await Promise.all(
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
@@ -258,7 +259,8 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
-      if (adding.length > 0) this.#noteQueue(queued);
+      // Only the tab that set the note takes it back. Another may have read it as a queue, and must not set it again.
+      if (adding.length > 0 && !queued) this.#noteQueue(false);
       if (!(await this.#fallBack(error))) {
         this.#goAlone(queued);
         if (first) this.#backlog.neverRead(error);
@@ -350,7 +352,7 @@ export class Group {
 
   /** Without the group's id, a new session gives up the stored writes: they are left to the other tabs, or a reload. */
   #goAlone(queued: boolean): void {
-    this.#backlog.leave(queued);
+    this.#backlog.leave(queued, this.#device!, this.#left!.last);
     this.#resign();
     this.#leaveTabs();
     // The writes that were made since the failure are this tab's alone, and it has sent none of them.

@@ -163,6 +163,78 @@ test("what a failed leader has in memory waits for the queue that another tab ha
   expect(await rig.saved("SELECT title FROM issue WHERE id = 103")).toEqual(["later"]);
 });
 
+/** Tabs of one device. While `fails` gives a promise for a transaction, that fails once the promise resolves. */
+function fullDevice(change: Partial<StorageDriver> = {}) {
+  const own = newDevice()();
+  let opened: Promise<StorageDatabase> | undefined;
+  const noRoom = () => Promise.reject(new DOMException("no room", "QuotaExceededError"));
+  return function newTab(fails?: (mode: string) => Promise<void> | false) {
+    async function open(name: string): Promise<StorageDatabase> {
+      const db = await (opened ??= own.open(name, () => {}));
+      return {
+        transaction: (mode, work) => (fails?.(mode) || undefined)?.then(noRoom) ?? db.transaction(mode, work),
+        close() {},
+      };
+    }
+    const client = load({ ...own, sharedByTabs: true, open, ...change });
+    onTestFinished(() => client.close());
+    return client;
+  };
+}
+
+test("a tab with no localStorage, whose storage is full, writes again once the queue has been sent", async () => {
+  fakeLocks();
+  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
+  const leader = newTab();
+  await leader.catchUp();
+  let full = false;
+  const other = newTab((mode) => full && mode !== "read" && Promise.resolve());
+  await other.loaded;
+  leader.setOffline(true);
+  const earlier = leader.update("issue", { id: 106, title: "earlier" });
+  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  full = true;
+  const ahead = other.update("issue", { id: 106, title: "ahead" });
+  await ahead.queued;
+  other.setOffline(false);
+  expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+  leader.setOffline(false);
+  expect(await earlier.outcome).toEqual({ status: "saved" });
+  leader.setOffline(true);
+  await leader.update("issue", { id: 107, title: "queued since the other tab has left" }).queued;
+  expect(await other.update("issue", { id: 106, title: "later" }).outcome).toEqual({ status: "saved" });
+});
+
+test.each([true, false])(
+  "two tabs that fail at once with no queue go on in memory (readable: %s)",
+  async (readable) => {
+    fakeLocks();
+    const newTab = fullDevice();
+    const failures: (() => void)[] = [];
+    let full = false;
+    const fails = (mode: string) =>
+      full && mode === "durable write"
+        ? new Promise<void>((go) => failures.push(go))
+        : !readable && !full && failures.length > 0 && Promise.resolve();
+    const leader = newTab(fails);
+    await leader.catchUp();
+    const other = newTab(fails);
+    await other.catchUp();
+    await expect.poll(() => leader.status.current.pendingWrites).toBe(0);
+
+    full = true;
+    const first = leader.update("issue", { id: 101, title: "first" });
+    await expect.poll(() => failures.length).toBe(1);
+    const second = other.update("issue", { id: 102, title: "second" });
+    await expect.poll(() => failures.length).toBe(2);
+    full = false;
+    failures[0]!();
+    expect(await first.outcome).toEqual({ status: "saved" });
+    failures[1]!();
+    expect(await second.outcome).toEqual({ status: "saved" });
+  },
+);
+
 test("a client whose disk is too full for a first database writes from memory", async () => {
   const db = new DatabaseSync(":memory:");
   db.exec("PRAGMA max_page_count = 1");

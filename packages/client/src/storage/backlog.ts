@@ -1,6 +1,6 @@
 /** What a tab knows of the writes that are queued on the device, once it cannot read them. Its own must not overtake those. */
 import type { Problem } from "../api.ts";
-import { isFull } from "./device.ts";
+import { isFull, type DeviceStorage } from "./device.ts";
 import type { StorageDriver } from "./driver.ts";
 
 const POLL_MS = 500;
@@ -16,6 +16,8 @@ export class Backlog {
   blocks = (): boolean => false;
   readonly #name: string;
   readonly #note: StorageDriver["queueNote"];
+  /** Reads from the database which of the writes that this tab left there are still queued. */
+  #stillQueued: (() => Promise<readonly number[] | undefined>) | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(name: string, driver: StorageDriver | undefined) {
@@ -36,16 +38,30 @@ export class Backlog {
     this.blocks = () => this.noted(error) ?? !isFull(error);
   }
 
-  /** The tab's storage has failed since, and it leaves what was queued then to the other tabs, or a reload. */
-  leave(queued: boolean): void {
+  /**
+   * The tab's storage has failed since, and it leaves what was queued then to the other tabs, or a reload. `seen` is the
+   * last write that it has read from the device. Other tabs may have stored more, which the first look finds.
+   */
+  leave(queued: boolean, device: DeviceStorage, seen: number): void {
+    let last: number | undefined;
     this.blocks = () => (queued &&= this.noted() ?? true);
+    this.#stillQueued = async () => {
+      const numbers = await device.queued(seen, last);
+      last ??= numbers?.at(-1);
+      return numbers;
+    };
+  }
+
+  /** Brings `blocks` up to date. A database that is only full can still be read, and knows better than the note. */
+  async refresh(): Promise<void> {
+    if (this.blocks() && (await this.#stillQueued?.())?.length === 0) this.blocks = () => false;
   }
 
   /** As `blocks`, for writes that were accepted earlier. Nobody tells this tab of a change, so `look` is soon called. */
   holds(look: () => void): boolean {
     clearTimeout(this.#timer);
     if (!this.blocks()) return false;
-    this.#timer = setTimeout(look, POLL_MS);
+    this.#timer = setTimeout(() => this.refresh().then(look), POLL_MS);
     return true;
   }
 }

@@ -73,6 +73,20 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction(mode, (tx) => readAndWrite(request, tx));
   }
 
+  /**
+   * The numbers of the writes that are queued, up to a number. Gives `undefined` if they cannot be read, or if the
+   * database has been cleared since it had the write `seen`: a leader may then still send them from memory.
+   */
+  async queued(seen: number, upTo = END): Promise<number[] | undefined> {
+    async function read(tx: StorageTransaction) {
+      const [state, last] = await Promise.all([tx.get("meta", "state"), tx.get("meta", "last")]);
+      if ((Number(last) || 0) < seen) return undefined;
+      const records = await tx.range("writes", isState(state) ? state.settled : 0, upTo);
+      return records.flatMap(([number, body]) => (typeof body === "string" ? number : []));
+    }
+    return this.#db.transaction("read", read).catch(() => undefined);
+  }
+
   /** Removes the contents of failed writes that have been reported. If that fails, the next load reports them again. */
   async markTold(outcomes: readonly (readonly [number, Settlement])[]): Promise<void> {
     const mark = (tx: StorageTransaction) => outcomes.forEach((outcome) => tx.put("writes", outcome[0], outcome));
