@@ -40,13 +40,37 @@ func TestAnOriginIsSettledOnceUnderAnyID(t *testing.T) {
 	settle(first("1", "still denied", "run.2"), pending{write: ops(1, denied)})
 	f.want("SELECT count(*) FROM event", "1")
 	f.want(restored, "9")
+}
 
-	for i := range 3 {
-		next := first("3", "c", fmt.Sprintf("run%d.1", i))
-		next.id, next.settled, next.mostRows = uint64(i+1), uint64(i), 2
-		settle(next, pending{write: event(next.id)})
+// Here Postgres remembers 16 of a user's runs, in place of 16,384.
+func TestABackupWhoseRunWasForgottenRepeatsNoWrite(t *testing.T) {
+	f := newFixture(t)
+	w := f.node(Config{})
+	clients := 0
+	send := func(user, origin, want string) {
+		t.Helper()
+		clients++
+		issued := time.Now().Add(time.Duration(clients) * time.Minute) // after the ledger forgot the earlier clients
+		from := ticket{client: fmt.Sprint(clients), issued: issued, id: 1, owner: ownerOf(user), mostRows: 1, origin: origin}
+		if refusal := w.settle(f.Context(), from, pending{write: event(1), claims: personOne, schema: ruled}); refusal != nil {
+			t.Fatal(refusal)
+		}
+		f.want("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger WHERE client = '"+from.client+"'", want)
 	}
-	f.want("SELECT string_agg(run, ' ' ORDER BY run) FROM levada.origin WHERE run <> 'run'", "run0 run2")
+	send("1", "zfastclock.1", "saved")
+	for i := range 20 {
+		send("1", fmt.Sprintf("run%02d.1", i), "saved")
+	}
+	f.want("SELECT count(*) || ' from ' || min(run) FROM levada.origin", "16 from run05")
+
+	for _, origin := range []string{"run00.1", "run04.1", "run05.1", "zfastclock.1"} {
+		send("1", origin, "restored")
+	}
+	f.want("SELECT count(*) FROM event", "21")
+
+	send("1", "run05.2", "saved")
+	send("1", "run04offline.1", "saved")
+	send("2", "run00.1", "saved")
 }
 
 func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {
