@@ -14,7 +14,7 @@ That also holds for a mutator, for a write that was rejected, and for two copies
 
 **Cost.** About 150 bytes of the bundle. A field in the protocol and in both clients' stored writes, of about 25 bytes. One further call of a function for each write in Postgres. A write that waited on the device, as while offline or in a tab that does not lead, also
 updates a row of about 130 bytes, one for each run of the app. Those rows do not expire. A user keeps 1,024: those of a client id's first writes, and then the latest. A backup can repeat a write only once both its run's row and its
-id's row in the ledger are gone, which no bounded ledger can prevent: it then looks just like a device that stayed offline. That is the known issue D3.
+id's row in the ledger are gone, which no bounded ledger can prevent: it then looks just like a device that stayed offline. That was D3, which [has since been fixed](bug-D3-a-very-old-backup-repeated-its-writes.md) by refusing both.
 
 **Found later.** The Go client measured a restored write together with its origin, and so gave up one that was within 40 bytes of the limit. See `TestTheLargestWriteSurvivesARestore`.
 

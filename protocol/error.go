@@ -53,7 +53,7 @@ const (
 	Constraint Code = "constraint"
 	Mutator    Code = "mutator"
 	GaveUp     Code = "gave_up" // it failed or timed out again and again, while whatever ran it was up
-	// Restored is for a write whose Origin was settled before, under another client id. Its outcome there is not known.
+	// Restored is for a write whose Origin was, or may have been, settled under another client id, with whatever outcome.
 	Restored Code = "restored"
 )
 

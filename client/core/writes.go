@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
@@ -115,14 +117,21 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
-	if c.config.Stored { // the salt is drawn anew for each run
-		w.Origin = fmt.Sprintf("%x.%d", uint64(c.salt), w.Ref)
+	if c.config.Stored {
+		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
 	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
 	c.show(&c.writes.pending[len(c.writes.pending)-1])
 	return w.Ref, nil
+}
+
+// runName is eight digits of the time and eight at random, in base 36. The ledger forgets the least names first.
+func runName(now time.Time, random uint64) string {
+	const eightDigits = 36 * 36 * 36 * 36 * 36 * 36 * 36 * 36
+	return fmt.Sprintf("%08s%08s",
+		strconv.FormatUint(uint64(now.UnixMilli())%eightDigits, 36), strconv.FormatUint(random%eightDigits, 36))
 }
 
 func (c *Core) show(w *pendingWrite) {

@@ -65,6 +65,7 @@ func Install(ctx context.Context, url string) error {
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
+		"{{runs_per_client}}", strconv.Itoa(runsPerClient),
 		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
 		"{{history}}", upstream.HistorySQL,
@@ -121,7 +122,8 @@ const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 THEN '` + 
 var (
 	wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
 
-	errRestored = protocol.Errorf(protocol.Restored, "it comes from a backup of the device, and was settled before")
+	errRestored = protocol.Errorf(protocol.Restored,
+		"it was settled before the device was restored from a backup, or has waited for so long that it may have been")
 )
 
 // String is the form that levada.claim reads.

@@ -103,11 +103,25 @@ END $$;
 
 -- A write that has waited on a device can come again under another client id, if the device's storage is restored.
 -- So it has an origin, "RUN.NUMBER": the run of the app that made it, and its place among that run's writes. This has the
--- last that was settled of each run. A device's clock cannot be trusted, so rows go only by number, and never by age.
--- Those of a client id's first writes go last, since nothing else says that a backup from before that id is out of date.
-CREATE TABLE IF NOT EXISTS levada.origin (
-  owner text, run text, last bigint NOT NULL, first boolean NOT NULL, began timestamptz NOT NULL DEFAULT now(),
-  PRIMARY KEY (owner, run));
+-- last that was settled of each run.
+CREATE TABLE IF NOT EXISTS levada.origin (owner text, run text COLLATE "C", last bigint NOT NULL, PRIMARY KEY (owner, run));
+
+-- The greatest name among the runs of a user whose rows were deleted. A run up to it that has no row may have had one, so
+-- all its writes count as settled. Names begin with the device's time, which only decides whose rows go first.
+CREATE TABLE IF NOT EXISTS levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);
+
+-- evict_runs leaves a user with at most so many runs: the new one, and those with the greatest names. It is like evict.
+CREATE OR REPLACE FUNCTION levada.evict_runs(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  WITH gone AS (
+    DELETE FROM levada.origin WHERE (owner, run) IN (
+      SELECT owner, run FROM levada.origin WHERE owner = whose AND run <> spared AND run <= (
+        SELECT run FROM levada.origin WHERE owner = whose AND run <> spared ORDER BY run DESC OFFSET most - 1 LIMIT 1)
+      FOR UPDATE SKIP LOCKED)
+    RETURNING run)
+  INSERT INTO levada.origin_horizon AS h SELECT whose, max(run) FROM gone HAVING count(*) > 0
+  ON CONFLICT (owner) DO UPDATE SET run = greatest(h.run, excluded.run);
+END $$;
 
 -- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
 CREATE OR REPLACE FUNCTION levada.advance_from(
@@ -122,7 +136,10 @@ BEGIN
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
-    SELECT last INTO reached FROM levada.origin WHERE owner = whose AND run = maker;
+    -- One statement, so that whoever misses a deleted row sees the horizon that came with its deletion.
+    SELECT coalesce(
+      (SELECT last FROM levada.origin WHERE owner = whose AND run = maker),
+      (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker)) INTO reached;
   END IF;
   IF number <= reached AND rejection IS NULL THEN
     RETURN 'restored';
@@ -131,14 +148,10 @@ BEGIN
   END IF;
   verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
-    INSERT INTO levada.origin (owner, run, last, first) VALUES (whose, maker, number, settled = 0)
+    INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
     ON CONFLICT (owner, run) DO UPDATE SET last = number;
-    IF reached IS NULL THEN
-      DELETE FROM levada.origin WHERE (owner, run) IN (
-        SELECT owner, run FROM levada.origin WHERE (owner, run) IN (
-          SELECT owner, run FROM levada.origin WHERE owner = whose AND run <> maker
-          ORDER BY first DESC, began DESC OFFSET greatest(most_rows - 1, 0))
-        FOR UPDATE SKIP LOCKED);
+    IF reached IS NULL AND most_rows > 0 THEN
+      PERFORM levada.evict_runs(whose, most_rows * {{runs_per_client}}, maker);
     END IF;
   END IF;
   RETURN verdict;
@@ -563,4 +576,4 @@ BEGIN
   PERFORM levada.keep_result(parts[7], parts[1]::bigint, result);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.evict_runs, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
