@@ -27,7 +27,7 @@ and where there is neither a note nor room for one, the page assumes a queue. An
 See "know of a queue though localStorage was filled" in tabs.test.ts, and "whose file is malformed" in unread.test.ts. The cost is one key in `localStorage` until the user logs out, and with C82 0.1 KB of the bundle.
 A tab that C70 holds up is never stuck past a reload or a logout, and its error says so.
 
-**What is open.** In each case a page sees the same in two histories.
+**What was left open.** In each case a page saw the same in two histories. [C80 has since been narrowed](bug-C80-a-cleared-note-was-taken-for-no-queue.md), and [C81 looked at again](bug-C81-a-file-that-is-not-a-database.md).
 
 - **C80.** IndexedDB does not open, and `localStorage` has room but no note. That is so on a device where IndexedDB has never worked, which must be able to write, and on one with a queue whose note the app has cleared.
 - **C81.** SQLite says that the file "is not a database". That is so if its header is destroyed, and if an encrypted file has not been given its key, in which case the next start sends its queue. So the client rejects writes, and its error says to delete a damaged file.

@@ -15,7 +15,7 @@ since a page can write before it has read its storage. The Go client has had suc
 
 **What lost.** An id could carry its own check, and need no storage. But 16 digits have no room for a check, a random start and a block together: about one in a million of an app's own
 numbers would be rejected. So to a page with no storage an earlier page's id is an ordinary number, as it is to another device. Nothing there differs from a number that the app chose.
-That is open as C71, and packages/client/test/c71.known.ts shows it.
+That is open as C71, [since narrowed](bug-C71-a-temporary-id-without-storage.md), and packages/client/test/c71.known.ts shows it.
 
 **What an attack tried.** 40,000 Snowflake ids, random numbers of 16 digits and times in microseconds, after 1,100 inserts: none was taken for a temporary id.
 

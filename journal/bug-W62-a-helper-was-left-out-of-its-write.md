@@ -23,3 +23,7 @@ That was worse than the bug, and was replaced by the wait above.
 A mutator may also hand a plain callback to an emitter, or to a timer that is far off. One such callback will use `tx`, and another will only log or abort a request. Until it runs, the two mutators have made the same
 calls, and it may never run. To wait for it or to reject would refuse every mutator that adds a listener or sets a timeout. Outside Node the same holds for all helpers, since nothing shows their promises. The late use of `tx` throws.
 packages/server/test/w62.known.ts shows this.
+
+**A second look** tried the garbage collector as the judge: reject the write if anything still holds `tx` once the mutator has returned. In a small experiment on Node, with a weak reference and a forced collection, that told a late
+use of `tx` from a bare forgotten request. But it also found `tx` held by the forgotten request as soon as the mutator had any other closure over `tx`, such as `items.map((item) => tx.insert(…))`, since the closures of a scope share their variables.
+So it would reject good writes, at the price of a full collection, and only on Node.

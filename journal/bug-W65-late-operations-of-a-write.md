@@ -18,3 +18,6 @@ the same calls and the same result from both, since JavaScript does not tell who
 packages/client/test/w65.known.ts shows this, and is expected to fail.
 
 **What an attack tried.** 100 writes, a third of them by `client.write`, with the client closed at once: all were stored, and saved in order.
+
+**A second look** found no refusal that spares ordinary use. The function's source could be searched for `async` or `then`, but a helper or a compiler hides those, and a function that only starts a request for statistics would be refused.
+The garbage collector could tell whether anything still holds `rows`, but a page cannot run it, and [it also keeps what no callback uses](bug-W62-a-helper-was-left-out-of-its-write.md). The late operation itself is refused clearly: it throws.

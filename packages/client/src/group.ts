@@ -4,7 +4,7 @@
  * reported that the death of any tab could contradict.
  */
 import type { Problem } from "./api.ts";
-import { givenSpans, noSpans, noteSpans } from "./ids.ts";
+import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "./ids.ts";
 import { differ, throwLater } from "./live.ts";
 import { reversed } from "./names.ts";
 import { isServer } from "./platform.ts";
@@ -235,6 +235,7 @@ export class Group {
     if (first) adding = [];
     else if (adding.length > 0) adding = await this.#admit(adding);
     const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
+    if (first || given) shareSpansWithTab();
     const queued = this.#backlog.noted() ?? this.#last > screen.state.settled;
     // The note must never be behind the device.
     if (adding.length > 0) this.#noteQueue(true);

@@ -19,6 +19,7 @@ const GIVEN_KEPT = 50_000;
 /** Older ones are known by their spans: about one for each run of the app, and each table that it inserts into. */
 const SPANS_KEPT = 2000;
 const SPAN_GAP = 1000 * BLOCK;
+const TAB_KEY = "levada ids";
 
 /** The real ids of one write, in decimal, by the temporary ones. */
 export type RealIds = Readonly<Record<string, string>>;
@@ -69,6 +70,21 @@ const storedSpans = new Map<string, readonly Span[]>();
 /** Those of this page. The list is replaced, and never changed. */
 export const givenSpans = (): readonly Span[] => spans;
 export const noteSpans = (name: string, stored: readonly Span[]): void => void storedSpans.set(name, stored);
+
+/**
+ * Keeps this page's spans for the later pages of its tab, and learns those of the earlier ones. A page without storage
+ * has no other way to know an id that the app has kept, as in its URL.
+ */
+export function shareSpansWithTab(): void {
+  try {
+    const earlier: Span[] = JSON.parse(sessionStorage.getItem(TAB_KEY) ?? "[]").filter((s?: Span) => s?.length === 2);
+    const all = spans.reduce(withSpan, earlier);
+    noteSpans(TAB_KEY, all);
+    if (all !== earlier) sessionStorage.setItem(TAB_KEY, JSON.stringify(all));
+  } catch {
+    // It is missing, full or forbidden.
+  }
+}
 
 /** Whether this device has given out an id, or this page any id of a block. */
 export const wasGiven = (id: number): boolean =>

@@ -4,13 +4,13 @@ import { chromium } from "./platforms.ts";
 
 const { load, applied, withQueuedWrites } = setUpDevice(chromium);
 
-test("a page that has neither its storage nor the note does not write ahead of the queue", async () => {
+test("a page that has neither IndexedDB nor the note does not write ahead of the queue", async () => {
   const page = await withQueuedWrites();
   await page.evaluate(async () => {
     await tab.client.close();
     localStorage.clear();
   });
-  await load(page, { broken: true });
+  await load(page, { without: "indexedDB" });
   await page.evaluate(() => tab.comment(3, 100, "ahead"));
   await expect.poll(() => outcomes(page)).toHaveLength(1);
   await drained(await load(page));

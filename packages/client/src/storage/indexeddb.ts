@@ -12,11 +12,11 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
-function tryLocalStorage(change: () => void): void {
+function tryLocalStorage<T>(use: () => T): T | undefined {
   try {
-    change();
+    return use();
   } catch {
-    // It is missing, full or forbidden.
+    return undefined; // it is missing, full or forbidden
   }
 }
 
@@ -24,34 +24,38 @@ function tryLocalStorage(change: () => void): void {
 const queueNote: NonNullable<StorageDriver["queueNote"]> = {
   set: (name, queued) => tryLocalStorage(() => localStorage.setItem(name, queued ? "1" : "0")),
   get(name, error) {
-    try {
-      const note = localStorage.getItem(name);
-      if (note) return note !== "0";
-      // That there is none says nothing if there is no room for one.
-      localStorage.setItem(`${name}?`, "0");
-      localStorage.removeItem(`${name}?`);
-      return false;
-    } catch {
-      // As in a worker. Nothing can have been queued if IndexedDB is missing or forbidden too.
-      return error ? !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error).name) : undefined;
-    }
+    const note = tryLocalStorage(() => localStorage.getItem(name));
+    if (note) return note !== "0";
+    // The app may have cleared the note, so a queue is assumed, unless IndexedDB is missing or forbidden.
+    return error ? !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error).name) : undefined;
   },
 };
+
+async function connect(name: string): Promise<IDBDatabase> {
+  try {
+    const request = indexedDB.open(name, FORMAT);
+    request.onupgradeneeded = () => STORES.forEach((store) => request.result.createObjectStore(store));
+    return await result(request);
+  } catch (error) {
+    // A database that could not be made, as on a full disk, has no queue.
+    const all = await globalThis.indexedDB?.databases?.().catch(() => {});
+    if (all?.every((db) => db.name !== name) && !queueNote.get(name, undefined)) queueNote.set(name, false);
+    throw error;
+  }
+}
 
 export const indexedDBStorage: StorageDriver = {
   sharedByTabs: true,
   queueNote,
 
   async open(name, wiped) {
-    const request = indexedDB.open(name, FORMAT);
-    request.onupgradeneeded = () => STORES.forEach((store) => request.result.createObjectStore(store));
     let late = false;
     const db = await new Promise<IDBDatabase>((resolve, reject) => {
       const timer = setTimeout(() => {
         late = true;
         reject(new Error("IndexedDB does not answer"));
       }, OPEN_PATIENCE_MS);
-      result(request)
+      connect(name)
         .then((opened) => (late ? opened.close() : resolve(opened)), reject)
         .finally(() => clearTimeout(timer));
     });
