@@ -15,6 +15,6 @@ A database whose count of writes has gone back was cleared. It is not believed, 
 
 **Test.** "a tab with no localStorage, whose storage is full, writes again once the queue has been sent" in packages/client/test/unread.test.ts.
 
-**Cost.** One read of the queue for each batch of writes that such a tab would reject, and about 0.2 KB of the bundle.
+**Cost.** One read of the queue for each batch of writes that such a tab would reject. With C80 and C71, the bundle has grown to 46.2 KB.
 
 **What is left.** A tab that can read neither its database nor `localStorage` has no way to learn that the queue is gone. It rejects writes until a reload, as the client's page says.
