@@ -12,9 +12,9 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
-function tryLocalStorage<T>(use: () => T): T | undefined {
+function tryLocalStorage<T>(action: () => T): T | undefined {
   try {
-    return use();
+    return action();
   } catch {
     return undefined; // it is missing, full or forbidden
   }
