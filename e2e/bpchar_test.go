@@ -22,7 +22,7 @@ func TestSavingABpcharBackKeepsItsTrailingSpaces(t *testing.T) {
 	if codes := w.value("SELECT codes FROM t"); codes != `{"c "}` {
 		t.Errorf("the array is %s", codes)
 	}
-	for _, code := range []string{"ab ", "new  "} {
+	for _, code := range []string{"ab ", "ab", "new  "} {
 		u.save(client.Update("t", client.Values{"id": 1, "code": code}))
 		if stored := w.value("SELECT concat(code) FROM t"); stored != code {
 			t.Errorf("%q was saved as %q", code, stored)

@@ -222,7 +222,7 @@ test("a bpchar without a length is saved with the trailing spaces that it is giv
 });
 
 test.for(["client", "proxy", "backend"])("a copy by way of the %s has the values of its row", async (where) => {
-  const { rig, q, client, stored, all } = await start();
+  const { rig, q, client, stored } = await start();
   await rig.sql(`UPDATE doc SET meta = '19.90', raw = '"\\u00e9" ', bounded = '[-3:-3][2:3]={{1,2}}',
     grid = '[0:1]={"null",NULL}' WHERE id = 3;
     UPDATE doc SET grid = '{{1.0},{2}}' WHERE id = 4`);
@@ -233,9 +233,7 @@ test.for(["client", "proxy", "backend"])("a copy by way of the %s has the values
       where === "backend" ? client.mutate.copy({ id: row.id }) : copy(where === "proxy" ? reactive(row) : row),
     );
   }
-  const rows = await stored(
-    all.replace("format('%s|', padded)", "padded::text").replace("paddings", "paddings::text[]"),
-  );
+  const rows = await stored();
   expect(rows.slice(5)).toEqual(rows.slice(0, 5));
 });
 
