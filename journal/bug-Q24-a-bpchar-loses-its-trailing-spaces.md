@@ -10,3 +10,5 @@
 
 **Cost.** The value is still read as `column::text` gives it, like `char(n)`. So one write cannot change `'ab  '` to `'ab'`, which Postgres holds equal.
 A cell that kept the spaces would make this one more type whose equal values are spelled differently, and would refuse groups on it and joins with `char(n)`.
+
+**Later.** Cells do now keep the spaces, at that cost, because [a copy of a row lacked them](bug-Q50-a-copy-of-a-row-is-respelled.md).

@@ -20,6 +20,9 @@ func lowerASCII(b byte) byte {
 
 // compare orders two texts by their bytes in lower case. It allocates nothing if they differ before any non-ASCII byte.
 func (f Fold) compare(a, b Cell) int {
+	if f == FoldSpaces {
+		return bytes.Compare(f.Apply(a), f.Apply(b))
+	}
 	for i := range min(len(a), len(b)) {
 		if a[i]|b[i] >= utf8.RuneSelf {
 			return bytes.Compare(f.Apply(a), f.Apply(b)) // from the start, since a sigma depends on what precedes it
@@ -64,6 +67,9 @@ func (t *Type) ForLike(c Cell) Cell {
 
 // IgnoringCase returns how ilike lowercases the text and the pattern.
 func (t *Type) IgnoringCase() Fold { return cmp.Or(t.Fold, t.Lower, FoldSimple) }
+
+// Padded reports whether the type is a char(n), whose cells leave out the spaces that Postgres pads it with.
+func (t *Type) Padded() bool { return t.Name == "bpchar" && t.Fold != FoldSpaces }
 
 // PlainText reports whether the type is text that a pattern matches byte for byte.
 func (t *Type) PlainText() bool { return t.Kind == Text && t.Fold == "" && t.Name != "bpchar" }
@@ -123,7 +129,7 @@ func (t *Type) CheckLike() error {
 	case t.Kind != Text:
 		return fmt.Errorf("is of type %s, and a pattern needs a text column", t.Name)
 	case t.Name == "bpchar" && t.Width == 0:
-		return fmt.Errorf("is a %s with no length, whose trailing spaces a pattern would see but are not synced", t.Name)
+		return fmt.Errorf("is a %s with no length, which cannot be tested by a pattern: make it text", t.Name)
 	case t.Fold != "": // every pattern of citext ignores case
 		return cmp.Or(t.CheckEquality(), t.CheckIgnoringCase())
 	}
@@ -156,6 +162,9 @@ func (t *Type) CheckJoin(other *Type) error {
 	case pair("bpchar", "varchar"):
 		return fmt.Errorf("(%s) cannot be joined to a column of type %s, since Postgres would ignore the trailing "+
 			"spaces of the varchar: give both columns one type", t.Name, other.Name)
+	case (t.Fold == FoldSpaces) != (other.Fold == FoldSpaces):
+		return fmt.Errorf("(%s) cannot be joined to a column of type %s, since only one of them is a bpchar with no "+
+			"length: give both columns one type", t.Name, other.Name)
 	case t.Fold != other.Fold:
 		return fmt.Errorf("(%s) cannot be joined to a column of type %s, since only one of them ignores case: "+
 			"give both columns one type", t.Name, other.Name)

@@ -27,6 +27,13 @@ const (
 	FoldOther  Fold = "other"  // a way that Levada does not have, such as Turkish; only for Type.Lower
 )
 
+// FoldSpaces lowercases nothing, and leaves out trailing spaces. A bpchar without a length stores those, and is
+// compared without them. It is only for Type.Fold.
+const FoldSpaces Fold = "spaces"
+
+// Lowercases reports whether the Fold changes the case of letters.
+func (f Fold) Lowercases() bool { return f != "" && f != FoldSpaces }
+
 // AsOf returns the Fold as an earlier version of Unicode, such as "9.0.0", has it.
 func (f Fold) AsOf(version string) Fold {
 	known, kept := rangetable.Assigned(version), []rune{' '}
@@ -66,13 +73,16 @@ func small(pairs string, r rune) rune {
 	return r
 }
 
-// Apply returns text in lower case. It returns the same slice if there is plainly nothing to change.
+// Apply returns text as it is compared. It returns the same slice if there is plainly nothing to change.
 func (f Fold) Apply(text Cell) Cell { return f.apply(text, true) }
 
 // ForILike is Apply for text that is no key. Where the database could take a sigma for either small one, it goes by our Unicode.
 func (f Fold) ForILike(text Cell) Cell { return f.apply(text, false) }
 
 func (f Fold) apply(text Cell, isKey bool) Cell {
+	if f == FoldSpaces {
+		return text[:len(bytes.TrimRight(text, " "))] // an empty text is not NULL
+	}
 	changeable := func(b byte) bool { return lowerASCII(b) != b || b >= utf8.RuneSelf && f != FoldASCII }
 	if f == "" || !slices.ContainsFunc(text, changeable) {
 		return text

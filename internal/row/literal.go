@@ -82,7 +82,7 @@ func (t *Type) parseString(s string) (Cell, error) {
 		v, err := t.parseTime(s)
 		return AppendInt(nil, v), err
 	case Text, Other:
-		if t.Name == "bpchar" {
+		if t.Padded() {
 			s = strings.TrimRight(s, " ")
 		}
 		if !strings.Contains(s, "\x00") && (t.Name != "name" || len(s) <= maxNameBytes) {

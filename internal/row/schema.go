@@ -67,6 +67,7 @@ type Type struct {
 	// Lower is how ilike lowercases text, or the strings in a jsonb value. It is empty for FoldSimple.
 	Lower Fold `json:"lower,omitempty"`
 	// Fold is set for citext, whose values are compared and ordered as if they were lowercased in this way.
+	// For a bpchar without a length it is FoldSpaces.
 	Fold Fold `json:"fold,omitempty"`
 	// Width is the n of char(n). Its cells lack the padding, which only a pattern can see.
 	Width int `json:"width,omitempty"`

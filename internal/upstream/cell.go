@@ -99,7 +99,7 @@ func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
 			return dst, fmt.Errorf("%w: %q of %s", errNewLabel, value, t.Name)
 		}
 	case row.Text:
-		if t.Name == "bpchar" {
+		if t.Padded() {
 			value = value[:len(bytes.TrimRight(value, " "))]
 		}
 	}

@@ -171,7 +171,7 @@ func (m *migration) altered(was, now cellShape) bool {
 func sameCells(was, now typeShape) bool {
 	a, b := was.resolve(), now.resolve()
 	if a.Kind == row.Array && b.Kind == row.Array && a.Elem.Kind != row.Other {
-		return sameCells(*was.Elem, *now.Elem)
+		return a.Elem.Fold == b.Elem.Fold && sameCells(*was.Elem, *now.Elem)
 	}
 	if a.Kind == row.Other || a.Kind == row.Array { // its text can change with any part of it
 		was.Modifier, now.Modifier, was.OwnOrder = 0, 0, now.OwnOrder

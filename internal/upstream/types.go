@@ -80,7 +80,9 @@ func (t typeShape) resolve() row.Type {
 		}
 		array := row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}
 		if elem.Name == "bpchar" {
-			array.ElemWidth = max(t.Modifier-lengthWord, elem.Width)
+			if array.ElemWidth = max(t.Modifier-lengthWord, elem.Width); array.ElemWidth > 0 {
+				elem.Fold = ""
+			}
 		}
 		return array
 	case !t.Base:
@@ -97,7 +99,9 @@ func (t typeShape) resolve() row.Type {
 	}
 	switch t.Name {
 	case "bpchar":
-		resolved.Width = max(t.Modifier-lengthWord, 0)
+		if resolved.Width = max(t.Modifier-lengthWord, 0); resolved.Width == 0 {
+			resolved.Fold = row.FoldSpaces
+		}
 	case "citext":
 		if resolved.Fold = foldThatGives(t.Lowered); resolved.Fold == "" {
 			resolved.Collation = "default"

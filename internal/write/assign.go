@@ -10,7 +10,7 @@ import (
 var isJSONNull = "::text" + builtin("~") + "'^[[:space:]]*null'"
 
 // assigned is what an update stores in a given column. A stored value can have more to it than a plain literal says: an
-// array's bounds, the dimensions and the nulls of an array of JSON, or the trailing spaces of a bpchar without a length.
+// array's bounds, or the dimensions and the nulls of an array of JSON.
 // Such a value stays if it reads as the given one, so that saving a row back does not change it.
 // If the operation has the column under "keep", so does a JSON null, and JSON that is only spelled differently.
 // packages/server/src/change.ts has the like for mutators.
@@ -18,8 +18,6 @@ func (b *opBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	var same string
 	switch t := b.table.Type(column); {
-	case t.Name == "bpchar" && t.Width == 0:
-		same = toJSONB(stored+"::text") + eq + toJSONB(given) // only the cast drops spaces
 	case t.Kind == row.JSON && slices.Contains(b.keep, b.table.Columns[column].Name):
 		same = given + " IS NULL AND " + stored + isJSONNull
 		if t.Name == "jsonb" {
@@ -29,7 +27,7 @@ func (b *opBuilder) assigned(column int) string {
 		return given
 	case t.Elem.Kind != row.JSON:
 		same = stored + "::text" + eq + "pg_catalog.format('%s=%s', pg_catalog.array_dims(" + stored + "), " + given + ")" // as in [0:1]={1,2}
-		if t.Elem.Name == "bpchar" {
+		if t.Elem.Padded() {
 			same += " OR " + toJSONB(stored+"::text[]") + eq + toJSONB(given)
 		}
 	case !slices.Contains(b.listed, column):
@@ -72,16 +70,4 @@ func (b *opBuilder) refuseUnsure() {
 			"which the given list does not show: read the row on this device, and change the array that you have read",
 			b.table.Columns[unsure.column].Name)))
 	}
-}
-
-// writtenAs returns the type that a given value is parsed as. A bpchar without a length stores the trailing spaces that
-// its cells leave out.
-func writtenAs(t *row.Type) *row.Type {
-	text := &row.Type{Kind: row.Text, Name: "text"}
-	if t.Name == "bpchar" && t.Width == 0 {
-		return text
-	} else if t.Kind == row.Array && t.Elem.Name == "bpchar" && t.ElemWidth == 0 {
-		return &row.Type{Kind: row.Array, Name: t.Name, Elem: text}
-	}
-	return t
 }

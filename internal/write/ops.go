@@ -144,7 +144,7 @@ func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 			continue
 		}
 		raw = column.Type.Written(raw)
-		cell, err := writtenAs(&column.Type).ParseJSON(raw)
+		cell, err := column.Type.ParseJSON(raw)
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}

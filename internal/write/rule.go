@@ -75,7 +75,7 @@ func (s subject) column(column int) string {
 // exact is a column as Levada tests it for equality: text by its bytes, whatever its collation, and citext by those of its lower case.
 func (s subject) exact(column int) string {
 	switch t := s.table.Type(column); {
-	case t.Fold != "":
+	case t.Fold.Lowercases():
 		return "(pg_catalog.lower(" + s.column(column) + `::text COLLATE "default") COLLATE "C")`
 	case t.Kind == row.Text:
 		return "(" + s.column(column) + `::text COLLATE "C")`

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ type valueType struct {
 	SQL  string // for a cast; it has no length or precision, so it never rounds
 	Elem *valueType
 
+	Padded    bool   // it is a char(n), and not a bpchar without a length
 	Collated  bool   // its column's collation is not by bytes
 	Collation string // its column's, as SQL names it
 }
@@ -125,6 +127,9 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
 		added.Type = types.resolve(oid)
+		if c.Declared == "bpchar" || c.Declared == "bpchar[]" {
+			cmp.Or(added.Type.Elem, added.Type).Padded = false
+		}
 		added.Type.Collated, added.Type.Collation = collated, collation
 		t.Columns = append(t.Columns, &added)
 		return nil
@@ -162,7 +167,7 @@ var kinds = map[string]string{
 
 func (types pgTypes) resolve(oid uint32) *valueType {
 	t := types[oid]
-	resolved := &valueType{Kind: kinds[t.name], Name: t.name, SQL: t.sql}
+	resolved := &valueType{Kind: kinds[t.name], Name: t.name, SQL: t.sql, Padded: t.name == "bpchar"}
 	switch {
 	case t.base != 0:
 		return types.resolve(t.base)

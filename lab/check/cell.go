@@ -96,7 +96,7 @@ func (t *valueType) text(c cell) (string, error) {
 	case "array":
 		return t.arrayText(c)
 	}
-	if !utf8.Valid(c) || t.Name == "bpchar" && strings.HasSuffix(string(c), " ") {
+	if !utf8.Valid(c) || t.Padded && strings.HasSuffix(string(c), " ") {
 		return "", errors.New("a text is not UTF-8, or has its padding")
 	}
 	return string(c), nil

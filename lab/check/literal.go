@@ -139,7 +139,7 @@ func (t *valueType) parse(text string) (cell, error) {
 		v, err := t.parseTime(text)
 		return intCell(v), err
 	}
-	if t.Name == "bpchar" {
+	if t.Padded {
 		text = strings.TrimRight(text, " ")
 	}
 	return append(cell{}, text...), nil

@@ -76,8 +76,10 @@ export interface Pages<R> extends Live<PagedResult<R>> {
 export interface Snapshot {
   /** A client of any other user ignores the snapshot. */
   readonly user: string;
-  /** Each has the position at which it was read. A client that is past that position ignores it. */
-  readonly answers: Readonly<Record<string, { readonly data: unknown; readonly position?: Inspection["position"] }>>;
+  /** Each has the position at which it was read. A client that is past that position ignores it. `memory` is what Postgres stores and the data does not show, such as an array's bounds. */
+  readonly answers: Readonly<
+    Record<string, { readonly data: unknown; readonly position?: Inspection["position"]; readonly memory?: object }>
+  >;
 }
 
 /** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */

@@ -21,6 +21,7 @@ import { own, queryKey } from "./ast.ts";
 import { callEach, firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query.ts";
+import { withMemory } from "./replica/stored.ts";
 import { noAnswer } from "./view/view.ts";
 
 export { queryKey };
@@ -195,7 +196,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     const answer = snapshot?.user === client.user ? own(snapshot.answers, this.#key) : undefined;
     this.rendered = shape(
       answer
-        ? { data: answer.data, status: "complete" }
+        ? { data: withMemory(answer.data, answer.memory), status: "complete" }
         : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
     );
     if (!answer) return;

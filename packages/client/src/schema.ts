@@ -33,7 +33,7 @@ export interface ColumnType {
   readonly unmatched?: string;
   /** How `ilike` lowercases the text, as `fold` says it, unless by the simple mapping of Unicode 15. Only a node says this. It refuses `ilike` for `other`. */
   readonly lower?: string;
-  /** For citext: how its database lowercases values (`ascii`, `simple` or `full`), and after a space how its version of Unicode differs. */
+  /** For citext: how its database lowercases values (`ascii`, `simple` or `full`), and after a space how its version of Unicode differs. For a `bpchar` without a length it is `spaces`: comparisons leave out trailing ones. */
   readonly fold?: string;
   /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */
   readonly width?: number;

@@ -4,7 +4,7 @@ import { holdsJson, originOf, serialColumn, writtenLiteral, type Stored } from "
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { storedIn, toText } from "./values.ts";
+import { keepsSpaces, storedIn, toText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
 
@@ -22,14 +22,14 @@ const ownRow = `CASE WHEN age(xmin) <= 0
 
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
-  if (type.name === "bpchar" && !type.width) return `to_jsonb(${stored}::text) = to_jsonb(${given})`;
   if (!type.elem || holdsJson(type)) return undefined;
   const butForBounds = `${stored}::text = array_dims(${stored}) || '=' || ${given}::text`;
-  if (type.elem.name === "bpchar") return `${butForBounds} OR to_jsonb(${stored}::text[]) = to_jsonb(${given})`;
+  if (type.elem.name === "bpchar" && !keepsSpaces(type))
+    return `${butForBounds} OR to_jsonb(${stored}::text[]) = to_jsonb(${given})`;
   return butForBounds;
 }
 
-/** A `bpchar` without a length stores the trailing spaces that reads and tests leave out. `char(n)` pads anew. */
+/** A `bpchar` without a length stores the trailing spaces that tests leave out. `char(n)` pads anew. */
 function writtenAs(type: ColumnType): ColumnType {
   if (type.elem) return { ...type, elem: writtenAs(type.elem) };
   return type.name === "bpchar" && !type.width ? { ...type, name: "text" } : type;

@@ -9,6 +9,7 @@ import {
   type Status,
 } from "@levada/client";
 import { queryKey } from "@levada/client/binding";
+import { memoryOf } from "@levada/client/internal";
 
 export interface PrefetchOptions<S extends Schema> extends Pick<
   ClientOptions<S>,
@@ -90,10 +91,12 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
   const { position } = client.inspect();
   queries.forEach(({ ast }, i) => {
     const { data, status, reason } = watched[i]!.current;
-    if (status === "complete" || status === "local") answers[queryKey(ast)] = { data, position };
+    const memory = memoryOf(data);
+    if (status === "complete" || status === "local")
+      answers[queryKey(ast)] = { data, position, ...(memory && { memory }) };
     else console.warn(`levada: a query of ${ast.from} was not prefetched: ${reason?.message ?? trouble}`);
   });
   for (const stop of stops) stop();
   await release(lease);
-  return structuredClone(snapshot); // without the symbols by which rows remember their JSON, which serializers refuse
+  return structuredClone(snapshot); // without the symbols by which rows remember, which serializers refuse
 }

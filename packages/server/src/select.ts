@@ -16,7 +16,7 @@ import {
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { arrayText, fromJson, readCell, readingCast, toText } from "./values.ts";
+import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
 export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
@@ -292,7 +292,7 @@ class Compiler {
     // A number too wide for its column is still larger than all that the column holds.
     const value = () => this.parameters.add(toText(type, literal)) + (type.kind === "int" ? "::int8" : "");
     // Postgres lowercases it, since the schema may be from a database that knows other capitals.
-    const folded = (text: string) => (type.fold ? `(SELECT lower(${text}::text COLLATE "default"))` : text);
+    const folded = (text: string) => (ignoresCase(type) ? `(SELECT lower(${text}::text COLLATE "default"))` : text);
     switch (test) {
       case "=":
         return rows.equals(column, value);

@@ -1,5 +1,6 @@
 /** The parts of one SQL statement. Only names found in the schema reach its text; every value is a parameter. */
 import type { ColumnSchema, Schema, TableSchema } from "@levada/client";
+import { ignoresCase } from "./values.ts";
 
 export interface Statement {
   readonly text: string;
@@ -57,7 +58,8 @@ export class Source {
   exact(column: string): string {
     switch (this.type(column).kind) {
       case "text":
-        if (this.type(column).fold) return `(lower(${this.column(column)}::text COLLATE "default") COLLATE "C")`;
+        if (ignoresCase(this.type(column)))
+          return `(lower(${this.column(column)}::text COLLATE "default") COLLATE "C")`;
         return `(${this.column(column)}::text COLLATE "C")`;
       case "enum":
         return `coalesce(${this.column(column)}, NULL)`; // a domain over an enum has no operators of its own

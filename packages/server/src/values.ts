@@ -81,6 +81,7 @@ function momentText(type: ColumnType, literal: string): string | undefined {
 
 /** The cast that keeps a value whole through `to_json`. */
 export function readingCast(type: ColumnType): string {
+  if (keepsSpaces(type)) return "";
   const list = type.elem ? "[]" : "";
   switch ((type.elem ?? type).kind) {
     case "float":
@@ -134,3 +135,9 @@ export function fromJson(type: ColumnType, json: Json): unknown {
       return json;
   }
 }
+
+/** Whether a type is a `bpchar` without a length, or an array of those. Its trailing spaces are no padding. */
+export const keepsSpaces = ({ name, width, elem }: ColumnType) =>
+  elem ? elem.fold === "spaces" : name === "bpchar" && !width;
+
+export const ignoresCase = ({ fold }: ColumnType) => fold !== undefined && fold !== "spaces";

@@ -2,6 +2,7 @@
 import { uneval } from "devalue";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { WebSocket } from "ws";
+import { querySource } from "../../client/src/binding.ts";
 import { startRig, tokenFor, type Rig } from "../../client/test/rig.ts";
 import { q, schema } from "../../client/test/tracker.ts";
 import { startWorld } from "../../client/test/world.ts";
@@ -68,4 +69,21 @@ test("a snapshot has no symbols, which devalue refuses and React warns of", asyn
   expect(uneval(snapshot)).toContain("[{id:1,meta:null},{id:2,meta:19.9},{id:3,meta:[19.9]}]");
   const rows = Object.values(snapshot.answers)[0]!.data as any[];
   expect([...rows, rows[2].meta].flatMap(Object.getOwnPropertySymbols)).toEqual([]);
+});
+
+test("a copy of a prefetched row has the values of that row", async () => {
+  const sql = `
+    CREATE TABLE doc (id int PRIMARY KEY, meta jsonb, raw json, bounded int[], grid jsonb[]);
+    INSERT INTO doc VALUES (1, 'null', '{"a":  1}', '[0:1]={1,2}', '{{1.0,"null"},{NULL,"[2.50]"}}'),
+      (2, '19.90', ' null', NULL, '[0:0]={1}'), (3, '{"a": [1.50, 12345678901234567890.0]}', '[1]', '{1}', '{}'),
+      (4, NULL, NULL, NULL, NULL)`;
+  const { rig, schema, q, connect } = await startWorld(sql, ["doc"]);
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, timeoutMs: 30_000 };
+  const sent = JSON.stringify(await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries: [q.doc] }));
+  const [client, snapshot] = [connect(), JSON.parse(sent)];
+  const rows = querySource({ client, snapshot }, q.doc).rendered.data as any[];
+  expect(uneval(snapshot)).toBe(uneval(JSON.parse(sent)));
+  for (const row of rows) await client.insert("doc", { ...row, id: row.id + 10 }).outcome;
+  const stored = await rig.saved("SELECT ROW(meta, raw, bounded, grid)::text FROM doc ORDER BY id");
+  expect(stored.slice(4)).toEqual(stored.slice(0, 4));
 });

@@ -2,7 +2,7 @@
 import type { ColumnType } from "../schema.ts";
 import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collationKey } from "./collate.ts";
-import { foldCase } from "./equality.ts";
+import { foldText } from "./equality.ts";
 import { parseJson } from "./json.ts";
 import type { Stored } from "./stored.ts";
 import { formatTime, intervalMicros } from "./time.ts";
@@ -72,7 +72,7 @@ export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.le
       return type.labels!.indexOf(toText(bytes.slice(from, to)));
     default:
       if (type.compares === "order") return sortableNumeric(intervalMicros(bytes.slice(from, to)) ?? "NaN");
-      return type.fold ? fromText(foldCase(type, toText(bytes.slice(from, to)))) : bytes.slice(from, to);
+      return type.fold ? fromText(foldText(type, toText(bytes.slice(from, to)))) : bytes.slice(from, to);
   }
 }
 

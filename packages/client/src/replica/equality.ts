@@ -24,8 +24,11 @@ export function lowerCase(way: string | undefined, text: string): string {
   return way ? lowerCases.get(way)!(text) : text;
 }
 
-/** Lowercases citext as its database does, and leaves any other text alone. */
-export const foldCase = (type: ColumnType, text: string) => lowerCase(type.fold, text);
+export const withoutPadding = (text: string) => text.replace(/(?<! ) +$/, "");
+
+/** A text as it is compared: citext in lower case, and a `bpchar` without its trailing spaces. */
+export const foldText = ({ fold }: ColumnType, text: string) =>
+  fold === "spaces" ? withoutPadding(text) : lowerCase(fold, text);
 
 /** Throws unless a column of the type may be tested in that way, or ordered by. */
 export function checkUse(column: string, type: ColumnType, use: Test | "order"): void {

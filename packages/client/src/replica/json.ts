@@ -61,7 +61,7 @@ export function notes<T>() {
 }
 
 /** How the text had each list and object of a value in which JavaScript would spell some number differently. */
-const spellings = notes<Json>();
+export const spellings = notes<Json>();
 
 /** A number that a double would round becomes `{ $number: DIGITS }`, which is JSON itself and so survives any copying. */
 export function parseJson(text: string): Json {
@@ -84,7 +84,7 @@ export function parseJson(text: string): Json {
   return value;
 }
 
-const inside = (tagged: Json | undefined, name: string) =>
+export const inside = (tagged: Json | undefined, name: string) =>
   own<Json>(Object(tagged), Array.isArray(tagged) ? name : `s${name}`);
 
 /** Throws for a value that `JSON.stringify` would turn into `null` or `{}`. It does not look inside the value. */

@@ -3,6 +3,7 @@ import { findClaim, toLiteral } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
+import { withoutPadding } from "./equality.ts";
 import { jsonText, literalText, spelledArray, textLiteral } from "./json.ts";
 import { jsonArrayLiteral, type Stored } from "./stored.ts";
 import { parseTime } from "./time.ts";
@@ -70,7 +71,9 @@ function textBytes(type: ColumnType, text: string): Bytes | undefined {
   switch (type.kind) {
     case "text":
     case "other":
-      return text.includes("\0") ? undefined : fromText(type.name === "bpchar" ? text.replace(/(?<! ) +$/, "") : text);
+      return text.includes("\0")
+        ? undefined
+        : fromText(type.name === "bpchar" && !type.fold ? withoutPadding(text) : text);
     case "enum":
       return type.labels!.includes(text) ? fromText(text) : undefined;
     case "uuid": {

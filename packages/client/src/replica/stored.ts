@@ -2,8 +2,9 @@
  * What the app reads says less than Postgres stores. This remembers the rest with the values and the rows that were read,
  * so that a write of them, also to another row, can store the same again.
  */
+import { mapValues } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
-import { jsonText, notes, parseJson, textLiteral } from "./json.ts";
+import { inside, jsonText, notes, parseJson, spellings, textLiteral } from "./json.ts";
 
 export interface StoredArray {
   /** The lower bound of each dimension. */
@@ -48,6 +49,49 @@ export function originOf(row: object, column: string): Stored | undefined {
     description?.startsWith(MARK) ? [JSON.parse(description.slice(MARK.length))] : [],
   );
   return origins.get((row as Record<string, unknown>)[column]) ?? new Map(marks).get(column);
+}
+
+/** All that a list or an object remembers, as plain JSON, which can travel beside a serialized copy of the value. */
+export interface Memory {
+  readonly origin?: Stored;
+  /** The spelling of a JSON value, which covers its parts. */
+  readonly spelling?: Json;
+  /** The descriptions of a row's marks. */
+  readonly marks?: readonly string[];
+  readonly parts?: readonly (readonly [name: string, Memory])[];
+}
+
+const isPlain = (value: unknown): value is Record<string, unknown> =>
+  value === Object(value) && !(value instanceof Uint8Array);
+
+/** Returns nothing if neither the value nor any part of it remembers anything. */
+export function memoryOf(value: unknown): Memory | undefined {
+  if (!isPlain(value)) return undefined;
+  const [origin, spelling] = [origins.get(value), spellings.get(value)];
+  const marks = Object.getOwnPropertySymbols(value).flatMap(({ description }) => description ?? []);
+  const parts = Object.entries(spelling ? {} : value).flatMap(([name, part]) => {
+    const memory = memoryOf(part);
+    return memory ? [[name, memory] as const] : [];
+  });
+  const memory = {
+    ...(origin && (typeof origin === "object" || origin !== JSON.stringify(value)) && { origin }),
+    ...(spelling && { spelling }),
+    ...(marks.length > 0 && { marks }),
+    ...(parts.length > 0 && { parts }),
+  };
+  return Object.keys(memory).length > 0 ? memory : undefined;
+}
+
+/** Returns a copy that remembers all that again. The given value is left as it is, since it may yet be serialized. */
+export function withMemory(value: unknown, { origin, spelling, marks = [], parts }: Memory = {}): unknown {
+  if (!isPlain(value) || !(origin || spelling || parts || marks[0])) return value;
+  const ofParts = new Map(parts);
+  const restore = (part: unknown, name: string | number) =>
+    withMemory(part, ofParts.get(`${name}`) ?? { spelling: inside(spelling, `${name}`) });
+  const copy = Array.isArray(value) ? value.map(restore) : mapValues(value, restore);
+  if (origin) origins.set(copy, origin);
+  if (spelling) spellings.set(copy, spelling);
+  return Object.assign(copy, ...marks.map((mark) => ({ [Symbol(mark)]: undefined })));
 }
 
 /** Is equal for two elements that the app cannot tell apart. */
