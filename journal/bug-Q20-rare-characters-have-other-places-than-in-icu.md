@@ -38,9 +38,32 @@ Of 40,000 random texts of quotes and a few letters, some 2,700 neighbours were t
 The test of all pairs now has the quotes, and `testdata/collation.sha256` a second line for that order. If Postgres's ICU changes sides, the columns are filled again. The bundle grew by 0.1 KB.
 
 **What is open.** Rare Chinese characters and letters of little-used scripts go by their code points, and texts that differ only in control characters can be the other way round. `TestRareCharactersHaveTheirPlacesInTheRootOrder` shows it.
-No fixed table can be right, since versions of ICU differ in common characters. We measured what the two other ways would need.
+No fixed table can be right, since versions of ICU differ in common characters.
 
-- *Ask at the start which characters this Postgres orders as we do, and refuse to sort a column that holds another.* Against ICU 72 those others include 1,173 of the common Chinese characters. Against ICU 60 they include 350 of 1,852 emoji.
-  So one such character would stop everybody's list. The test cannot be kept to the rows that a list shows, since a misplaced row is one that it may wrongly leave out.
-- *Take the weights from Postgres.* SQL gives no weights, only comparisons. Sorting every character gives their ranks, but the order of texts does not follow from those: `ß` is two letters, `l·` is one, and `é` counts only if all letters tie.
-  Those would have to be found among pairs and triples of 140,000 characters. Each client would be sent the result, of over 57 KB, and each index would be built again when Postgres's ICU is upgraded. This could mend the bug, and we have not built it.
+We could ask at the start which characters this Postgres orders as we do, and refuse to sort a column that holds another. Against ICU 72 those others include 1,173 of the common Chinese characters. Against ICU 60 they include 350 of 1,852 emoji.
+So one such character would stop everybody's list. The test cannot be kept to the rows that a list shows, since a misplaced row is one that it may wrongly leave out.
+
+## A fourth attempt: the weights from Postgres
+
+SQL gives no weights, only comparisons. `scripts/learn-collation.mjs` is a prototype that learns the weights from those, for every code point. It makes three collations, which compare by letters, by accents too, and by case too.
+It finds contractions, such as `l·`, as the pairs and triples that sort otherwise when U+034F is put before their last character. It finds what a character such as `ß` stands for by binary search, one weight at a time.
+
+We let Postgres sort random texts of one to four characters, and counted the neighbours that each table has the other way round. The last two rows are drawn to be hard.
+
+| texts drawn from | about how many | ICU 72: our table | learnt | ICU 60: our table | learnt |
+|---|---|---|---|---|---|
+| all code points | 199,000 | 4,192 | 0 | 3,926 | 0 |
+| all assigned characters | 193,000 | 27,266 | 0 | 25,354 | 0 |
+| one block of 128 code points, but no Chinese or Korean | 174,000 | 17,595 | 1 | 14,937 | 1 |
+| the forms of one letter, and marks | 123,000 | 38,967 | 48 | 36,885 | 26 |
+| the characters of one contraction, and marks | 87,000 | 25,933 | 74 | 24,866 | 44 |
+
+So it is hundreds of times closer, and still wrong. We did not put it in the product.
+
+- **Some weights belong to no character.** Under ICU 72, 889 characters and contractions have one, as `ß` has an accent that cannot be typed. The search finds only between which known weights it lies, and not whether two characters share it.
+  So the prototype misplaces `ß` with a mark, runs of primes such as `″` and `‴`, some runes, and the Lao `ໂໜ`, which is ordinary text. More kinds of comparison might settle these.
+- **It cannot know that it is complete.** It seeks contractions within each block, and with the common marks. All pairs of 150,000 characters are over 20 billion comparisons, and a contraction can be longer.
+- **It is large and slow.** The table is 99 KB gzipped in the prototype's plain format, or twice the whole client, and every device would have to fetch and keep it before it could sort. Learning takes about 70 s, and needs the right to create collations.
+  Every stored index and checkpoint would depend on the table, and be built again when Postgres's ICU changes.
+
+This does not show that no exact fix exists. One that we have not tried is to ship ICU's own data for each of its versions, choose by the version that Postgres reports, and refuse a version that we lack. It has the costs of the last point too, but for the learning.
