@@ -32,3 +32,17 @@ test("nodes, devices and mutators read and compare it as Postgres does", async (
   for (const column of ["codes", "fixed"])
     await check(q.t.where(column, "contains", ["a "]), `WHERE ${column} @> '{"a "}' ORDER BY id`);
 });
+
+test("a device follows a key whose spaces change, and a column that loses its length", async () => {
+  const ddl = `CREATE TABLE t (code bpchar PRIMARY KEY, one char(3), many char(3)[]); INSERT INTO t VALUES ('k', 'a', '{b}')`;
+  const { rig, q, connect } = await startWorld(ddl, ["t"]);
+  const client = connect();
+  const live = client.watch(q.t.where("code", "=", "k  "));
+  live.subscribe(() => {});
+  const shows = (row: object) => expect.poll(() => live.current.data, { timeout: 30_000 }).toEqual([row]);
+  await shows({ code: "k", one: "a", many: ["b"] });
+  await rig.sql("UPDATE t SET code = 'k '");
+  await shows({ code: "k ", one: "a", many: ["b"] });
+  await rig.sql("ALTER TABLE t ALTER one TYPE bpchar, ALTER many TYPE bpchar[]");
+  await shows({ code: "k ", one: "a  ", many: ["b  "] });
+});
