@@ -15,7 +15,7 @@ test("nodes, devices and mutators read and compare it as Postgres does", async (
   onTestFinished(() => pool.end());
   const check = async (query: any, clauses: string) => {
     const { rows } = await pool.query(`SELECT id, code, plain, codes, fixed::text[] FROM t ${clauses}`);
-    const { text, values } = select(schema, query.ast, {});
+    const { text, values } = select(schema, query.ast, { sub: 1 });
     const answer = Object.values((await pool.query(text, values)).rows[0])[0] as string;
     expect(readAnswer(schema, query.ast, JSON.parse(answer)), clauses).toEqual(rows);
     expect(await client.fetch(query), clauses).toEqual(rows);
