@@ -125,10 +125,11 @@ func TestARestoreInOneTransactionDoesNotReadAllLocksAtEachCommand(t *testing.T) 
 	t.Parallel()
 	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
 	conn := pgtest.Connect(t, f.url)
-	_, err := conn.Exec(f.ctx, "begin; set local track_functions = pl;"+strings.Repeat("alter table other set logged;", 300))
+	_, err := conn.Exec(f.ctx, "begin; set local track_functions = 'all';"+strings.Repeat("alter table other set logged;", 300))
 	f.must(err)
 	var calls int
-	f.must(conn.QueryRow(f.ctx, "select pg_stat_get_xact_function_calls('levada.contended'::regproc)").Scan(&calls))
+	f.must(conn.QueryRow(f.ctx, `select coalesce(sum(pg_stat_get_xact_function_calls(oid)), 0) from pg_proc
+		where pronamespace = 'levada'::regnamespace and prosrc like '%pg_locks%'`).Scan(&calls))
 	if calls > 200 {
 		t.Fatalf("read them %d times", calls)
 	}
