@@ -281,7 +281,7 @@ func TestTwoMigrationsOfOneTableAtOnceEndNoEpoch(t *testing.T) {
 		_, err := second.Exec(f.ctx, "alter table m add a int")
 		done <- err
 	}()
-	f.awaitSQL("exists (select from pg_stat_activity where wait_event_type = 'Lock' and query like 'alter table m%')")
+	f.awaitSQL("exists (select from pg_stat_activity where wait_event_type in ('Lock', 'Timeout') and query like 'alter table m%')")
 	_, err = first.Exec(f.ctx, "alter type mood add value 'calm'; commit")
 	f.must(err)
 	f.must(<-done)
