@@ -13,5 +13,5 @@ A migration that still cannot write its note, as under `REPEATABLE READ` after a
 
 **What is left.** A migration holds the note's row until it commits. So two transactions that alter the same tables in opposite orders can still deadlock, even if their own locks would not conflict.
 If Postgres ends the trigger's wait, that costs a backfill; if the app's, its migration fails.
-That is the open bug K13, which `TestLevadaAddsNoDeadlockToTwoMigrations` shows. No fix has been tried.
+That was [K13](bug-K13-levada-made-two-migrations-deadlock.md), which is fixed.
 [The insert that was told `forbidden` for a constraint](bug-K9-a-constraint-was-told-as-forbidden.md) is another matter.

@@ -24,7 +24,7 @@ note ordinary migrations exactly, and still keep the app's updates working after
 **Cost,** from Postgres 17. Commits arrive about 3 ms later, and after a migration they wait for one comparison of every synced table. A partition that is truncated, clustered or vacuumed in full hides its table until that is backfilled.
 A crash before a tailer has seen that starts a new epoch. Looking on earlier versions too would have been one mechanism less, but would have cost them all this for nothing.
 
-**What is left (U52).** If a hidden migration begins and commits inside a visible one's transaction, and that alters the same table and commits before the next look, the versions between the two commits have the old rows. The later ones are right.
+**What was left ([U52](bug-U52-hidden-migration-inside-an-open-one.md), since fixed by a check that replaces the marks and the reading of locks below).** If a hidden migration begins and commits inside a visible one's transaction, and that alters the same table and commits before the next look, the versions between the two commits have the old rows. The later ones are right.
 The visible command may replace every row of the catalog that the hidden one wrote, so only a comparison before it can tell. One before every command would cost each a pass over all synced tables, and still miss what begins after it.
 Only waiting for a look after every command would be safe, which takes a quarter of a second each, and gives up the exact notes whenever no tailer runs. The test is `TestAHiddenRewriteInsideAnOpenMigrationIsToldApart`.
 

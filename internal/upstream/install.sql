@@ -51,7 +51,8 @@ create table if not exists levada.physical_slot (name text primary key);
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
-drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note;
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note,
+  levada.mark, levada.unseen, levada.contended, levada.stays_unseen;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),
@@ -125,8 +126,8 @@ create table if not exists levada.ended (
   reason text not null
 );
 
--- A row here says that a table's migration could not be noted, so the table is hidden until its next note. It is published,
--- and is deleted again at once.
+-- A row here says that a table's migration could not be noted, so the table is hidden. It is published, and is deleted
+-- by the first note that takes in that migration. Another migration's note may commit later, and yet be older.
 create table if not exists levada.unnoted (
   id   uuid primary key default gen_random_uuid(),
   name text not null
@@ -650,24 +651,6 @@ language sql immutable set search_path = pg_catalog, pg_temp as $$
   where names <> 'null' and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
 $$;
 
--- Changes with those parts of a shape that decide what the table's rows are, and costs far less to compute.
-create or replace function levada.mark(relations oid[]) returns bigint
-language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
-  set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
-begin
-  return (
-    with tables as (select oid, relfilenode, relkind from pg_class where oid = any (relations) and relkind in ('r', 'p'))
-    select sum(hashtext(part)) from (
-      select concat(oid, ' ', relfilenode) from tables
-      union all select concat(attnum, ' ', attname, ' ', atttypid) from pg_attribute
-        where attrelid = any (array(select oid from tables)) and attnum > 0
-      union all select xmin::text from pg_inherits where inhparent = any (array(select oid from tables))
-      union all select xmin::text from pg_trigger where tgrelid = any (relations) and tgname = 'levada_generated'
-      union all select oid::text from pg_publication_rel where prrelid = any (relations)
-        and prpubid = (select oid from pg_publication where pubname = 'levada')
-      union all select xmin::text from pg_enum where enumtypid = any (relations)) parts(part));
-end $$;
-
 -- A shape without its indexes, and without one field of each leaf. A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -697,7 +680,6 @@ declare
   renamed jsonb;
   known jsonb; -- the last shape that had columns, since the table may have had another name for a while
   late boolean;
-  mark bigint;
 begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
@@ -705,9 +687,9 @@ begin
     select levada.migrated(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
-  select now, levada.mark(levada.depended_on(now)),
-    late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted'))
-  into shape, mark, late from levada.table_shape(was->'wanted') now;
+  with seen as (delete from levada.unnoted where name = of_name)
+  select now, late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted'))
+  into shape, late from levada.table_shape(was->'wanted') now;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   known := coalesce(nullif(last->'shape', '{}'), last->'known');
@@ -717,7 +699,7 @@ begin
   end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'shape', shape, 'mark', mark, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
+    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'rewritten', (
@@ -746,7 +728,7 @@ declare
 begin
   for t in
     select name, levada.migrated(note->'shape', now) from levada.synced, levada.table_shape(note->'wanted') now
-    where now <> note->'shape' or note ? 'shape' and not note ? 'mark' -- an earlier release's
+    where now <> note->'shape'
     order by name
   loop
     -- Every delivery would wait with us for an open migration, whose own note will take in a lesser change.
@@ -756,19 +738,27 @@ begin
   end loop;
 end $$;
 
--- Changes whenever a note does, or a catalog row that bears on the rows of these relations.
+-- The xmin and xmax of each catalog row that bears on the rows of these relations and enums. With no settings of its
+-- own, it is planned as a part of its caller's query, under that caller's search path.
+create or replace function levada.catalog_rows(watched oid[]) returns table (made xid, replaced xid)
+language sql stable as $$
+  select xmin, xmax from pg_class where oid = any (watched)
+  union all select xmin, xmax from pg_attribute where attrelid = any (watched) and attnum > 0
+  union all select xmin, xmax from pg_index where indrelid = any (watched)
+  union all select xmin, xmax from pg_trigger where tgrelid = any (watched)
+  union all select xmin, xmax from pg_inherits where inhparent = any (watched)
+  union all select xmin, xmax from pg_publication_rel where prrelid = any (watched)
+  union all select xmin, xmax from pg_enum where enumtypid = any (watched);
+$$;
+
+-- Changes whenever a note does, or one of those rows, or any enum.
 create or replace function levada.stamp(watched oid[]) returns bigint
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
   set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
 begin
   return (select sum(made::text::bigint) from (
     select xmin from levada.synced
-    union all select xmin from pg_class where oid = any (watched)
-    union all select xmin from pg_attribute where attrelid = any (watched) and attnum > 0
-    union all select xmin from pg_index where indrelid = any (watched)
-    union all select xmin from pg_trigger where tgrelid = any (watched)
-    union all select xmin from pg_inherits where inhparent = any (watched)
-    union all select xmin from pg_publication_rel where prrelid = any (watched)
+    union all select made from levada.catalog_rows(watched)
     union all select xmin from pg_enum) catalog(made));
 end $$;
 

@@ -34,7 +34,11 @@ func (s *state) take(name string, next note) {
 	if was := e.Note.Shape; was.OID != 0 && was.OID != next.Shape.OID {
 		e.Left = was.leafOIDs()
 	}
-	e.Doubted = nil
+	if e.Doubted = nil; len(e.Unnoted) > 0 {
+		for _, column := range next.Shape.Key {
+			e.Doubted = append(e.Doubted, next.Shape.named(column).Number)
+		}
+	}
 	s.migrate(e, next, sameRows(&e.Note, &next))
 	e.Outrun = false
 	switch {
@@ -77,7 +81,9 @@ func (s *state) migrate(e *entry, next note, sameRows bool) {
 	m := migration{state: s, e: e, was: &was, next: &next, sameRows: sameRows}
 	e.Note, e.StaleKeys = next, e.StaleKeys || m.reprintsKey()
 	if absence, absent := m.absence(); absent {
-		*e = entry{Note: next, Doubted: e.Doubted, StaleKeys: e.StaleKeys, Left: e.Left, Absence: absence}
+		*e = entry{
+			Note: next, Doubted: e.Doubted, Unnoted: e.Unnoted, StaleKeys: e.StaleKeys, Left: e.Left, Absence: absence,
+		}
 		return
 	}
 	whole := next.read(e.Doubted).table

@@ -2,11 +2,13 @@ package upstream
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -43,6 +45,10 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		d.backfilling = true
 	case table == "synced" && kind == 'D':
 		return ended("a row of levada.synced was deleted")
+	case table == "unnoted" && kind == 'D':
+		for _, e := range d.drafted().Entries {
+			e.Unnoted = slices.DeleteFunc(e.Unnoted, func(id string) bool { return id == d.old.leadingUUID() })
+		}
 	case kind == 'D':
 	case len(values) != 2 || len(values[1]) == 0:
 		return errMalformed
@@ -50,6 +56,7 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		return ended("%s", values[1])
 	case table == "unnoted":
 		if e := d.drafted().Entries[string(values[1])]; e != nil {
+			e.Unnoted = append(e.Unnoted, d.new.leadingUUID())
 			d.draft.doubt(string(values[1]), e.Note.Shape.Key) // without which nothing of the table is served
 		}
 	case table == "synced":
@@ -62,6 +69,14 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		}
 	}
 	return nil
+}
+
+// leadingUUID returns the hex digits of a tuple's first value, whether it came as text or in binary.
+func (t *tuple) leadingUUID() string {
+	if t.printed[0] {
+		return strings.ReplaceAll(string(t.values[0]), "-", "")
+	}
+	return hex.EncodeToString(t.values[0])
 }
 
 // remap finds a relation's targets. If it is not as the note says, a migration has yet to be noted, and the columns

@@ -81,6 +81,8 @@ type entry struct {
 	Note    note
 	IDs     map[int]uint32 // of the columns that are served or being backfilled, by their numbers in Postgres
 	Doubted []int          // columns that the stream has shown to differ from the note
+	// Unnoted has the ids of its rows in levada.unnoted. While there is one, every note lacks a migration.
+	Unnoted []string `json:",omitempty"`
 	// Outrun says that rows have been written with a column that the note lacks, as by an event trigger of the app's
 	// that fires before ours. That column's default is then not its value in every row.
 	Outrun bool `json:",omitempty"`
@@ -240,7 +242,7 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 	}
 	draft := s.draft()
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
-		if e := s.Entries[name]; e == nil || e.Note.Number != notes[name].Number {
+		if e := s.Entries[name]; e == nil || e.Note.Number != notes[name].Number || len(e.Unnoted) > 0 {
 			return fmt.Errorf("%w of %s", errMigrating, name)
 		} else if e.mayLackATruncation(notes[name].Shape) {
 			return fmt.Errorf("%w of a partition of %s", errMigrating, name)

@@ -37,82 +37,117 @@ exception when others then
   null; -- the tailer will do it, or say why it cannot
 end $$;
 
--- The tables that another transaction has changed with no note so far, as under event_triggers = off, each with the
--- number of its last note. It is asked before a transaction's first DDL, which may cover up the traces.
-create or replace function levada.unseen() returns text
-language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+-- The transactions that have written the catalog's rows for these relations. It is volatile, so it has a new snapshot.
+create or replace function levada.writers(relations oid[]) returns oid[]
+language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set jit = off as $$
 begin
-  return (
-    select coalesce(jsonb_agg(jsonb_build_array(name, note->'number')), '[]')::text
-    from (select name, array_agg(relation) relations from levada.watched group by name) w join levada.synced using (name)
-    where case when levada.mark(relations) <> (note->>'mark')::bigint
-          then levada.migrated(note->'shape', levada.table_shape(note->'wanted')) and not ( -- or this one has, as by TRUNCATE
-            pg_backend_pid() in (select levada.migrating(relations))
-            and exists (select from pg_class where oid = any (relations) and age(xmin) <= 0)) end);
+  return array(select made::text::oid from levada.catalog_rows(relations) order by 1);
 end $$;
 
--- The same for the tables that another transaction may be changing now, so that a command may be about to wait for it.
-create or replace function levada.contended() returns text
-language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+-- Whether a note of the command that has just ended could take in a migration that has none, as one under
+-- event_triggers = off. The command may have replaced every row that such a migration wrote, so this needs the snapshot
+-- with which the command began. That shows the migrations before the command. One that has committed since is among the
+-- present writers, or is the xmax of a row that it replaced.
+create or replace function levada.may_cover_up(of_name text, relations oid[], writers oid[]) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
-  return (
-    with locks as (select * from pg_locks where pid is distinct from pg_backend_pid())
-    select string_agg(distinct jsonb_build_array(name, note->'number')::text, '')
-    from locks join levada.watched using (relation) join levada.synced using (name)
-    where mode not in ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
-      and database = (select oid from pg_database where datname = current_database())
-      and virtualtransaction in (select virtualtransaction from locks where locktype = 'transactionid'));
+  return (select levada.migrated(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name)
+    is not false or exists (
+      with before as (select made::text::oid, replaced::text::oid from levada.catalog_rows(relations))
+      select from cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next,
+        (select unnest(writers) except select made from before union select replaced from before where replaced <> 0) x(xid)
+      where pg_xact_status((next + ((xid::bigint - next) << 32 >> 32))::text::xid8) = 'committed');
+exception when invalid_parameter_value then
+  return true; -- an xmax was no transaction's, but a set of lockers
 end $$;
 
--- Whether a table may have such a change that still has no note. If this transaction makes that note, every delivery must
--- wait for its commit. So a tailer, which looks four times a second, is given a moment to make it, or to find no need.
-create or replace function levada.stays_unseen(of_name text) returns boolean
+-- Whether a table may still have such a migration. If this transaction makes its note, every delivery must wait for its
+-- commit. So a tailer, which looks four times a second, is given a moment to make it, or to find no need.
+create or replace function levada.stays_unseen(deadline timestamptz) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  unseen text := coalesce(current_setting('levada.unseen', true), ''); -- which any role can set, so it is not parsed
   began numeric := pg_current_wal_insert_lsn() - '0/0';
-  deadline timestamptz := least(clock_timestamp() + '5 s', -- the migration must not time out for our sake
-    statement_timestamp() + nullif(current_setting('statement_timeout'), '0')::interval / 2,
-    transaction_timestamp() + nullif(current_setting('transaction_timeout', true), '0')::interval / 2);
 begin
-  for tries in 1..2000 loop
-    if (select strpos(unseen, jsonb_build_array(name, note->'number')::text) = 0 from levada.synced where name = of_name)
-      or (select last_value > began from levada.vouched)
-    then
-      return false;
-    end if;
+  if exists ( -- we have called levada.lock_vouched already, so no tailer can look
+    select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid))
+  then
+    return true;
+  end if;
+  while (select last_value > began from levada.vouched) is not true loop
     if clock_timestamp() > deadline
       or not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active)
-      or tries = 1 and exists ( -- we have called levada.lock_vouched already, so no tailer can look
-        select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid))
     then
       if pg_try_advisory_xact_lock(x'6c65766164610004'::bigint) then -- levada.lock_vouched would wait for other migrations
         return true;
+      elsif clock_timestamp() > deadline then
+        raise lock_not_available;
       end if;
-      exit when clock_timestamp() > deadline;
     end if;
     perform pg_sleep(0.005);
   end loop;
-  raise lock_not_available;
+  return false;
 end $$;
 
--- Notes those of these tables whose catalog has changed in this transaction.
-create or replace function levada.note_tables(names text[]) returns void
+-- Notes a migration of one table in its own transaction, or else leaves the table unnoted. It polls for the locks that
+-- it needs, and never queues: whoever has them may be waiting for this transaction, and Postgres would end one of the two.
+-- The note is exact unless it may cover up another migration, as was found while these were the relations' writers.
+create or replace function levada.note_migration(of_name text, relations oid[], writers oid[], covers boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  changed text;
+  deadline timestamptz := least(clock_timestamp() + '5 s', -- the migration must not time out for our sake
+    statement_timestamp() + nullif(current_setting('statement_timeout'), '0')::interval / 2,
+    transaction_timestamp() + nullif(current_setting('transaction_timeout', true), '0')::interval / 2);
+  present oid[];
+  late boolean;
 begin
-  for changed in
-    select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
-    order by name
   loop
-    perform levada.identify_partitions(changed);
     begin
-      perform levada.renote(changed, '{}', not levada.stays_unseen(changed)), levada.unpublish_keyless(changed);
-    exception when serialization_failure or deadlock_detected or lock_not_available then -- another migration has the note
-      insert into levada.unnoted (name) values (changed);
-      delete from levada.unnoted;
+      late := case when covers then levada.stays_unseen(deadline) else false end;
+      covers := late;
+      perform from levada.synced where name = of_name for no key update nowait;
+      perform levada.renote(of_name, '{}', not late);
+      present := levada.writers(relations);
+      if not late and present <> writers then
+        select present, true into writers, covers;
+        raise lock_not_available; -- which takes the note back
+      end if;
+      perform levada.unpublish_keyless(of_name);
+      return;
+    exception when serialization_failure or deadlock_detected or lock_not_available then
+      exit when sqlstate <> '55P03' or clock_timestamp() > deadline;
     end;
+    perform pg_sleep(0.005);
+  end loop;
+  insert into levada.unnoted (name) select name from levada.synced -- a lesser change, such as an index, can wait for a tailer
+  where name = of_name and levada.migrated(note->'shape', levada.table_shape(note->'wanted'));
+end $$;
+
+-- Those of these tables whose catalog is no longer as their notes have it. It is volatile, so it has a new snapshot.
+create or replace function levada.tables_changed(names text[]) returns text[]
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return array(
+    select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
+    order by name);
+end $$;
+
+-- Notes those of these tables whose catalog has changed in this transaction. It is declared stable only so that it keeps
+-- its caller's snapshot for levada.may_cover_up.
+create or replace function levada.note_tables(names text[]) returns void
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  changed text;
+  relations oid[];
+  writers oid[];
+begin
+  foreach changed in array levada.tables_changed(names) loop
+    perform levada.identify_partitions(changed);
+    continue when levada.tables_changed(array[changed]) = '{}'; -- that has fired the trigger, which has made the note
+    relations := array(select relation from levada.watched where name = changed and levada.avoidable());
+    writers := levada.writers(relations);
+    perform levada.note_migration(changed, relations, writers,
+      case when levada.avoidable() then levada.may_cover_up(changed, relations, writers) else false end);
   end loop;
 end $$;
 
@@ -198,6 +233,13 @@ begin
     union all select name from levada.synced where name = any (names)) end;
 end $$;
 
+-- Ends the epoch at a migration whose note has failed for a reason that nobody foresaw.
+create or replace function levada.fail_to_note(cause text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  insert into levada.ended (reason) values ('a migration could not be noted: ' || cause);
+end $$;
+
 -- DETACH PARTITION ... CONCURRENTLY takes effect in a first transaction, at whose end no event trigger fires. So the
 -- command's start puts a row here, and that row's deferred trigger makes the note just before that transaction commits.
 create unlogged table if not exists levada.detaching ();
@@ -209,47 +251,49 @@ begin
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
   return null;
 exception when others then
-  insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
+  perform levada.fail_to_note(sqlerrm);
   return null;
 end $$;
 revoke all on function levada.after_detach from public;
 
--- Any role can fire this, with settings of its own choice. None of them may change how a shape is printed.
-create or replace function levada.after_ddl() returns event_trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
+-- Does all that an event trigger must before its notes, and returns the synced tables that may need one.
+create or replace function levada.take_event(event text, tag text) returns text[]
+language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   names text[];
 begin
   if not levada.triggered() then
-    return; -- the tailers look for migrations themselves, and expect no exact notes
-  elsif tg_event = 'ddl_command_start' then
-    insert into levada.detaching select where tg_tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
-    perform set_config('levada.unseen', levada.unseen(), true)
-    where levada.avoidable() and coalesce(current_setting('levada.unseen', true), '') = '';
-    -- That reads every lock, and a restore takes more with each command. So a tally limits how often a transaction does it.
-    perform set_config('levada.unseen', concat(current_setting('levada.unseen', true), levada.contended()), true),
-      set_config('levada.tally', tally || '|', true)
-    from concat(current_setting('levada.tally', true)) tally
-    where levada.avoidable() and tg_tag ~ '^(ALTER|DROP)|INDEX|TRIGGER' and length(tally) < 200;
-    return;
-  elsif tg_event = 'table_rewrite' then
+    return '{}'; -- the tailers look for migrations themselves, and expect no exact notes
+  elsif event = 'ddl_command_start' then
+    insert into levada.detaching select where tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
+    return '{}';
+  elsif event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
       pg_relation_filenode(pg_event_trigger_table_rewrite_oid())), true);
-    return;
+    return '{}';
   end if;
-  names := case when tg_event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tg_tag) end;
-  if names = '{}' then
-    return;
-  elsif names is null then
+  names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
+  if names is null then
     insert into levada.ended (reason)
     select reason from levada.epoch e, levada.drift(e) reason
     where reason is not null and not exists (select from levada.ended);
     names := array(select name from levada.synced);
   end if;
+  return names;
+end $$;
+
+-- Any role can fire this, with settings of its own choice. None of them may change how a shape is printed.
+-- A stable function has the snapshot with which the command began, and leaves its writes to volatile ones.
+create or replace function levada.after_ddl() returns event_trigger
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
+declare
+  names text[];
+begin
+  names := levada.take_event(tg_event, tg_tag);
   begin
-    perform levada.note_tables(names);
+    perform levada.note_tables(names) where names <> '{}';
   exception when others then
-    insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
+    perform levada.fail_to_note(sqlerrm);
   end;
 exception when others then
   -- The app's migration must not fail for our sake.
