@@ -177,3 +177,33 @@ func TestAColumnThatIsGoneIsNotTakenForAGuestsFunction(t *testing.T) {
 		})
 	}
 }
+
+// A comparison of rows finds all its operators by one name, and a guest's fits an enum better than the built-in one.
+func TestAGuestsOperatorForAnEnumStopsNoBackfill(t *testing.T) {
+	t.Parallel()
+	before := app{
+		ddl: `
+CREATE EXTENSION citext; CREATE TABLE other (id int PRIMARY KEY); CREATE TYPE realm AS ENUM ('staff', 'guest');
+CREATE TABLE login (realm realm, address citext, PRIMARY KEY (realm, address));
+INSERT INTO login SELECT realm, chr(65 + n % 2 * 32) || n FROM unnest(enum_range(NULL::realm)) realm, generate_series(10, 49) n`,
+		config: `{"tables": {"other": {}}, "rules": {"other": {"read": true}}}`,
+	}
+	w := start(t, before, devcluster.Options{})
+	w.asGuest(trapFunctions("trap(realm, realm) RETURNS bool") +
+		"CREATE OPERATOR public.> (FUNCTION = public.trap, LEFTARG = realm, RIGHTARG = realm)")
+	after := before
+	after.config = `{"tables": {"other": {}, "login": {}}, "rules": {"other": {"read": true}, "login": {"read": true}}}`
+	w.apply(after)
+	u := w.connect(1, client.Options{})
+	const text = `{"from": "login"}`
+	logins := u.open(text, nil)
+	w.until("the backfill has ended", func() bool {
+		w.wantNoTrapSprung()
+		result := u.Snapshot().Results[logins.ID()]
+		if result.State == client.Refused && result.Reason.Code != protocol.Migrating { // the node has yet to hear of the table
+			logins = u.open(text, nil)
+		}
+		return result.State == client.Complete
+	})
+	u.agree(logins, "SELECT realm::text, address FROM login ORDER BY login.realm, address")
+}

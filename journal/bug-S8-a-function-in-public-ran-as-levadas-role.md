@@ -28,5 +28,5 @@ The new precedence of the operators changed no expression, and no cast hides an 
 **What stays the app's.** The app's own triggers and defaults still find what their path holds, as they do when the app writes. Levada cannot change that without changing them. `levada doctor` warns of an open `public`.
 
 **A second attack.** Nine migrations that drop or rename a column or a table, synced or not, held the next write for under 0.2 s, and for under 2 s without the event trigger. Keys that mix `citext` with an enum, a domain, `cidr` or `ltree` are backfilled.
-One case is open, as **S30**: with an enum and an extension's type in one key, a guest's `>` for that enum is chosen. Postgres refuses it in a comparison of rows, so it never runs, but the backfill fails until it is dropped.
+One case was left, as [S30](bug-S30-a-guests-operator-held-up-a-backfill.md), and has since been fixed: with an enum and an extension's type in one key, a guest's `>` for that enum is chosen. Postgres refuses it in a comparison of rows, so it never runs, but the backfill fails until it is dropped.
 Comparing column by column could name each operator's schema, but an index then bounds the scan by the first column only, so each chunk would read again all rows of its enum's value.

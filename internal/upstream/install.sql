@@ -52,7 +52,7 @@ create table if not exists levada.physical_slot (name text primary key);
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
 drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note,
-  levada.mark, levada.unseen, levada.contended, levada.stays_unseen;
+  levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),
@@ -897,19 +897,46 @@ begin
   return true;
 end $$;
 
--- Runs one of fill_next's statements with the schemas of a key's operators in the search path, since a comparison of rows
--- cannot name several. Others may create objects there, so the statement names the schema of everything else.
-create or replace function levada.by_key(
-  path text, statement text, low text[], high text[], out texts text[], out chunk bytea, out taken int)
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-begin
-  perform set_config('search_path', path, true);
-  execute statement into texts, chunk, taken using low, high;
-end $$;
+-- SQL for each column of a key: its value in the row t, the same from the texts in $1, and its operators. These name their
+-- schema, which for an extension's type is one where others may create objects. A domain may lack the operators of its
+-- base type, and a varchar has those of text.
+create or replace function levada.key_parts(root oid, key_columns text[])
+returns table (place bigint, own text, given text, equals text, exceeds text)
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  with recursive typed(place, name, type) as (
+    select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
+    join pg_attribute on (attrelid, attname) = (root, k.name::name)
+    union all select place, name, typbasetype from typed join pg_type on oid = type and typtype = 'd')
+  select place, format('t.%I::%I.%I', name, nspname, typname), format('$1[%s]::%I.%I', place, nspname, typname),
+    format(' operator(%s.=) ', home), format(' operator(%s.>) ', home)
+  from typed join pg_type t on t.oid = coalesce(nullif(type, 'varchar'::regtype), 'text'::regtype) and typtype <> 'd'
+  join pg_namespace n on n.oid = typnamespace, coalesce((
+    select oprnamespace::regnamespace::text from pg_opclass
+    join pg_amop on (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, t.oid, t.oid, 5)
+    join pg_operator o on o.oid = amopopr
+    where opcdefault and opcintype = t.oid and opcmethod = (select oid from pg_am where amname = 'btree')), 'pg_catalog') home
+$$;
+
+-- SQL for a table's first keys after the one in $1, or from its start, as columns k1, k2 and so on. A comparison of rows
+-- would find all its operators in one schema. So each column has a scan of its own, in which those before it are fixed.
+create or replace function levada.next_keys(root oid, key_columns text[], from_start boolean, most int) returns text
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  with parts as (select * from levada.key_parts(root, key_columns)),
+  conditions(condition) as (
+    select 'true' where from_start
+    union all select concat_ws(' and ', (
+      select string_agg(own || equals || given, ' and ') from parts where place < p.place), own || exceeds || given)
+    from parts p where not from_start)
+  select string_agg(format('(select %s from %s t where %s order by %s limit %s)', list, root::regclass, condition, names, most),
+    ' union all ') || case when count(*) > 1 then format(' order by %s limit %s', names, most) else '' end
+  from conditions, (
+    select string_agg(own || ' k' || place, ', ' order by place), string_agg('k' || place, ', ' order by place) from parts
+  ) p(list, names) group by names
+$$;
 
 -- Puts the next rows of a table in the WAL, and those that were missed. They stay locked until the commit, so the
 -- stream has them as they are at exactly that version. It is all one statement: a caller that freezes holds no lock.
--- The bound is chosen before locking, because a row that we wait for may come back under another key.
+-- The keys are chosen before locking, because a row that we wait for may come back under another key.
 -- oversize is SQL for the name of a column that is too long in the row t. Such a row is returned as the obstacle, and
 -- is not read again until it has changed.
 drop function if exists levada.fill_next;
@@ -919,43 +946,30 @@ create function levada.fill_next(
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   progress levada.fill;
-  own text; -- SQL for a row's key
-  texts text; -- for the same as text
-  low text; -- for the key in $1
-  high text; -- and in $2
-  path text;
+  texts text; -- SQL for the key of the row t, as text
+  is_given text; -- for whether that key is the one in $1
+  is_chosen text; -- or that of k, a row of levada.next_keys
+  chosen text; -- for the key of k
+  chosen_texts text;
   source text;
+  made text;
   bound text[];
   chunk bytea;
+  more bytea;
   straggler text[];
 begin
-  -- A domain may lack the operators of its base type, and those of an extension's type are in its own schema. A varchar has
-  -- none of its own, so anybody's would fit it better than those of text.
-  with recursive typed(place, name, type) as (
-    select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
-    join pg_attribute on (attrelid, attname) = (root, k.name::name)
-    union all select place, name, typbasetype from typed join pg_type on oid = type and typtype = 'd')
-  select string_agg(format('t.%I::%I.%I', name, nspname, typname), ', ' order by place),
-         string_agg(format('t.%I::text', name), ', ' order by place),
-         string_agg(format('$1[%s]::%I.%I', place, nspname, typname), ', ' order by place),
-         string_agg(format('$2[%s]::%I.%I', place, nspname, typname), ', ' order by place),
-         concat_ws(', ', 'pg_catalog',
-           string_agg(quote_ident(nspname), ', ') filter (where typtype = 'b' and nspname <> 'pg_catalog'), 'pg_temp')
-  into own, texts, low, high, path
-  from typed join pg_type on pg_type.oid = coalesce(nullif(type, 'varchar'::regtype), 'text'::regtype) and typtype <> 'd'
-  join pg_namespace n on n.oid = typnamespace;
-  -- This fails if a column is gone, and its lock keeps the others. In that path, t.title could otherwise be somebody's title(t).
-  execute format('select %s from only %s t where false', select_list, root::regclass);
-  source := format('select null, pg_catalog.string_agg(r, %L), pg_catalog.count(*) from (
-    select case when levada.passable(%s, array[%s], t.xmin) then pg_catalog.record_send(row(%s)) end r from %s t where ',
-    '', oversize, texts, select_list, root::regclass);
+  select string_agg(own || '::text', ', ' order by place), string_agg(own || equals || given, ' and '),
+    string_agg(own || equals || 'k.k' || place, ' and '), string_agg('k.k' || place, ', ' order by place),
+    string_agg('k.k' || place || '::text', ', ' order by place)
+  into texts, is_given, is_chosen, chosen, chosen_texts from levada.key_parts(root, key_columns);
+  source := format('select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t',
+    oversize, texts, select_list, root::regclass);
   select 0, 0, false, 0 into taken, bytes, at_end, wal;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
   if obstacle is not null then
-    if obstacle->>'xmin' = (levada.by_key(path,
-      format('select array[t.xmin::text], null, null from %s t where (%s) = (%s)', root::regclass, own, low),
-      array(select jsonb_array_elements_text(obstacle->'key')), null)).texts[1]
-    then
+    execute format('select t.xmin::text from %s t where %s', root::regclass, is_given)
+    into made using array(select jsonb_array_elements_text(obstacle->'key'));
+    if obstacle->>'xmin' = made then
       return;
     elsif obstacle->>'column' = '' then -- copies have meanwhile left out every row that is too long as a whole
       update levada.fill set after = null, ended = false where (epoch, birth) = (of_epoch, of_birth);
@@ -966,12 +980,10 @@ begin
   on conflict (epoch, birth) do update set obstacle = null returning * into progress;
   begin
     if not progress.ended then
-      bound := (levada.by_key(path,
-        format('select array[%s], null, null from %s t where $1 is null or (%s) > (%s) order by %3$s offset %5$s limit 1',
-          texts, root::regclass, own, low, most - 1), progress.after, null)).texts;
-      select k.chunk, k.taken into chunk, taken from levada.by_key(path,
-        source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) t', own, low, high),
-        progress.after, bound) k;
+      execute format('with k as (%s) select (select array[%s] from k order by %s offset %s limit 1), string_agg(r, %L), count(*)
+        from (%s join k on %s for share of t) t', levada.next_keys(root, key_columns, progress.after is null, most),
+        chosen_texts, chosen, most - 1, '', source, is_chosen)
+      into bound, chunk, taken using progress.after;
       update levada.fill set after = bound, ended = bound is null, rows = rows + taken
       where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
     end if;
@@ -979,8 +991,8 @@ begin
     for straggler in
       delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
     loop
-      chunk := chunk || coalesce(
-        (levada.by_key(path, source || format('(%s) = (%s) for share) t', own, low), straggler, null)).chunk, '');
+      execute format('%s where %s for share', source, is_given) into more using straggler;
+      chunk := chunk || coalesce(more, '');
     end loop;
   exception when sqlstate 'LV002' then
     update levada.fill f set obstacle = sqlerrm::jsonb || jsonb_build_object(
