@@ -10,6 +10,35 @@
 
 **Cost.** A copy cannot end until the backfill has come to that row.
 
-**What is left.** The commit of such a row, or of a value that prints as over 1 GB, still starts a new epoch. Postgres fails on the second whatever its reader does, unless each table has a publication of its own. For the first, leaving values
-out of the stream was considered, but a tailer that reads text and one that reads binary would leave out different ones.
-Hiding only the row's table has the same flaw: whether a row is too long is judged by its bytes in the stream, so the two tailers could give one version different schemas. It would need a measure of the synced cells alone, taken while the row passes.
+## The commit of such a row
+
+**How it showed.** The commit itself still started a new epoch, so every node copied every table again.
+
+**Found by.** The developer who made the fix above.
+
+**Cause.** One tailer may read the stream as text and another in binary, and both must hide a table at the same commit. A row's length in the stream differs between the two.
+
+**Fix.** The trimmer now knows each relation's column types. It adds up those values whose content has a length that follows from either form: `text`, `varchar`, `char`, `json`, `jsonb` and `bytea`, of up to 32 MiB each.
+If they come to over 256 MiB, the row is too long for every tailer. The change is then replaced by a mark, at which the decoder hides that table and has it backfilled. The epoch goes on.
+
+**Test.** `TestARowThatIsTooLongCostsOnlyItsTable` reads one commit in both forms.
+
+**Cost.** Columns that are not synced count too, which can cost a needless backfill of that table. A node that needs a first copy must wait until the backfill has come to the row.
+
+## What is left
+
+**A row that is too long only with its other values,** such as arrays, still starts a new epoch. An array of numerics can be a few kilobytes in binary and 32 MiB as text, so one tailer would deliver what another must hide.
+Measuring the cells would settle it, but the whole message would have to wait on disk until the decoder knows which columns are synced. That was not built.
+
+**So does a value or a row that prints as over 1 GB.** There it is Postgres that fails, before it sends the change. These ways past it were tried by hand on Postgres 15 and 17, with a `jsonb` of that size in a commit that also changed another table:
+
+| tried | result |
+|---|---|
+| reading as text, and in binary | "out of memory" both times, since a `jsonb` is sent as its text |
+| a publication without that table, made after the failure | "publication does not exist", since the stream sees the catalog as it was at the commit |
+| a column list, which would keep unsynced columns out | Postgres then refuses the app's `DROP COLUMN` and `ALTER COLUMN ... TYPE` of a listed column, and under `REPLICA IDENTITY FULL` every update |
+| a publication without that table, made beforehand | the rest of the commit is read |
+
+So a fix is possible, with a publication for each table beside the common one. The error names no table, so a tailer would search for it by reading the commit again, and record the outcome for tailers of the other form.
+Every place that changes the publication, the event trigger among them, would have to keep those in step. That was not built. The failure loses nothing and gives no wrong answer, and a mistake in that change could do both.
+`TestOneLongRowStopsNoOtherTable` still shows it.

@@ -95,9 +95,12 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	case 'M':
 		err = d.message(w)
 	case 'R':
-		d.relation(w)
+		oid := w.uint32()
+		d.relations[oid] = readRelation(w)
 	case 'I', 'U', 'D':
 		err = d.change(kind, w)
+	case longRow:
+		err = d.hideTables(w.uint32())
 	case 'T':
 		err = d.truncate(w)
 	case 'Y', 'O': // a type's name; a transaction's origin
@@ -139,8 +142,9 @@ func (d *decoder) message(w *binaryReader) error {
 	return nil
 }
 
-func (d *decoder) relation(w *binaryReader) {
-	oid, namespace, name, identity := w.uint32(), string(w.text()), string(w.text()), w.byte()
+// readRelation reads what follows the OID in a message that describes a table.
+func readRelation(w *binaryReader) *relation {
+	namespace, name, identity := string(w.text()), string(w.text()), w.byte()
 	r := &relation{}
 	if namespace == "levada" && name != "ledger" {
 		r.own = name
@@ -149,7 +153,7 @@ func (d *decoder) relation(w *binaryReader) {
 		inIdentity := w.byte() == 1 || identity == 'f'
 		r.columns = append(r.columns, streamColumn{string(w.text()), w.uint32(), inIdentity})
 	}
-	d.relations[oid] = r
+	return r
 }
 
 func (d *decoder) change(kind byte, w *binaryReader) error {

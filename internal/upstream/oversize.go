@@ -57,8 +57,8 @@ func elementBytesSQL(elem *row.Type) string {
 var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
 
 // maxRowBytes bounds what is read of one row, since a node needs about ten times that to take the row in. No one column
-// is at fault in such a row. In the stream it ends the epoch. A first copy has its whole table hidden, and the backfill
-// waits at the row until that is mended.
+// is at fault in such a row. So its whole table is hidden, and the backfill waits at the row until that is mended. In the
+// stream it ends the epoch instead, if it might not be too long for a tailer that reads the other form; see trimTuples.
 const maxRowBytes = 2 * maxTextBytes
 
 // rowOverhead is more than a row takes besides the values that oversizeSQL measures.
@@ -115,6 +115,23 @@ func whyUnreadable(err error) string {
 		return "a commit has a text that Postgres cannot convert to UTF-8: correct that row, and whatever wrote it"
 	}
 	return ""
+}
+
+// hideTables gives up the tables that have a relation's rows, at a change of it that was too long to read.
+func (d *decoder) hideTables(oid uint32) error {
+	r := d.relations[oid]
+	if r == nil {
+		return errMalformed
+	} else if r.own != "" {
+		return ended("a row of levada.%s is too long to read", r.own)
+	}
+	if err := d.remap(oid, r); err != nil {
+		return err
+	}
+	for _, t := range r.targets {
+		d.drafted().doubt(t.table.Name, d.state.Entries[t.table.Name].Note.Shape.Key)
+	}
+	return nil
 }
 
 // hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.

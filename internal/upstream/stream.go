@@ -44,36 +44,38 @@ type stream struct {
 	second  bool
 	epoch   string // whose backfills are read whole; set before the first message
 
-	fillTable   uint32 // the OID of levada.fill
-	backfilling bool   // the open transaction has changed that table, which no forger can
+	relations   map[uint32]*relation // by OID; the decoder has its own, since it may be behind
+	backfilling bool                 // the open transaction has changed levada.fill, which no forger can
 }
 
 // trim rewrites a long message. The frontend asks for it only after next has returned the message before.
 func (s *stream) trim(t *trimmer) {
 	if s.backfilling {
-		trimChange(t, s.epoch)
+		trimChange(t, s.epoch, s.relations)
 	} else {
-		trimChange(t, "")
+		trimChange(t, "", s.relations)
 	}
 }
 
-// follow keeps backfilling true to a message of pgoutput.
+// follow keeps relations and backfilling true to a message of pgoutput.
 func (s *stream) follow(message []byte) {
 	switch w := (binaryReader{rest: message}); w.byte() {
 	case 'B':
 		s.backfilling = false
 	case 'R':
-		if oid := w.uint32(); string(w.text()) == "levada" && string(w.text()) == "fill" {
-			s.fillTable = oid
-		}
+		oid := w.uint32()
+		s.relations[oid] = readRelation(&w)
 	case 'I', 'U':
-		s.backfilling = s.backfilling || w.uint32() == s.fillTable
+		if r := s.relations[w.uint32()]; r != nil && r.own == "fill" {
+			s.backfilling = true
+		}
 	}
 }
 
 // openStream takes the slot, or for a second Tail a copy of it.
 func (db *DB) openStream(ctx context.Context, slot string, second, text bool) (*stream, error) {
 	s := &stream{silence: db.silence << min(db.silences.Load(), mostDoublings), second: second}
+	s.relations = map[uint32]*relation{}
 	config := db.configureReplication("tailer",
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {

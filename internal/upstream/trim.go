@@ -6,6 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // omittedLength stands for the length of a value that a trimmer has left out, as -1 does for NULL.
@@ -21,10 +24,11 @@ type trimmer struct {
 	// rewrite copies the body of one long CopyData message, by calling copy and value.
 	rewrite func(*trimmer)
 
-	passing int          // bytes of the current message that are still to be passed on unchanged
-	trimmed bytes.Buffer // or else what is left of it
-	unread  int          // of its body, while it is being rewritten
-	err     error        // of a rewrite, after which the place in the stream is lost
+	passing  int          // bytes of the current message that are still to be passed on unchanged
+	trimmed  bytes.Buffer // or else what is left of it
+	unread   int          // of its body, while it is being rewritten
+	overfull bool         // its values have come to over maxRowBytes, so the rest of them are left out
+	err      error        // of a rewrite, after which the place in the stream is lost
 }
 
 func newTrimmer(from io.Reader, rewrite func(*trimmer)) *trimmer {
@@ -64,6 +68,9 @@ func (t *trimmer) beginMessage() error {
 	t.copy(headerBytes)
 	t.rewrite(t)
 	t.copy(t.unread)
+	if t.overfull && t.err == nil {
+		t.err = errRowTooLong
+	}
 	binary.BigEndian.PutUint32(t.trimmed.Bytes()[1:], uint32(t.trimmed.Len()-1))
 	return nil
 }
@@ -93,19 +100,18 @@ func (t *trimmer) copy(n int) *binaryReader {
 	return &binaryReader{rest: t.trimmed.Bytes()[start:]}
 }
 
-// value keeps a length and that many bytes, unless they are too many.
-func (t *trimmer) value(most int) {
-	size := t.copy(4).int32()
-	if size <= most {
-		if t.err == nil && t.trimmed.Len()+size > maxRowBytes {
-			t.err = errRowTooLong
-		}
+// value keeps a length and that many bytes, unless they are too many by themselves or for the row. It returns the length.
+func (t *trimmer) value(most int) (size int) {
+	size = t.copy(4).int32()
+	t.overfull = t.overfull || size <= most && t.trimmed.Len()+size > maxRowBytes
+	if size <= most && !t.overfull {
 		t.copy(max(size, 0))
-		return
+		return size
 	}
 	length := int32(omittedLength)
 	binary.BigEndian.PutUint32(t.trimmed.Bytes()[t.trimmed.Len()-4:], uint32(length))
-	t.move(io.Discard, size)
+	t.move(io.Discard, max(size, 0))
+	return size
 }
 
 // maxPrefixBytes is more than the prefix of any of Levada's logical messages has. Any role may send one with a longer.
@@ -131,21 +137,15 @@ func (t *trimmer) text(most int) (kept []byte) {
 }
 
 // trimChange rewrites a message of the replication stream. The epoch is empty unless a backfill's message may come.
-func trimChange(t *trimmer, epoch string) {
+func trimChange(t *trimmer, epoch string, relations map[uint32]*relation) {
 	const walHeader = 1 + 3*8
 	t.copy(walHeader)
 	switch t.copy(1).byte() {
 	case 'I', 'U', 'D':
-		for t.copy(4); t.unread > 0 && t.err == nil; { // after the relation, an old tuple, a new one, or both
-			t.copy(1)
-			for range t.copy(2).int16() {
-				switch t.copy(1).byte() {
-				case 'b':
-					t.value(maxValueBytes + 1) // a jsonb starts with its format's version
-				case 't':
-					t.value(maxTextBytes)
-				}
-			}
+		kindAt, oid := t.trimmed.Len()-1, t.copy(4).uint32()
+		if trimTuples(t, relations[oid]) > maxRowBytes && t.err == nil {
+			t.trimmed.Truncate(kindAt + 1 + 4)
+			t.trimmed.Bytes()[kindAt], t.overfull = longRow, false
 		}
 	case 'M':
 		t.copy(1 + 8)
@@ -155,6 +155,51 @@ func trimChange(t *trimmer, epoch string) {
 			t.value(maxValueBytes)
 		}
 	}
+}
+
+// longRow is the kind of a message that stands for a change which is too long to read. It has only the relation's OID.
+const longRow = 'l'
+
+// trimTuples rewrites an old tuple, a new one, or both. It returns a length that they have at least, and that is the same
+// whether they come as text or in binary. Tailers may read either, and all must hide a table at the same commit.
+func trimTuples(t *trimmer, r *relation) (least int) {
+	for t.unread > 0 && t.err == nil {
+		t.copy(1)
+		for place := range t.copy(2).int16() {
+			var size int
+			form := t.copy(1).byte()
+			if form == 'b' {
+				size = t.value(maxValueBytes + 1) // a jsonb starts with its format's version
+			} else if form == 't' {
+				size = t.value(maxTextBytes)
+			}
+			if r != nil && place < len(r.columns) {
+				least += commonBytes(r.columns[place].oid, size, form == 't')
+			}
+		}
+	}
+	return least
+}
+
+// commonBytes returns the length of a value's content, if that follows from its size in either form and the value is
+// short enough to be kept in both. Otherwise it returns 0.
+func commonBytes(typeOID uint32, size int, printed bool) int {
+	switch {
+	case typeOID == pgtype.ByteaOID && printed:
+		size = (size - len(`\x`)) / 2
+	case typeOID == pgtype.JSONBOID && !printed:
+		size--
+	case !slices.Contains(stringTypes, typeOID):
+		return 0
+	}
+	if size < 0 || size > maxValueBytes {
+		return 0
+	}
+	return size
+}
+
+var stringTypes = []uint32{
+	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.JSONOID, pgtype.JSONBOID, pgtype.ByteaOID,
 }
 
 // trimCopiedRow rewrites a message of a binary COPY. The first starts with a header, whose signature no width can equal.
