@@ -11,9 +11,30 @@ for a moment, so its entry remembers its leaves.
 
 **Cost.** The stream does not name a partition's table, so another partitioned table whose key has the same names is backfilled too.
 
-**Still open.** Rows that a partition had when it was attached are not in the stream, and once it is gone the catalog has no trace of it. The versions before the first write to it lack them, and the later ones are right.
-Hiding every partitioned table whenever a tailer starts would not close that, since it can also happen between two looks of a running one. The event trigger does.
+## A partition that nobody writes to
 
-**Why no fix is possible without it.** Take two histories between the same two looks. In one, a table with rows is made, attached and dropped. In the other it is made and dropped, and attached to a table that is not synced, or to none.
-`pgoutput` sends nothing for either, since no published row changes. Attaching leaves the parent's rows in `pg_class` and `pg_publication_rel` alone, because `relhassubclass` is already set, and the partition's own rows are deleted, which no snapshot of ours can read.
-So the stream and the catalog are the same in both, while the right versions differ. Postgres's counters of deleted catalog rows are no evidence either: they come seconds late, and name no table. To be safe, a tailer would have to hide every partitioned table at every look.
+**How it showed.** Rows that a partition had when it was attached are not in the stream. If it was dropped before the next look, the versions between lacked them.
+
+**Found by.** The developer who made the fix above, who also argued that no fix is possible: the stream and every row of the catalog that a query can read are the same as if it had never been attached.
+
+**What that argument missed.** The partition's row in `pg_inherits` is dead, but it is still there, since the slot keeps the catalog's dead rows until a tailer is past them. Its entry in `pg_inherits_parent_index` names the table.
+And any role can count the entries that a scan passes, at once, with `pg_stat_get_xact_tuples_returned`. That count less the live rows is the number of dead ones. It survives `VACUUM FULL` and `REINDEX` of that catalog.
+
+**Fix.** Without the event trigger, a partitioned table's shape has these *ghosts* (`levada.ghosts`). A new one counts as a migration: it gets a late note, and the table is hidden and backfilled. One that goes changes nothing.
+An `ATTACH` that is still open has a ghost too, and adds no other if it then commits and is undone. So a ghost also counts as new when the transactions that have its table locked for a migration change.
+
+**Test.** `TestAPartitionThatIsOnlyAttachedBetweenTwoLooksIsNoticed` and `TestAPartitionThatALookSawBeingAttachedIsNoticedWhenItHasGone`.
+
+**Cost.** One more scan of that index for each partitioned table at each look. A needless backfill if a look sees a partition being added, or sees the table being altered or analyzed while it has a ghost.
+A ghost stays until the slot and every open transaction are past it.
+
+## Still open
+
+`TestAPartitionThatNoLookSawIsAlwaysNoticed` shows two cases.
+
+- **Ghosts can only be counted.** If an earlier one is cleared away between the same two looks in which another is made, the count stays. The test has a long transaction keep the first until the tailer has stopped.
+  Hiding the table for as long as it has any ghost would be safe, but then dropping an old partition during a `pg_dump` would hide its table until the dump had ended.
+- **With the triggers installed, and `event_triggers = off`,** ghosts are not looked for. An ordinary open `ATTACH` would look like a hidden one, and its late note would make every delivery wait for its commit.
+
+Two other ways were considered, and not built. A tailer could commit a mark with each look, and join all commits between two marks into one version. That needs a flush for each look, and a first copy, whose position
+nobody can choose, would fall inside a version. Or an empty index `ON ONLY` the table would record an `ATTACH` for good, in its `relhassubclass`. But that changes the app's schema, and makes each `ATTACH` scan its partition.

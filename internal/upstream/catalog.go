@@ -20,6 +20,7 @@ type tableShape struct {
 	Key       []string
 	Indexes   []indexShape
 	Leaves    []leafShape
+	Ghosts    []string `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
 }
 
 func (t *tableShape) column(match func(columnShape) bool) (columnShape, bool) {

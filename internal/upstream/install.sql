@@ -488,6 +488,36 @@ begin
       union all select indexrelid from pg_index where indrelid = any (array(select oid from tree)) and indisvalid) r);
 end $$;
 
+-- The only trace of a partition that has come and gone is a dead row in pg_inherits, which the slot keeps until a tailer
+-- is past it. No query can read that row, but Postgres counts the entries of an index that a scan passes. This returns a
+-- text for each such row under these tables. An open ATTACH has one too, and may yet commit and be undone without
+-- adding another, so the texts also change with the transactions that may be attaching.
+create or replace function levada.ghosts(relations oid[]) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set enable_bitmapscan = off as $$
+declare
+  parent oid;
+  unseen bigint;
+  ghosts jsonb := '[]';
+begin
+  for parent in select oid from pg_class where oid = any (relations) and relkind = 'p' and not levada.triggered() order by 1 loop
+    for scan in 1..2 loop -- the first strikes out the entries that no slot keeps, which a crash can bring back
+      unseen := -pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
+      unseen := unseen - (select count(*) from pg_inherits where inhparent = parent);
+      unseen := unseen + pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
+      exit when unseen <= 0;
+    end loop;
+    continue when unseen <= 0;
+    ghosts := ghosts || (
+      select jsonb_agg(concat_ws(' ', parent, n, lockers) order by n) from generate_series(1, unseen) n, (
+        select string_agg(distinct virtualtransaction, ' ') from pg_locks
+        where relation = parent and database = (select oid from pg_database where datname = current_database())
+          and granted and pid is distinct from pg_backend_pid() and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
+      ) l(lockers));
+  end loop;
+  return ghosts;
+end $$;
+
 -- Stands for the predicate of a partial index, which cannot be printed without locking the table.
 create or replace function levada.predicate_hash(predicate text) returns text
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -554,6 +584,8 @@ begin
         order by indisprimary desc, indisreplident desc, indnkeyatts, indkey::int2[] limit 1),
       'indexes', levada.indexes(c.oid),
       'relations', levada.relations(c.oid),
+      'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
+        select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,
       'leaves', levada.leaves(c.oid))
     from pg_namespace n join pg_class c on c.relnamespace = n.oid
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
@@ -654,15 +686,17 @@ $$;
 -- A shape without its indexes, and without one field of each leaf. A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return shape - array['catalog', 'indexes', 'relations'] || jsonb_build_object('leaves', (
+return shape - array['catalog', 'ghosts', 'indexes', 'relations'] || jsonb_build_object('leaves', (
   select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end order by place)
   from jsonb_array_elements(shape->'leaves') with ordinality l(leaf, place)));
 
 -- Whether a change of shape may have changed the table's rows, so that it matters at which commit that was. A new file
--- alone, as from TRUNCATE or VACUUM FULL, has not. Nor have new rows in pg_attribute alone, as from a GRANT.
+-- alone, as from TRUNCATE or VACUUM FULL, has not. Nor have new rows in pg_attribute alone, as from a GRANT,
+-- or fewer ghosts.
 create or replace function levada.migrated(was jsonb, now jsonb) returns boolean
 language sql immutable set search_path = pg_catalog, pg_temp
-return was <> now and levada.shape_without(was, 'file') <> levada.shape_without(now, 'file')
+return coalesce(not was->'ghosts' @> (now->'ghosts'), false)
+  or was <> now and levada.shape_without(was, 'file') <> levada.shape_without(now, 'file')
   and (levada.shape_without(was, 'cells') <> levada.shape_without(now, 'cells')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.missing') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.missing'));
@@ -751,12 +785,12 @@ language sql stable as $$
   union all select xmin, xmax from pg_enum where enumtypid = any (watched);
 $$;
 
--- Changes whenever a note does, or one of those rows, or any enum.
+-- Changes whenever a note does, or one of those rows, or their ghosts, or any enum.
 create or replace function levada.stamp(watched oid[]) returns bigint
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
   set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
 begin
-  return (select sum(made::text::bigint) from (
+  return (select sum(made::text::bigint) + hashtext(levada.ghosts(watched)::text) from (
     select xmin from levada.synced
     union all select made from levada.catalog_rows(watched)
     union all select xmin from pg_enum) catalog(made));

@@ -2,25 +2,34 @@
 
 package upstream
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-)
+func TestAPartitionThatNoLookSawIsAlwaysNoticed(t *testing.T) {
+	t.Run("in the place of another's trace", inThePlaceOfAnothersTrace)
+	t.Run("with event triggers off", withEventTriggersOff)
+}
 
-// Nobody writes to the partition while it is attached, so neither the stream nor the catalog has a trace of it.
-func TestAPartitionThatIsOnlyAttachedBetweenTwoLooksIsNoticed(t *testing.T) {
-	f := followAs(t, pgtest.Database(t), false, partitioned, partitionedColumns)
+// The trace of an earlier partition goes just as the next one comes, so both looks count one.
+func inThePlaceOfAnothersTrace(t *testing.T) {
+	f := followOwnServer(t, false, partitioned, partitionedColumns)
+	reader := f.open("set transaction isolation level repeatable read; select 1")
 	f.tail.Close()
-	f.exec("create table t3 (like t); insert into t3 values (1, 3); alter table t attach partition t3 for values in (3)")
+	f.exec(attachRow)
 	during := f.heartbeat()
 	f.exec("drop table t3")
 	f.retail(TailOptions{})
-	for f.version < during {
-		_, err := f.step()
-		f.must(err)
-	}
-	if f.schema.Table("t") != nil && len(f.copy) != 21 {
-		t.Fatal("a version lacks the rows of a partition")
-	}
+	f.await("it has been backfilled", func() bool { f.catchUp(); return f.version > during && f.schema.Table("t") != nil })
+	f.outliveGhosts()
+	f.tail.Close()
+	f.goOn(reader, "commit")
+	f.exec(attachRow)
+	f.wantHiddenWhileAttached()
+}
+
+// Beside the event triggers, no tailer looks for the traces.
+func withEventTriggersOff(t *testing.T) {
+	f := follow(t, onPostgres(t, "17", partitioned), partitionedColumns)
+	f.tail.Close()
+	f.exec("set local event_triggers = off; " + attachRow)
+	f.wantHiddenWhileAttached()
 }

@@ -72,7 +72,8 @@ func sameRows(was, next *note) bool {
 			now.Unwatched && now.File != l.File && !slices.Contains(next.Rewritten, l.File)
 	}
 	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
-	return a.OID == b.OID && a.Published == b.Published && sameKey &&
+	passed := func(ghost string) bool { return !slices.Contains(a.Ghosts, ghost) }
+	return a.OID == b.OID && a.Published == b.Published && sameKey && !slices.ContainsFunc(b.Ghosts, passed) &&
 		!slices.ContainsFunc(a.Leaves, gone) && !slices.ContainsFunc(b.Leaves, brought)
 }
 
