@@ -8,16 +8,19 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// One user opens 300 ranges of a paged list, each of 40,000 short rows, and reads nothing from its socket. Each core
-// reads one range at a time, so the node has the same number of cores on every machine.
-func TestUnansweredQueriesAreChargedToTheirUser(t *testing.T) {
+// One user opens 300 ranges of a paged list, each of 40,000 short rows, and reads nothing from its socket.
+func TestUnansweredQueriesAreChargedToTheirUser(t *testing.T) { openWideRanges(t, 2) }
+
+func TestAUserTakesNoMoreMemoryOnManyCores(t *testing.T) { openWideRanges(t, 32) }
+
+func openWideRanges(t *testing.T, cores int) {
 	const queries, mostMiB = 300, 4 * 128 // four times the default of budget.user_mib
 	const feed = `{"from": "post", "order": [["id", "asc"]], "limit": 50, "paged": true}`
 	w := start(t, app{
 		ddl: `CREATE TABLE post (id int PRIMARY KEY, body text);
 			INSERT INTO post SELECT n, repeat('x', 200) FROM generate_series(1, 200000) n`,
 		config: `{"tables": {"post": {}}, "rules": {"post": {"read": true}}, "queries": {"feed": ` + feed + `}}`,
-	}, devcluster.Options{Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=2") }})
+	}, devcluster.Options{Tune: func(p *devcluster.Process) { p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", cores)) }})
 	var all []string
 	for i := range queries { // as the earlier pages of usePages are written
 		all = append(all, fmt.Sprintf(`{"id": %d, "query": {"from": "post", "order": [["id", "asc"]],

@@ -29,14 +29,23 @@ const (
 
 	// Govern starts each collection itself, on all cores. One that the runtime started would be stuck with as few as the
 	// process had at that moment, and would make every goroutine that allocates help with it. So while Govern runs, the
-	// runtime's own threshold is far off. The runtime also collects every two minutes.
-	governedPercent, ungovernedPercent = 320, 80
+	// runtime's own threshold is further off. It must still keep the heap to twice what is live, since on busy cores Govern
+	// can be a second late. The runtime also collects every two minutes.
+	governedPercent, ungovernedPercent = 100, 80
 	collectEvery                       = 110 * time.Second
 )
 
 var governed atomic.Bool
 
 func garbageRoom(live, percent uint64) uint64 { return max(live*percent/100, leastGarbage) }
+
+// runtimeRoom returns how much garbage the runtime is to allow, whatever Govern does.
+func runtimeRoom(live uint64, governed bool) uint64 {
+	if governed {
+		return max(garbageRoom(live, governedPercent), smallGarbage)
+	}
+	return garbageRoom(live, ungovernedPercent)
+}
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
@@ -50,11 +59,7 @@ func SpaceCollections() {
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
 	heap := max(live[0].Value.Uint64(), leastHeap)
-	percent := int(100 * garbageRoom(heap, ungovernedPercent) / heap)
-	if governed.Load() {
-		percent *= governedPercent / ungovernedPercent
-	}
-	debug.SetGCPercent(percent)
+	debug.SetGCPercent(int(100 * runtimeRoom(heap, governed.Load()) / heap))
 	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
 }
 

@@ -43,3 +43,11 @@ func TestACollectionWaitsForTheEndOfABurstButNotForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHeapAtMostDoublesHoweverLateGovernIs(t *testing.T) {
+	for _, live := range []uint64{256 << 20, 512 << 20, 8 << 30} {
+		if room := runtimeRoom(live, true); room > live {
+			t.Errorf("beside %d MiB that are live, the runtime allows %d of garbage", live>>20, room>>20)
+		}
+	}
+}

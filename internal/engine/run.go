@@ -173,7 +173,7 @@ func (r *run) runWorker() {
 		if len(batch) == 0 && r.stopped.Load() {
 			return
 		}
-		if len(batch) == 0 && r.hub.Queue().Waiting() == 0 {
+		if len(batch) == 0 && r.hub.Queue().Idle() {
 			if r.dispatch(); !r.stopped.Load() {
 				r.busy, r.awake = r.busy+r.now()-since, r.awake-1
 				r.work.Wait()

@@ -341,3 +341,30 @@ func TestWhereEveryUserIsInDebtForOpeningCommitsStillArriveAtOnce(t *testing.T) 
 	atMost(t, "the longest wait for the commit", n.slowest(devices...), 50*promptly/10)
 	n.expect("their queries still wait", n.Stats.Waiting > 500, true)
 }
+
+func TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks(t *testing.T) {
+	const views = 6
+	n := noticeBoard(t)
+	// coresFor hands out slices as to any number of workers, once each of a user's views is part way through.
+	coresFor := func(person, memory int) int {
+		d, begun := n.scan(person, views), map[sched.Job]bool{}
+		d.group.user.Memory += memory
+		t.Cleanup(func() { d.group.user.Memory -= memory })
+		before := len(n.parked)
+		n.stuck = func(run *sched.Run) bool {
+			resumes := begun[run.Job()]
+			begun[run.Job()] = viewWork(run)
+			return resumes
+		}
+		for n.Poll(); !n.Queue().Idle(); {
+			n.step()
+		}
+		return len(n.parked) - before
+	}
+	n.expect("cores for a user who holds much", coresFor(1, n.config.Limits.UserBytes), 2)
+	n.expect("the work that more workers are woken for", n.Queue().Backlog(), time.Duration(0))
+	n.expect("cores for another user meanwhile", coresFor(2, 0), views)
+	n.unstick()
+	n.wait(time.Second)
+	n.expect("queries that still wait", int(n.Stats.Waiting), 0)
+}

@@ -129,6 +129,7 @@ type Arrival struct {
 func New(config Config, first store.Tick) *Hub {
 	h := &Hub{config: config, groups: map[string]*Group{}, version: first.Version}
 	h.queue.Recover, h.queue.Deadline, h.migrator.hub, h.waits.hub = config.Recover, config.Limits.Wait, h, h
+	h.queue.MuchMemory = config.Limits.userMemory() / 4
 	h.views = registry.New(config.Views, &h.queue, first)
 	h.schemas = rollover.New(config.Epoch.Schema, config.Compiler)
 	return h

@@ -49,6 +49,7 @@ func (us *users) join(name string) *user {
 			us.byName = map[string]*user{}
 		}
 		us.byName[name], u.dropping.Account, u.drops.Prompt = u, &u.drops, true
+		u.upkeep.Main = &u.Account
 	}
 	return u
 }

@@ -1,8 +1,8 @@
 // Package sched decides which work a node does next. It is the one place where users are weighed against each other.
 //
 // All work for users is a Task in one Queue: compiling a query, hydrating a view, repairing it, and sending a patch. The
-// queue is work-conserving. It never holds a task back, and only decides the order, so a costly query takes whatever
-// cores are idle and is never refused for its cost alone.
+// queue only decides the order, so a costly query takes whatever cores are idle and is never refused for its cost alone.
+// It holds tasks back for one reason, which is memory: see Queue.MuchMemory.
 //
 // The order is by due time, as in the virtual clock algorithm for packets. Two things make a task due later:
 //
@@ -22,6 +22,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -89,10 +90,13 @@ type Queue struct {
 	Recover bool
 	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
 	Deadline time.Duration
+	// MuchMemory, if set, is the memory beyond which a user's long tasks have only fewCores at a time. Such a task takes
+	// memory as it goes, so what one user holds, and the garbage that it makes, would otherwise grow with the node's cores.
+	MuchMemory int
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
 
-	accounts   heap[*Account] // that have a task waiting, by when their next is due
+	accounts   heap[*Account] // that have a task waiting and are not held back, by when their next is due
 	classes    [classCount]backlog
 	paused     int // tasks
 	backlogged int // accounts, among those that have a task waiting
@@ -198,7 +202,7 @@ func (q *Queue) Cancel(t *Task) {
 }
 
 // Next takes the task that is due first, and returns it ready for one call of Slice and then one of End. It returns nil
-// if no task is waiting, and may if it has only started tasks that had nothing to run: see Waiting.
+// if no task can run, and may if it has only started tasks that had nothing to run: see Idle.
 func (q *Queue) Next() *Run {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
@@ -210,6 +214,10 @@ func (q *Queue) Next() *Run {
 			t = leader
 		}
 		t.payer.charge(q.Now, TaskPrice, false, q.backlogged)
+		if t.run != nil {
+			t.run.resumedFor = t.payer
+			t.payer.resumed++
+		}
 		q.unlist(t)
 		if t.state = running; t.run != nil {
 			t.run.taken, t.run.slice = q.Now, q.sliceFor(t.run)
@@ -236,6 +244,10 @@ func (q *Queue) sliceFor(r *Run) time.Duration {
 // End charges for a slice, and then finishes the task or queues the rest of it.
 func (q *Queue) End(r *Run) {
 	t, b := r.task, &q.classes[r.task.class]
+	if c := r.resumedFor; c != nil {
+		r.resumedFor, c.resumed = nil, c.resumed-1
+		q.reorder(c)
+	}
 	r.ran += max(q.Now-r.taken, r.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += r.cost
 	q.Charge(t.payer, t.class, r.cost)
@@ -321,7 +333,7 @@ func (q *Queue) reorder(c *Client) {
 		a.clients.remove(&c.place)
 	}
 	switch {
-	case len(a.clients.heap) == 0:
+	case len(a.clients.heap) == 0, q.holdsBack(a):
 		q.accounts.remove(&a.place)
 	case a.isPrompt(q.Now):
 		q.accounts.set(&a.place, q.Now-q.Late()-1, a)
@@ -335,6 +347,14 @@ func (q *Queue) reorder(c *Client) {
 	}
 }
 
+// holdsBack reports whether an account's tasks must wait for one of its running slices to end.
+func (q *Queue) holdsBack(a *Account) bool {
+	return a.resumed >= fewCores && q.MuchMemory > 0 && cmp.Or(a.Main, a).Memory > q.MuchMemory
+}
+
+// Idle reports whether there is no task for another core to take.
+func (q *Queue) Idle() bool { return len(q.accounts) == 0 }
+
 // Waiting returns how many tasks of some classes are waiting for a core, or of all classes if none is named.
 func (q *Queue) Waiting(of ...Class) (tasks int) {
 	for class, b := range q.classes {
@@ -345,8 +365,11 @@ func (q *Queue) Waiting(of ...Class) (tasks int) {
 	return tasks
 }
 
-// Backlog estimates how long one core would take to give each waiting task one slice.
+// Backlog estimates how long one core would take to give each waiting task one slice. It is 0 while the queue is Idle.
 func (q *Queue) Backlog() (work time.Duration) {
+	if q.Idle() {
+		return 0
+	}
 	for _, b := range q.classes {
 		work += time.Duration(b.tasks) * max(b.mean, TaskPrice)
 	}

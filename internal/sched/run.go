@@ -38,6 +38,8 @@ type Run struct {
 	slice    time.Duration // the cost at which it pauses
 	err      error
 
+	resumedFor *Client // among whose account's resumed tasks the present slice counts, even if the payer changes meanwhile
+
 	leadsUntil time.Duration // it is among the leaders until ran reaches this
 	gaveTurn   bool          // its last turn went to a leader
 
