@@ -19,6 +19,9 @@ func lostUntil(end, elapsed time.Duration) time.Duration {
 
 func well(time.Duration) Vitals { return Vitals{Serving: true} }
 
+// crowded is a node that is fresh, but has a crowd of clients arriving, as each survivor of a machine's death has.
+func crowded(time.Duration) Vitals { return Vitals{Serving: true, Busy: true} }
+
 func staleUntil(end time.Duration) course {
 	return func(t time.Duration) Vitals { return Vitals{Serving: true, Behind: lostUntil(end, t)} }
 }
@@ -94,8 +97,8 @@ func TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp(t *testing.T) {
 		"gets stuck":                 {busy(15*time.Second, time.Hour), 15 * time.Second},
 		"also cannot reach Postgres": {withoutPostgres, unfitAt},
 	} {
-		unfit, _ := unfitSpan(c.mine, well)
-		if handOver, _ := handOverSpan(c.mine, well); unfit != unfitAt || handOver != c.handOverAt {
+		unfit, _ := unfitSpan(c.mine, crowded)
+		if handOver, _ := handOverSpan(c.mine, crowded); unfit != unfitAt || handOver != c.handOverAt {
 			t.Errorf("a busy node that %s was unfit from %v, and handed its clients over from %v", name, unfit, handOver)
 		}
 	}

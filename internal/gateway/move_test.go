@@ -158,7 +158,7 @@ func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
 		r.connect(helloOf(1))
 		r.SetUnfit("it is busy", false)
 		r.greet(helloOf(2)).expectError(protocol.Unavailable)
-		if time.Sleep(overloadedSpan); r.readiness().Ready || r.Stats()["moves_asked"] != 0 {
+		if time.Sleep(10 * time.Second); r.readiness().Ready || r.Stats()["moves_asked"] != 0 {
 			t.Errorf("got %+v, and %v", r.readiness(), r.Stats())
 		}
 	})
