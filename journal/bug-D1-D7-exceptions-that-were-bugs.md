@@ -10,4 +10,4 @@
 | D4 | 70, 80 | A query's time tells of hidden rows. | A node must look at a row to find that it is hidden. [The engine that let no hidden value steer](410-a-hidden-value-steers-nothing.md) made honest searches over ten times dearer. |
 | D5 | 70, 80 | The bound on a write tells the length of what is hidden in its rows, and a resume tells that a hidden column has changed. | The bound protects the log, which carries whole rows. [It has been narrowed, and no bound can close it](bug-D5-the-bound-on-a-write-tells-a-length.md). |
 | D6 | 69 | A broken constraint is told as `forbidden`. | [Postgres does not show what a trigger made of a row that it refused](bug-K9-a-constraint-was-told-as-forbidden.md). |
-| D7 | 34 | A busy node keeps its clients for 10 s more. | [Handing them over at once made a recovery 10 s longer](bug-F11-a-busy-survivor-sent-its-clients-away.md). |
+| D7 | 34 | A busy node keeps its clients for 10 s more. | It is [fixed](bug-D7-a-busy-node-kept-its-clients.md). |

@@ -10,7 +10,7 @@ After the fixes of F2 and F10, on the same cores, none did either, and recovery 
 
 **Test.** `TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp` fails without the fix. The run showed the bug only by chance, and so is no test.
 
-**Cost.** The clients of a node that really has too many stay on it 10 s longer. That is later than promise 34 says, and is the known issue D7.
+**Cost.** The clients of a node that really has too many stay on it 10 s longer. That was later than promise 34 says, and [has since been mended](bug-D7-a-busy-node-kept-its-clients.md).
 
 **Promise 7.** Those 1.3 s are over its 1 s. But survivors that are 85% busy need 128% of their cores for half as many clients again, and the lab's own clients lagged by 0.65 s in that run. So it shows an overload, and no further bug.
 With room to spare, as in [F4](bug-F4-handshakes-starved-the-survivors.md)'s run, it was 0.55 s. The 3 s at full size have not been measured again.

@@ -16,9 +16,12 @@ const (
 	settledAfter = 2 * time.Second
 	// verdictLasts is how long a node stays unfit after it last found a better one.
 	verdictLasts = 2 * time.Second
-	// busyPatience is how long a node that is behind only because it is busy keeps its clients, while it takes no new ones.
-	// Each client that it sent away would have its views opened again on another node, which after the death of a
-	// machine is nearly as busy. One that has not caught up by then has more clients than it can serve.
+	// A node that is behind only because it is busy first just takes no new clients. If it has not caught up after
+	// briefPatience, it hands its clients to a node that has time to spare.
+	briefPatience = 2 * time.Second
+	// busyPatience is how long it keeps them if the fresh nodes are busy too, as they are after the death of a machine.
+	// Each client that it sent away would only join their lines. One that has not caught up by then has more clients than
+	// it can serve.
 	busyPatience = 10 * time.Second
 )
 
@@ -28,6 +31,8 @@ type Health struct {
 	// FreshFor and WritableFor are how long it has been serving and fresh, and reaching Postgres, without a break.
 	FreshFor    time.Duration `json:"fresh_for_ns"`
 	WritableFor time.Duration `json:"writable_for_ns"`
+	// CalmFor is how long it has been fresh without being busy.
+	CalmFor time.Duration `json:"calm_for_ns"`
 }
 
 // Vitals is what a node knows of itself at one moment.
@@ -54,6 +59,7 @@ type Fitness struct {
 	mine                      Vitals
 	freshSince, writableSince time.Time // zero while it is not
 	busyAt                    time.Time // when it last was; it stays behind for a while after that
+	calmPeerAt                time.Time // when another node was last found to have time to spare
 
 	verdict       Verdict
 	first, judged time.Time // when the node was first and last found to be unfit, without a break
@@ -89,7 +95,8 @@ func (f *Fitness) Health(node string, now time.Time) Health {
 		}
 		return now.Sub(t)
 	}
-	return Health{Node: node, FreshFor: since(f.freshSince), WritableFor: since(f.writableSince)}
+	fresh := since(f.freshSince)
+	return Health{Node: node, FreshFor: fresh, WritableFor: since(f.writableSince), CalmFor: min(fresh, now.Sub(f.busyAt))}
 }
 
 func (v Vitals) stale() bool      { return v.Behind > troubleAfter }
@@ -101,6 +108,9 @@ func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() ||
 // Compare takes another node's answer, and reports whether that node is better off. Being stale is worse than not
 // reaching Postgres, since a stale node settles no write either.
 func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
+	if other.CalmFor >= settledAfter {
+		f.calmPeerAt = now
+	}
 	switch behind := f.mine.Behind.Round(100 * time.Millisecond); {
 	case other.FreshFor < settledAfter:
 		return false
@@ -109,12 +119,20 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 	case f.mine.unwritable() && other.WritableFor >= settledAfter:
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
 	case f.mine.stale():
-		hopeless := f.verdict.Reason != "" && now.Sub(f.first) >= busyPatience
+		hopeless := f.verdict.Reason != "" && now.Sub(f.first) >= f.patience(now)
 		f.judge(now, hopeless, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
 	default:
 		return false
 	}
 	return true
+}
+
+// patience goes by all recent answers, so that a busy node's does not undo the verdict that a calm node's has led to.
+func (f *Fitness) patience(now time.Time) time.Duration {
+	if now.Sub(f.calmPeerAt) <= verdictLasts {
+		return briefPatience
+	}
+	return busyPatience
 }
 
 func (f *Fitness) judge(now time.Time, handOver bool, reason string) {

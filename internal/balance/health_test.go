@@ -148,3 +148,27 @@ func TestTheDirectoryAgesOnlyWhileTheLogDelivers(t *testing.T) {
 		t.Error("it is remembered for ever")
 	}
 }
+
+func TestABusyNodeHandsItsClientsOverWithinFiveSeconds(t *testing.T) {
+	busy := func(t time.Duration) Vitals {
+		behind := lostUntil(time.Hour, t)
+		return Vitals{Serving: true, Behind: behind, Busy: behind <= 2*time.Second}
+	}
+	unfit, _ := unfitSpan(busy, well)
+	if handOver, _ := handOverSpan(busy, well); handOver == 0 || handOver-unfit > 5*time.Second {
+		t.Errorf("a busy node kept its clients for %v after it was unfit", handOver-unfit)
+	}
+}
+
+func TestABusyPeerDoesNotStopAHandOverToACalmOne(t *testing.T) {
+	var node Fitness
+	for elapsed := time.Duration(0); elapsed < busyPatience; elapsed += time.Second / 2 {
+		now := time.Unix(1000, 0).Add(elapsed)
+		node.Observe(Vitals{Serving: true, Behind: time.Minute, Busy: true}, now)
+		node.Compare(Health{FreshFor: time.Hour, CalmFor: time.Hour}, now)
+		node.Compare(Health{FreshFor: time.Hour}, now)
+		if handsOver := node.Verdict().HandOver; handsOver != (elapsed >= briefPatience) {
+			t.Errorf("after %v, handing over is %v", elapsed, handsOver)
+		}
+	}
+}

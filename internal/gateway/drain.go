@@ -18,8 +18,9 @@ const (
 	firstReminder, slowestReminder = 400 * time.Millisecond, 5 * time.Second
 
 	// An unfit node asks all its clients to move within unfitSpan. One that is only overloaded takes overloadedSpan,
-	// since it recovers once some have gone, and the others must not be swamped in turn.
-	unfitSpan, overloadedSpan = 500 * time.Millisecond, 10 * time.Second
+	// since it recovers once some have gone, and the others must not be swamped in turn. It has by then been
+	// unfit for 2 s of the 5 that are promised.
+	unfitSpan, overloadedSpan = 500 * time.Millisecond, 2 * time.Second
 )
 
 var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its clients to others")

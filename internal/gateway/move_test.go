@@ -164,6 +164,20 @@ func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
 	})
 }
 
+func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.connectMany(20)
+		r.change(func(s *State) { s.Overloaded = true })
+		r.SetUnfit("it is busy", true)
+		time.Sleep(2 * time.Second)
+		for _, c := range r.sessions.appendAll(nil) {
+			if c.askedAt.Load() == 0 {
+				t.Fatalf("a client has not been asked: %v", r.Stats())
+			}
+		}
+	})
+}
+
 func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
 	const stall = 3 * time.Second
 	stallOnce := sync.OnceFunc(func() { time.Sleep(stall) })
