@@ -38,16 +38,21 @@ func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func(
 	if err := s.awaitRecords(ctx); err != nil || s.lastChance != 0 && s.clock.Now() > s.lastChance {
 		return err
 	}
+	const at = 0.2
+	if err := s.At(ctx, at); err != nil {
+		return err
+	}
+	// Most clients give their content in their hellos when that is shorter, and then nobody has to ask for it.
 	node := s.PickNode(ctx)
-	if err := until(ctx, "a node's clients had records", func() bool {
+	if err := until(ctx, "a node's clients had records, and one relied on its record", func() bool {
 		node = s.PickNode(ctx)
-		return stat(ctx, "records_written", node) >= leastClients
+		return stat(ctx, "records_written", node) >= leastClients && s.load.Leaning(s.dialedAs(node)) > 0
 	}); err != nil {
 		return err
 	}
 	written := func() int64 { return stat(ctx, "records_written", s.Nodes...) }
 	var before int64
-	err := s.Injure(ctx, 0.2, verb+" the records, and kill "+node.Name, droppedClients, func() error {
+	err := s.Injure(ctx, at, verb+" the records, and kill "+node.Name, droppedClients, func() error {
 		asked := stat(ctx, "resumed_by_asking", s.Nodes...) - stat(ctx, "resumed_by_asking", node)
 		node.Pause() // so that it writes no record between the two
 		err := harm()

@@ -242,7 +242,26 @@ func (c *crowd) countLive(u *user, change int64) {
 	}
 }
 
+// leaning counts, by address, the healthy clients that would name their records if they lost their sockets now.
+func (c *crowd) leaning() map[string]int {
+	counts := map[string]int{}
+	for _, u := range c.users() {
+		if u == nil || u.scenario != nil {
+			continue
+		}
+		u.mu.Lock()
+		if t, ok := u.device.(*thin); ok && u.live && t.leansOnRecord() && u.replica.hasRecord() {
+			counts[u.addr]++
+		}
+		u.mu.Unlock()
+	}
+	return counts
+}
+
 func (c *crowd) status(status *part.Status) {
+	if c.plan.LeanOnRecords && c.live.Load() > 0 { // before that, there may be no seats yet
+		status.Leaning = c.leaning()
+	}
 	status.Healthy = map[string]int{}
 	for addr, count := range c.healthy.Range {
 		status.Healthy[addr.(string)] = int(count.(*atomic.Int64).Load())

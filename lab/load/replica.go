@@ -383,13 +383,16 @@ func (r *replica) fingerprints() []uint64 {
 	return fingerprints
 }
 
+// hasRecord reports whether the replica can be described by how it differs from a stored record.
+func (r *replica) hasRecord() bool { return r.schema != nil && r.stored == r.since }
+
 // offer describes the replica for a hello, in the shorter of two ways, as the real clients do. With byRecord, it goes by
 // the record whenever there is one.
 func (r *replica) offer(byRecord, brief bool) (*protocol.Held, protocol.Content) {
 	if r.schema == nil {
 		return nil, nil
 	}
-	if r.stored == r.since {
+	if r.hasRecord() {
 		if held := r.held(); byRecord || len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len, brief) {
 			return held, nil
 		}

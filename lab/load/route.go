@@ -101,8 +101,7 @@ func (t *thin) followLink() {
 	var hello *protocol.Hello
 	if e.SendHello {
 		hello = t.hello()
-		byRecord := t.user.crowd.plan.LeanOnRecords && crc32.ChecksumIEEE([]byte(t.user.name))%2 == 0
-		hello.Held, hello.Content = t.user.replica.offer(byRecord, r.Brief(false))
+		hello.Held, hello.Content = t.user.replica.offer(t.leansOnRecord(), r.Brief(false))
 	}
 	if e.Dial != "" {
 		r.present = t.dial(e.Socket, e.Dial, "", hello)
@@ -120,6 +119,11 @@ func (t *thin) followLink() {
 		r.spare.socket.send((*protocol.Prepare)(t.hello()))
 	}
 	r.setTimer()
+}
+
+// leansOnRecord reports whether the device resumes by its record whenever it has one, even if its content is shorter.
+func (t *thin) leansOnRecord() bool {
+	return t.user.crowd.plan.LeanOnRecords && crc32.ChecksumIEEE([]byte(t.user.name))%2 == 0
 }
 
 func (r *route) keep(number uint64) *connection {

@@ -103,6 +103,15 @@ func (o *observer) healthy(addr string) (clients int) {
 	return clients
 }
 
+func (o *observer) leaning(addr string) (clients int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range o.members {
+		clients += m.status.Leaning[addr]
+	}
+	return clients
+}
+
 // lacking needs the lock.
 func (o *observer) lacking(kind part.Kind) int {
 	wanted := map[part.Kind]int{part.Clients: o.Loaders, part.Writers: o.Writers}[kind]

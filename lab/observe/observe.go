@@ -53,6 +53,8 @@ type Load struct {
 	Clock *measure.Clock
 	// Healthy returns how many healthy clients were served at an address, as of a second ago at most.
 	Healthy func(addr string) int
+	// Leaning returns how many of those were sure to resume by a record.
+	Leaning func(addr string) int
 	// Release lets the load stop once the measured seconds are over. Until then, or until Injure returns, it goes on.
 	Release func()
 }
@@ -225,7 +227,7 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 		o.tell(part.Writers, part.Order{Stop: true})
 	})
 	if o.Injure != nil && ctx.Err() == nil {
-		faults, hindrances, err := o.Injure(ctx, Load{Clock: o.clock, Healthy: o.healthy, Release: release})
+		faults, hindrances, err := o.Injure(ctx, Load{Clock: o.clock, Healthy: o.healthy, Leaning: o.leaning, Release: release})
 		if err != nil {
 			o.fail(fmt.Errorf("the fault went wrong: %w", err))
 		}

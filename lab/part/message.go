@@ -73,6 +73,7 @@ type Status struct {
 	ClockDoubt time.Duration
 	Live       int            // clients that have a socket and its first patch
 	Healthy    map[string]int // those of them that have no scenario, by the address that they dialed
+	Leaning    map[string]int // those of the healthy that are sure to resume by a record, likewise
 	Misses     int64
 	LastMiss   string             // and why, if there was one since the last Status
 	Recent     *measure.Histogram // commit to client
