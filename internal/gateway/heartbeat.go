@@ -23,6 +23,9 @@ const (
 	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
 	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
 	idleRounds, quickRounds = 15, 7
+	// A socket that the node has been late with for over lateRounds gets no heartbeat (starvation.go). To know that when
+	// one is due, the node looks at the socket lookAheadRounds before.
+	lateRounds, lookAheadRounds = 6, 4
 
 	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
 	// late for lateFor afterwards, which is the time that it needs to reach them all again.
@@ -55,12 +58,13 @@ func (p *punctuality) late(now time.Duration) bool {
 type heartbeatPlan struct {
 	round       time.Duration
 	quick, idle int32 // the longest silence of an active socket, and of an idle one
+	mayBeLate   time.Duration
 }
 
 func newHeartbeatPlan(cfg Config) heartbeatPlan {
 	round := min(cfg.Beat/idleRounds, longestRound)
 	idle := int32(cfg.Beat / round)
-	plan := heartbeatPlan{round: round, quick: idle * quickRounds / idleRounds, idle: idle}
+	plan := heartbeatPlan{round: round, quick: idle * quickRounds / idleRounds, idle: idle, mayBeLate: lateRounds * round}
 	if cfg.Alone {
 		plan.quick = plan.idle
 	}
@@ -164,12 +168,15 @@ func (s *Server) runHeartbeats() {
 				c.socket.offerAgain()
 				behind := nodeBehind + time.Duration(c.socket.heartbeat.lag.Load())
 				betweenPatches := behind > farBehind && round%int(plan.idle) == slice
-				if c.credentials.expired(now) {
+				switch left := c.socket.roundsLeft.Add(-1); {
+				case c.credentials.expired(now):
 					c.socket.close(errTokenExpired)
-				} else if (c.socket.roundsLeft.Add(-1) <= 0 || betweenPatches) && !c.socket.Busy() && !c.isUnserved() {
+				case (left <= 0 || betweenPatches) && !c.socket.Busy() && !c.isUnserved():
 					if c.socket.sendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
 						beats++
 					}
+				case left == lookAheadRounds:
+					c.lateness()
 				}
 			}
 			s.counters.beats.Add(int64(beats))

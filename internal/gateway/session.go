@@ -29,6 +29,7 @@ type session struct {
 	writes       WriteQueue
 	verification *verification // as in the arrival
 	askedAt      atomic.Int64  // when it was last asked to move, since processStart; 0 if never
+	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
 }
 
 func newSession(s *Server, conn net.Conn, source netip.Addr) *session {

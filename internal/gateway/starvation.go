@@ -28,12 +28,29 @@ var errStarved = overloaded(overloadRetry, "this node gets too little processor 
 //
 // A node that is at work keeps its clients, however late it is. In an overload, a migration or a huge transaction they
 // would only come back and add to the work.
+//
+// Nor does a moment's lateness count. An active client waits only three rounds for a heartbeat that is due, and on a busy
+// machine a message can wait that long for the engine's lock.
 func (c *session) isUnserved() bool {
-	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() || !c.reader.input.unheard() && !c.group.Overdue() {
+	if c.lateness() <= c.server.outbox.heartbeats.mayBeLate {
 		return false
 	}
 	c.server.counters.withheld.Add(1)
 	return true
+}
+
+// lateness returns for how long at most the node has owed the client a drop or a hearing, going by its last look at which it
+// owed neither. It returns 0 on a node that is at work.
+func (c *session) lateness() time.Duration {
+	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() {
+		return 0
+	}
+	now := time.Since(processStart) // before the look, in case the goroutine then stands still
+	if !c.reader.input.unheard() && !c.group.Overdue() {
+		c.servedAt.Store(int64(now))
+		return 0
+	}
+	return time.Since(processStart) - time.Duration(c.servedAt.Load())
 }
 
 // mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch

@@ -95,6 +95,24 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 	}, quickBeats(new(atomic.Bool)))
 }
 
+// On a busy machine, a message can wait for the engine's lock just when a heartbeat is due.
+func TestAMomentsLatenessCostsAnActiveClientNoHeartbeat(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		h, plan := r.hearer(1), r.outbox.heartbeats
+		h.expectBeats() // so the heartbeat loop knows of the socket
+		h.Socket.SendPatch([]byte("patch"), false)
+		for h.frame().Header.OpCode != ws.OpBinary {
+		}
+		began, due := time.Now(), time.Duration(plan.quick)*plan.round
+		time.Sleep(due / 2)
+		h.overdue.Store(true)
+		time.AfterFunc(due, func() { h.overdue.Store(false) })
+		if expect[*protocol.Beat](h.peer); time.Since(began) > due {
+			t.Errorf("the heartbeat that was due after %v came after %v", due, time.Since(began))
+		}
+	}, func(cfg *Config) { cfg.Beat, cfg.timeUsed = 3*time.Second, func() time.Duration { return 0 } })
+}
+
 func starved(t *testing.T, test func(*testing.T, *rig)) {
 	simulated(t, func(t *testing.T, r *rig) {
 		eventually(t, r.outbox.cpu.starved.Load, func() any { return "not starved" })
