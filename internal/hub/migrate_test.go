@@ -364,6 +364,34 @@ func TestAPersonalPartOnANewTableWaitsForItsBaseToReachThatTable(t *testing.T) {
 	n.expect("rows: the tasks and a mark", late.rows(), 4)
 }
 
+// The query waits for a common view, which outlasts the migration. Its personal part, yet to be opened, reads a table that does not.
+func TestAQueryThatWaitedForACommonViewOpensNothingOnATableThatIsGone(t *testing.T) {
+	const mentionsMe = `{"notice": {"read": true}, "tag": {"read": true},
+		"task": {"read": {"or": [["rank", "<", 1000], ["id", "=", {"auth": "sub"}]]}}}`
+	n := newNodeOf(t, mentionsMe, trackerTables(), func(c *Config) { c.Recover = true })
+	n.project(0, 3)
+	d := n.connect(100)
+	d.open(notice, 1)
+	n.wait(time.Second)
+	n.stuck = hydrations
+	id := d.open(withMyMarks, 1)
+	n.wait(0)
+	n.expect("its state", d.group.queries.find(id).state, watching)
+
+	n.stuck = viewWork // so the group has to wait for a commit before it moves
+	n.commit(n.op(row.Insert, "notice", 1, 1))
+	next := n.Compiler().Schema().Clone()
+	next.Number++
+	next.Tables[4] = row.Vacancy()
+	next.Tables[4].ID, next.Tables[4].Revision, next.Tables[4].Birth = 4, 1, 1
+	n.advance(row.Op{Kind: row.Migrate, Row: next.Text()})
+	n.finish(n.parked[0])
+	n.parked, n.stuck = n.parked[1:], nil
+	n.wait(10 * time.Millisecond)
+	n.moveAll()
+	n.expect("its refusal", d.states[id].Code, protocol.BadQuery)
+}
+
 // A new rule holds every group. One of them then opens a query, so its user is waiting for something.
 func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
 	n := newNode(t)

@@ -139,6 +139,8 @@ func (s *subscription) review() {
 	case s.state == gating || revisions != s.revisions:
 		s.become(choosing)
 	case s.state == watching && !s.common.watch.Ready():
+	case s.state == watching && !s.group.schema.Serves(s.request):
+		// Its parts may read what a migration has taken away. The group is about to move, and compile it again.
 	case s.state != watching && s.common != nil && s.common.watch.Revision() != s.common.revision:
 		s.become(choosing)
 	default:
