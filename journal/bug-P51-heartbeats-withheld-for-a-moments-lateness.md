@@ -16,7 +16,7 @@
 | 2 | 2.4 s | 251; all 28 of over 2 s had withheld heartbeats | not counted |
 | 3, with the fix | 1.0 s | 1, of 1.63 s, with none withheld | 1 |
 
-The table leaves out three sockets that were silent because their clients were not reading.
+The table leaves out three sockets that were blocked, most likely the lab's slow readers. Only the runs with a lag of 1.0 s also timed the silence after an idle client's message.
 
 **Cause.** A node that uses under a third of a core [sends no heartbeat to a socket that it owes a drop or has yet to hear](300-a-beat-must-mean-something.md), however briefly. That rule was made when a client waited 4.8 s.
 An active client now waits 2 s for a heartbeat that is due after 1.4, and each round that is withheld takes 200 ms of the difference. A small node is always under a third of a core, and on busy cores a message can wait for hundreds of milliseconds.
@@ -28,5 +28,5 @@ One withheld round and the load's 470 ms add up to the 2.07 s that the soak saw.
 
 **Cost.** A node that is really starved may send one more heartbeat, and so keeps a client up to 1.4 s longer. A node under a third of a core makes one more system call for each heartbeat.
 
-**What is left.** In two runs, clients left although no node had been silent for 2 s. The load lagged by 1.0 and 1.8 s in those, so the frames had most likely arrived and not been read, or the clients' own messages had not yet left.
+**What is left.** In two runs, clients left although no node had logged a silence of 2 s. The load lagged by 1.0 and 1.8 s in those, so the frames had most likely arrived and not been read, or the clients' own messages had not yet left.
 We did not prove that, and changed nothing in the clients. `lab/known/p51.sh` stays, and shows this only by chance.

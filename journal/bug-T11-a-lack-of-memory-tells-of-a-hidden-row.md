@@ -20,3 +20,9 @@ We have not carried it out against a real node. [Time](../docs/security.md#what-
 | Keep nothing that depends on a hidden row. | That is the engine of [410](410-a-hidden-value-steers-nothing.md), which made honest searches over ten times dearer. It is no local change. |
 
 **Tests.** `TestALackOfMemoryTellsNothingOfAHiddenRow` is expected to fail. The restored test keeps the reads and the budget's bytes equal, and the twins now compare those bytes after every step.
+
+**A second look.** We weighed two more ways, and built neither.
+
+- *A secret, random slack on each limit.* One guess would then tell little. But an attacker can ask the same guess in a thousand queries, and repeat it, so that raises the price and keeps the leak.
+- *Shed what a view remembers of hidden rows, in the place of refusing.* That would be a fix, if every such memory had a form without it: a view of the user's own for a common one, and polling for routes.
+  But the user's own view takes other memory, and whether the user has one is itself decided by a hidden row. The refusal would have to go by readable bytes alone, times a factor that no query can exceed, and we know of no such factor.
