@@ -169,7 +169,7 @@ func BenchmarkBurst(b *testing.B) {
 	for _, p := range peers {
 		go func() {
 			for f, err := readFrame(p); err == nil && len(f.Payload) == 200; f, err = readFrame(p) {
-				delay := time.Since(processStart) - time.Duration(binary.BigEndian.Uint64(f.Payload[1:]))
+				delay := uptime() - time.Duration(binary.BigEndian.Uint64(f.Payload[1:]))
 				mu.Lock()
 				delays[f.Payload[0]] = append(delays[f.Payload[0]], delay)
 				mu.Unlock()
@@ -179,7 +179,7 @@ func BenchmarkBurst(b *testing.B) {
 	}
 	send := func(g *joined, kind byte) {
 		patch := [200]byte{kind}
-		binary.BigEndian.PutUint64(patch[1:], uint64(time.Since(processStart)))
+		binary.BigEndian.PutUint64(patch[1:], uint64(uptime()))
 		g.Socket.SendPatch(patch[:], kind == hot)
 	}
 	unread.Add(sockets + ordinaryPerSecond)

@@ -115,7 +115,7 @@ func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 // askToMove passes over a client that is still arriving, which has no replica to keep current meanwhile.
 func (s *Server) askToMove(c *session) {
 	if c.joined.Load() {
-		c.askedAt.Store(int64(time.Since(processStart)))
+		c.askedAt.Store(int64(uptime()))
 		c.socket.Send(&protocol.Move{Try: s.redirect(errDraining).Try})
 		s.counters.movesAsked.Add(1)
 	}

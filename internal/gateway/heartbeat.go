@@ -154,7 +154,7 @@ func (s *Server) runHeartbeats() {
 				return
 			}
 			now, nodeBehind := time.Now(), s.cfg.Engine.State().Behind
-			s.punctuality.note(now.Sub(processStart), max(now.Sub(due), s.outbox.delay()))
+			s.punctuality.note(now.Sub(*processStart.Load()), max(now.Sub(due), s.outbox.delay()))
 			if slice == 0 {
 				s.outbox.cpu.noteUsage(now, s.cfg.timeUsed())
 			}

@@ -20,7 +20,12 @@ import (
 // Both are limited in one way. A user has a small rate of its own. Beyond that it draws on a pool, which the users who
 // need it share in turns. A socket that has to wait is not read meanwhile, so TCP slows its client down.
 
-var processStart = time.Now()
+// processStart is atomic only because simulated tests move it to their own clock.
+var processStart atomic.Pointer[time.Time]
+
+func init() { processStart.Store(new(time.Now())) }
+
+func uptime() time.Duration { return time.Since(*processStart.Load()) }
 
 // rate is the speed and the size of a token bucket. For reading, a token is a second of one core.
 type rate struct{ perSecond, burst float64 }
@@ -43,7 +48,7 @@ func (r rate) refill(tokens float64) time.Duration {
 
 // tryTake takes tokens from a bucket only if it has them.
 func (r rate) tryTake(b *sched.Bucket, tokens float64) bool {
-	now := time.Since(processStart)
+	now := uptime()
 	if b.Owed(now)+r.refill(tokens) > r.refill(r.burst) {
 		return false
 	}
@@ -63,7 +68,7 @@ type pool struct {
 func (p *pool) borrow(tokens float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Since(processStart)
+	now := uptime()
 	p.bucket.Borrow(now, p.rate.refill(tokens))
 	return p.bucket.Owed(now) - p.rate.refill(p.rate.burst)
 }

@@ -91,7 +91,7 @@ func New(cfg Config) *Server {
 	s.pools.reading.rate, s.pools.writing.rate, s.pools.skimming.rate = pooledReading, rate{writes, writes}, skimming
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.unfit.Store(new(string))
-	s.punctuality.notedAt.Store(int64(time.Since(processStart)))
+	s.punctuality.notedAt.Store(int64(uptime()))
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
 	s.admission = newAdmission(cfg, s.outbox.backlogged)
 	if !cfg.portable {
@@ -197,7 +197,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 // takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.
 func (s *Server) takesSpares() bool {
 	state := s.cfg.Engine.State()
-	return !state.Overloaded && s.whyNotReady(state) == "" && !s.punctuality.late(time.Since(processStart))
+	return !state.Overloaded && s.whyNotReady(state) == "" && !s.punctuality.late(uptime())
 }
 
 // whyNotReady returns "" if the node should be sent clients.

@@ -39,7 +39,7 @@ type usage struct {
 	quota   *userQuota
 }
 
-func (u *usage) joinsOwed() time.Duration { return u.joins.Owed(time.Since(processStart)) }
+func (u *usage) joinsOwed() time.Duration { return u.joins.Owed(uptime()) }
 
 // newSessionTable leaves some connections over, so that a full node can still say that it is full.
 func newSessionTable(l Limits) *sessionTable {
@@ -85,7 +85,7 @@ func (t *sessionTable) countJoin(user string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u := t.users[user]
-	u.joins.Borrow(time.Since(processStart), joinWindow/time.Duration(t.perUser))
+	u.joins.Borrow(uptime(), joinWindow/time.Duration(t.perUser))
 	t.users[user] = u
 }
 
@@ -144,7 +144,7 @@ func (t *sessionTable) anyOne() *session {
 	for i := range t.sessions {
 		c := t.sessions[(start+i)%len(t.sessions)]
 		asked := time.Duration(c.askedAt.Load())
-		if c.joined.Load() && !c.socket.isClosed() && (asked == 0 || time.Since(processStart)-asked > slowestReminder) {
+		if c.joined.Load() && !c.socket.isClosed() && (asked == 0 || uptime()-asked > slowestReminder) {
 			return c
 		}
 	}

@@ -18,14 +18,14 @@ import (
 //
 // The node reads and writes as it does on systems other than Linux. Tests of the poller and of TLS use real sockets.
 func simulated(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config)) {
-	defer func(real time.Time) { processStart = real }(processStart)
+	defer processStart.Store(processStart.Load())
 	synctest.Test(t, func(t *testing.T) {
-		processStart = time.Now().Add(-time.Hour)
+		processStart.Store(new(time.Now().Add(-time.Hour)))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for goroutines that end at their next timer
 		network := &memoryListener{conns: make(chan net.Conn, 4096), closed: make(chan struct{})}
 		defaults := func(cfg *Config) {
 			cfg.portable, cfg.patience.held = true, defaultPatience.held
-			cfg.timeUsed = func() time.Duration { return time.Since(processStart) } // one busy core
+			cfg.timeUsed = uptime // one busy core
 		}
 		r := startRig(t, network, append([]func(*Config){defaults}, tune...))
 		r.dialTCP = network.dial

@@ -162,7 +162,7 @@ func (s *socket) queue(op ws.OpCode, payload []byte, u priority) {
 	s.queued = s.queued.withRoom(len(payload))
 	s.queued.add(op, payload)
 	if s.outbox.cpu.starved.Load() && s.queued.since == 0 {
-		s.queued.since = time.Since(processStart)
+		s.queued.since = uptime()
 	}
 	s.priority = min(s.priority, u)
 	s.promise(false)
@@ -246,7 +246,7 @@ func (s *socket) writeRest(f *frames, written int) {
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.outbox.patience))
 		written, err = s.conn.Write(rest[:min(len(rest), writeChunk)])
 		s.mu.Lock()
-		s.unsent.lastRead = time.Since(processStart)
+		s.unsent.lastRead = uptime()
 		s.mu.Unlock()
 	}
 	_ = s.conn.SetWriteDeadline(time.Time{})

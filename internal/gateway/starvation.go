@@ -64,8 +64,8 @@ func (s *socket) mayWrite() bool {
 	case s.queued == nil || s.writing || s.flushed != nil:
 		return true
 	case s.queued.since == 0:
-		s.queued.since = time.Since(processStart)
-	case time.Since(processStart)-s.queued.since > s.outbox.mostHeld:
+		s.queued.since = uptime()
+	case uptime()-s.queued.since > s.outbox.mostHeld:
 		s.queued = nil
 		s.closeLocked(errStarved)
 		return true

@@ -17,7 +17,7 @@ func quickBeats(atWork *atomic.Bool) func(*Config) {
 		cfg.Beat = 20 * time.Millisecond
 		cfg.timeUsed = func() time.Duration {
 			if atWork.Load() {
-				return time.Since(processStart) + time.Hour
+				return uptime() + time.Hour
 			}
 			return 0
 		}

@@ -26,7 +26,7 @@ func (u *unsent) add(count *int, bytes int) {
 		return
 	}
 	if u.bytes() == 0 {
-		u.since = time.Since(processStart)
+		u.since = uptime()
 	}
 	*count += bytes
 	u.ofUser.Add(int64(bytes))
@@ -50,7 +50,7 @@ type holder struct {
 }
 
 func (s *Server) holders() (all []holder) {
-	now := time.Since(processStart)
+	now := uptime()
 	for _, c := range s.sessions.appendAll(nil) {
 		c.socket.mu.Lock()
 		if u := &c.socket.unsent; u.bytes() > 0 {
