@@ -125,6 +125,9 @@ func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
 		d.fail("%s", standbys.Obstacle())
 	case standbys.MayLose && !standbys.Synchronous:
 		d.warn("%v\na failover can take back writes that were reported saved: accept that, or remove the setting", standbys)
+	case standbys.Blind && !standbys.Synchronous:
+		d.warn("%v\nthis role cannot tell a standby from pg_basebackup or pg_receivewal under another name, so commits would "+
+			"wait for those too: GRANT pg_read_all_stats to it", standbys)
 	default:
 		d.ok("%v", standbys)
 	}

@@ -24,6 +24,10 @@ var (
 // installVersion rises with each release that changes installSQL.
 const installVersion = 22
 
+// upgradePatience is how long an upgrade waits to lock one of Levada's tables. Whoever reads that table waits behind it,
+// which is every client's write, and the app's own if its table has a generated column. A node tries again by itself.
+const upgradePatience = "200ms"
+
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
 	Database string // a log or a data folder made under another name belongs to another database
@@ -139,7 +143,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, tables []wantedTable)
 		if err != nil || version >= installVersion {
 			return err
 		}
-		if _, err := tx.Exec(ctx, installSQL); err != nil {
+		if _, err := tx.Exec(ctx, "set local lock_timeout = '"+upgradePatience+"';"+installSQL); sqlState(err) == lockNotAvailable {
+			return fmt.Errorf("the schema levada cannot be upgraded until a transaction that uses it, such as pg_dump's, has ended: %w", err)
+		} else if err != nil {
 			return explainOwnership(err)
 		}
 		secret := make([]byte, 32)

@@ -76,6 +76,7 @@ type Standby struct {
 type Standbys struct {
 	Synchronous bool      `json:"synchronous"`     // Postgres itself says which of them must have a commit
 	MayLose     bool      `json:"may_lose_writes"` // as DB.FailoverMayLoseWrites
+	Blind       bool      `json:"blind"`           // the role lacks pg_read_all_stats, so it may take a backup for a standby
 	List        []Standby `json:"list"`
 }
 
@@ -99,7 +100,8 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*Standbys, error) {
 	s := &Standbys{MayLose: db.FailoverMayLoseWrites}
 	return s, conn.QueryRow(ctx, `select current_setting('synchronous_standby_names') <> '',
-		coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).Scan(&s.Synchronous, &s.List)
+		not pg_has_role('pg_read_all_stats', 'usage'), coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).
+		Scan(&s.Synchronous, &s.Blind, &s.List)
 }
 
 // recordStandbys makes levada.standby say who the standbys are now, levada.sender which connections there are, and

@@ -1,0 +1,10 @@
+//go:build knownbugs
+
+package upstream
+
+import "testing"
+
+func TestARoleWithoutStatisticsTakesNoNamedBackupForAStandby(t *testing.T) {
+	t.Parallel()
+	wantNamedBackupIgnored(t)
+}
