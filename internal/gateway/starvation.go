@@ -45,12 +45,12 @@ func (c *session) lateness() time.Duration {
 	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() {
 		return 0
 	}
-	now := time.Since(processStart) // before the look, in case the goroutine then stands still
+	now := uptime() // before the look, in case the goroutine then stands still
 	if !c.reader.input.unheard() && !c.group.Overdue() {
 		c.servedAt.Store(int64(now))
 		return 0
 	}
-	return time.Since(processStart) - time.Duration(c.servedAt.Load())
+	return uptime() - time.Duration(c.servedAt.Load())
 }
 
 // mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch
