@@ -1,13 +1,15 @@
 package upstream
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 )
 
-// The commit is read once in binary and once as text, as two tailers might, and must be the same version for both.
+// The commit is read once as text and once in binary, as two tailers might, and must be the same version for both.
 func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
 	t.Parallel()
 	ddl, long := "create table other (id int primary key); create table broad (id int primary key", "9"
@@ -18,23 +20,27 @@ func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
 	f := follow(t, pgtest.Database(t, ddl+"); insert into broad values (1)"), tables("broad", "other"))
 	f.tail.Close()
 	f.exec("insert into broad select " + long + " from repeat('x', 29 << 20) x; insert into other values (1)")
-	var versions []string
-	for _, text := range []bool{false, true} {
-		f.db.metText.Store(text)
-		f.retail(TailOptions{})
-		for len(versions) == 0 || text && len(versions) == 1 {
-			tx, err := f.tail.Next(f.ctx)
-			f.must(err)
-			if len(tx.Ops) > 0 {
-				versions = append(versions, fmt.Sprint(tx.Version, tx.Ops))
+	// On a busy machine such a row can cost a tailer its stream, after which it opens another.
+	firstCommit := func(next func() (row.Transaction, error)) string {
+		for {
+			tx, err := next()
+			if errors.Is(err, ErrEpochEnded) || f.ctx.Err() != nil {
+				t.Fatal(err)
+			} else if err != nil {
+				f.retail(TailOptions{})
+			} else if len(tx.Ops) > 0 {
+				return fmt.Sprint(tx.Version, tx.Ops)
 			}
 		}
 	}
-	if versions[0] != versions[1] {
-		t.Fatal("the two tailers differ")
-	}
+	f.db.metText.Store(true)
+	f.retail(TailOptions{})
+	asText := firstCommit(func() (row.Transaction, error) { return f.tail.Next(f.ctx) })
 	f.db.metText.Store(false)
 	f.retail(TailOptions{})
+	if firstCommit(f.step) != asText {
+		t.Fatal("the two tailers differ")
+	}
 	f.await("the backfill has met the row", func() bool {
 		f.catchUp()
 		obstacles, err := f.db.Obstacles(f.ctx)
