@@ -60,6 +60,7 @@ create table levada.epoch (
   system_id   text not null,
   timeline    int not null,
   slot        text not null,
+  began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its slot was made after this
   synchronous boolean not null default false, -- commits are held back until a standby has them
   footing     jsonb not null -- levada.footing()
 );

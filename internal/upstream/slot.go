@@ -140,6 +140,7 @@ func openTransactions(ctx context.Context, conn *pgx.Conn) (list string) {
 
 func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 	s, err := readSlot(ctx, c.conn, slotNameSQL)
+	confirmed, _ := pglogrepl.ParseLSN(s.Confirmed) // 0 if it has no place yet
 	switch {
 	case err != nil:
 		return "", err
@@ -149,6 +150,8 @@ func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 		return "the slot is gone", nil
 	case s.WALStatus == "lost" || s.Invalidated != "":
 		return "Postgres invalidated the slot", nil
+	case uint64(confirmed) < e.began:
+		return "the slot is that of an earlier epoch, as on a former primary", nil
 	case c.options.seen(e.ID) > e.walEnd:
 		return reasonForked, nil
 	case e.timeline == e.nowTimeline:
