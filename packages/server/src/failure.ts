@@ -9,6 +9,9 @@ export class RetryLater extends Error {
 /** The mutator ran out of time. */
 export class TookTooLong extends RetryLater {}
 
+/** The mutator may have seen a table as empty that was not. See rewrites.ts. */
+export class TableRewritten extends RetryLater {}
+
 interface PostgresError extends Error {
   readonly code: string;
   readonly severity: string;
@@ -22,6 +25,7 @@ function isPostgresError(error: unknown): error is PostgresError {
 
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
+  if (error instanceof TableRewritten) return true;
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
 

@@ -3,6 +3,7 @@ import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
 import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
+import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
@@ -142,14 +143,15 @@ async function decide<S extends Schema>(
   restartClock: () => void,
   budget: LockBudget,
 ): Promise<Verdict> {
+  const rewrites = new Rewrites(session, options.isolation !== "read committed");
   let conflict: unknown;
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const encoding = await claim(options, call, session, plan);
-      if (encoding === undefined) return { outcome: "done" };
+      const claimed = await claim(options, call, session, plan);
+      if (claimed === undefined) return { outcome: "done" };
       restartClock();
-      return await attempt(options, call, session, encoding);
+      return await attempt(options, call, session, claimed, rewrites);
     } catch (error) {
       if (!isConflict(error)) throw error;
       await session.query("ROLLBACK");
@@ -201,7 +203,14 @@ async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Ca
   return { result, leftRunning: tx.leftRunning };
 }
 
-/** Begins the transaction, and returns the database's encoding. Returns nothing, and ends it, if the write is not the next. */
+interface Claimed {
+  /** The database's. */
+  readonly encoding: string;
+  /** The id of the oldest transaction that the snapshot does not see. */
+  readonly oldest: string;
+}
+
+/** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
 async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
   const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
@@ -219,14 +228,15 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
   );
   const { rows } = await session
     .query(
-      `SELECT current_setting('server_encoding') AS encoding, set_config('lock_timeout', $2::text, true)
+      `SELECT current_setting('server_encoding') AS encoding, set_config('lock_timeout', $2::text, true),
+         pg_snapshot_xmin(pg_current_snapshot())::xid::text AS oldest
        WHERE levada.claim($1::text)`,
       [call.ticket, String(lockTimeout)],
     )
     .catch(explainClaim);
   session.claimed = rows.length > 0;
   if (!session.claimed) await session.query("ROLLBACK");
-  return rows[0]?.encoding as string | undefined;
+  return rows[0] as Claimed | undefined;
 }
 
 /** Spells JSON so that a database of any encoding can store it. */
@@ -238,8 +248,10 @@ async function attempt<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
-  encoding: string,
+  { encoding, oldest }: Claimed,
+  rewrites: Rewrites,
 ): Promise<Verdict> {
+  let committing = false;
   try {
     const { result, leftRunning } = await runMutator(options, call, session);
 
@@ -249,6 +261,8 @@ async function attempt<S extends Schema>(
       const text = encoding === "UTF8" ? result : inAscii(result);
       await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, text]);
     }
+    await rewrites.checkBeforeCommit();
+    committing = true;
     await session.query("COMMIT");
     return { outcome: "done", leftRunning };
   } catch (error) {
@@ -256,7 +270,7 @@ async function attempt<S extends Schema>(
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
-    await session.query("ROLLBACK");
+    await rewrites.rollBackAndCheck(Number(oldest), committing);
     return { outcome: "rejected", message, error };
   }
 }
