@@ -379,25 +379,32 @@ BEGIN
     FROM family WHERE current_setting('track_counts')::boolean);
 END $$;
 
+-- in_progress says whether the transaction with an id is under way. SQL cannot ask which id is next, and an id that is
+-- yet to be given is an error.
+CREATE OR REPLACE FUNCTION levada.in_progress(id xid8) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN pg_xact_status(id) = 'in progress';
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN false;
+END $$;
+
 -- own says whether this transaction wrote a row that it can see. Only then can that row's writer still be in progress.
+-- A frozen row keeps its writer's id, which after a wraparound may seem to be a future one.
 -- It is stable because Postgres makes no join of a subquery that calls a volatile function.
 CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql STABLE
 RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
-  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) = 'in progress' ELSE false END;
+  THEN levada.in_progress((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) ELSE false END;
 
 -- changed_here says whether this transaction has updated or deleted a version of a row that it could not lock, given that
 -- version's xmax. If others had locked the row as well, that is the id of a multixact, which SQL cannot tell from a
--- transaction's. So it is read as each in turn, and either reading may fail.
+-- transaction's. So it is read as each in turn, and the second reading may fail.
 CREATE OR REPLACE FUNCTION levada.changed_here(changer xid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  BEGIN
-    IF levada.own(changer) THEN
-      RETURN true;
-    END IF;
-  EXCEPTION WHEN invalid_parameter_value THEN
-    NULL;
-  END;
+  IF levada.own(changer) THEN
+    RETURN true;
+  END IF;
   RETURN EXISTS (SELECT FROM pg_get_multixact_members(changer) WHERE mode IN ('nokeyupd', 'upd') AND levada.own(xid));
 EXCEPTION WHEN internal_error OR invalid_parameter_value THEN
   RETURN false;
