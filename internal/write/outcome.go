@@ -94,7 +94,7 @@ func transient(failure *pgconn.PgError) bool {
 	case "08", "26", "40", "53", "57", "58", "72", "F0", "XX":
 		return failure.Code != "08P01" && failure.Code != "40002" || failure.SeverityUnlocalized != "ERROR"
 	}
-	return slices.Contains([]string{"25006", "42P05", "55006", "55P03"}, failure.Code) ||
+	return slices.Contains([]string{"25006", "42P05", "55006", "55P03"}, failure.Code) || keyless(failure) ||
 		failure.SeverityUnlocalized != "ERROR"
 }
 
@@ -104,16 +104,27 @@ func suspicious(failure *pgconn.PgError) bool {
 	if failure.SeverityUnlocalized != "ERROR" || failure.Code == "55P03" || failure.Code == "40P01" {
 		return false
 	}
-	return raised(failure) || slices.Contains([]string{"25006", "26000", "42P05", "53200", "53400", "55006", "XX000"}, failure.Code)
+	return raised(failure) || keyless(failure) && nested(failure) ||
+		slices.Contains([]string{"25006", "26000", "42P05", "53200", "53400", "55006", "XX000"}, failure.Code)
 }
 
 // raised reports whether an error comes from PL/pgSQL's RAISE, which may give it any code.
 func raised(failure *pgconn.PgError) bool { return failure.Routine == "exec_stmt_raise" }
 
-// misfits reports whether Postgres could not run a statement at all, as after a migration.
+// nested reports whether an error comes from a trigger or a cascade, and not from the write's own statement.
+func nested(failure *pgconn.PgError) bool { return failure.Where != "" }
+
+// keyless reports whether Postgres missed a table's key, as it does while a migration replaces that key.
+func keyless(failure *pgconn.PgError) bool {
+	return failure.Code == "55000" && failure.Routine == "CheckCmdReplicaIdentity" ||
+		failure.Code == "42P10" && failure.Routine == "infer_arbiter_indexes" && !nested(failure)
+}
+
+// misfits reports whether an error may come from a statement that was made for the schema before a migration.
+// Any may, unless a rule, a constraint or a trigger has judged the write.
 func misfits(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && slices.Contains([]string{"0A", "3F", "42"}, class(failure)) && failure.Code != "42501"
+	return ok && failure.Code != verdictState && class(failure) != "23" && !raised(failure)
 }
 
 func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(failure.Code))] }

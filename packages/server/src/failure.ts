@@ -56,6 +56,9 @@ const momentary = /^(08(?!P01)|25006|25P03|25P04|26|40(?!002)|42P05|53|55P03|550
 /** Those of them that are the write's fault if they keep coming while other writes go through. */
 const suspicious = /^(25006|26000|42P05|53200|53400|55006|XX000)$/;
 
+/** Postgres refuses to update a published table while a migration replaces its key. But the table may never have one. */
+const isKeyless = (error: PostgresError) => error.code === "55000" && error.routine === "CheckCmdReplicaIdentity";
+
 /**
  * The status for an error of a mutator that has begun. A node waits out any number of 503s. It counts the others against
  * the write, once it has found the backend well, and gives up after some.
@@ -64,7 +67,7 @@ export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
   if (isTimeout(error)) return 504;
   if (!isPostgresError(error)) return connected && !(error instanceof RetryLater) ? 500 : 503;
   const raised = error.routine === "exec_stmt_raise" && !/^(55P03|40P01)$/.test(error.code);
-  return raised || suspicious.test(error.code) ? 500 : 503;
+  return raised || isKeyless(error) || suspicious.test(error.code) ? 500 : 503;
 }
 
 /**
@@ -73,7 +76,7 @@ export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
  */
 export function isMomentary(error: unknown): boolean {
   if (!isPostgresError(error)) return !(error instanceof TypeError);
-  return momentary.test(error.code) || error.severity === "FATAL";
+  return momentary.test(error.code) || isKeyless(error) || error.severity === "FATAL";
 }
 
 /** The mutator said no. Anything else is a bug or a constraint, and its text may quote rows or code. */

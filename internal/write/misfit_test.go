@@ -1,0 +1,60 @@
+package write
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestARenamedLabelOfARuleRejectsNoWrite(t *testing.T) {
+	f := newFixture(t, "CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy')",
+		"CREATE TABLE day (id int8 PRIMARY KEY, mood mood); INSERT INTO day VALUES (1, 'happy')")
+	earlier := row.NewSchema([]*row.Table{row.Ledger(), table("day", 1, "id int8", "mood mood"), table("event", 1, "id int8", "n int8")})
+	earlier.Rules = []byte(`{"event": {` + allColumns + `, "write": {"exists": {"from": "day", "where": ["mood", "=", "happy"]}}}}`)
+	later, err := row.ParseSchema(bytes.ReplaceAll(earlier.Text(), []byte("happy"), []byte("glad")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var schema atomic.Pointer[row.Schema]
+	schema.Store(earlier)
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { schema.Store(later) })})
+
+	f.exec("ALTER TYPE mood RENAME VALUE 'happy' TO 'glad'")
+	p := pending{write: ops(1, `{"insert": "event", "row": {"id": 1}}`), claims: personOne, schema: schema.Load}
+	if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: 1}, p); refusal != nil {
+		t.Fatal(refusal)
+	}
+	f.want("SELECT rejected FROM levada.ledger", "[]")
+}
+
+// Without the event trigger, the key can be back before a tailer has looked, so that the node never hears of a migration.
+func TestAWriteWaitsWhileItsTableHasNoKey(t *testing.T) {
+	for name, c := range map[string]struct{ ddl, op string }{
+		"an update": {"CREATE PUBLICATION p FOR TABLE event", `{"update": "event", "row": {"id": 1, "n": 1}}`},
+		"an upsert": {"SELECT", `{"upsert": "event", "row": {"id": 1, "n": 1}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, c.ddl, "INSERT INTO event VALUES (1, 0); ALTER TABLE event DROP CONSTRAINT event_pkey")
+			w := f.node(hasty)
+			q, _ := f.open(w, "c")
+			q.Submit(ops(1, c.op), personOne)
+			f.until("it has failed often", func() bool { return w.retried.Load() > mostOwnFailures || w.rejected.Load() > 0 })
+			f.exec("ALTER TABLE event ADD PRIMARY KEY (id)")
+			f.untilLast("c", "1")
+			f.want("SELECT rejected FROM levada.ledger", "[]")
+		})
+	}
+}
+
+func TestAWriteWhoseTriggerUpdatesATableThatNeverHasAKeyIsGivenUp(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE tally AS SELECT 0 AS n; CREATE PUBLICATION p FOR TABLE tally;
+		CREATE FUNCTION count_it() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE tally SET n = n + 1; RETURN NULL; END';
+		CREATE TRIGGER count_it AFTER INSERT ON event FOR EACH ROW WHEN (NEW.n = 1) EXECUTE FUNCTION count_it()`)
+	q, _ := f.open(f.node(hasty), "c")
+	q.Submit(ops(1, `{"insert": "event", "row": {"n": 1}}`), personOne)
+	q.Submit(ops(2, `{"insert": "event", "row": {"n": 0}}`), personOne)
+	f.wantGivenUp("c", "SQLSTATE 55000")
+}
