@@ -212,7 +212,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals})
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: o.verb == upsert})
 	}
 	return statements
 }

@@ -127,6 +127,12 @@ func misfits(err error) bool {
 	return ok && failure.Code != verdictState && class(failure) != "23" && !raised(failure)
 }
 
+// collides reports whether a row was refused for another that has its unique values.
+func collides(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code == "23505" || failure.Code == "23P01")
+}
+
 func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(failure.Code))] }
 
 // explain uses only names from the schema. Postgres's own text can quote any row, and so can a trigger's.

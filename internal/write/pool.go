@@ -54,6 +54,7 @@ type statement struct {
 
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
+	upserts  bool              // it belongs to an upsert
 	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
 	// The transaction must have had its BEGIN, and the pool adds the COMMIT.
 	decide func(verdict string) []byte

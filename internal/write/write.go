@@ -27,6 +27,10 @@ const (
 	firstRetry         = 10 * time.Millisecond
 	slowestRetry       = 2 * time.Second
 	warnEvery          = 10 * time.Second
+
+	// An upsert that loses a race to insert its row can fail on another unique index than the key's. The winner has
+	// committed by then, so the next run finds the row, unless that has been deleted and is raced for again.
+	mostCollisions = 2
 )
 
 // Config is what a Writer needs.
@@ -216,6 +220,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 	t.witness = &witness{ask: func(statements []statement) result {
 		return w.pool.runBeside(ctx, attempt{statements: statements, schema: policy.of})
 	}}
+	collisions := map[int]int{} // by operation
 	for t.patient = patient; ; {
 		statements, rejection := policy.compile(t, p.write, p.claims)
 		if rejection != nil {
@@ -227,6 +232,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 			wears: t.failedOp > 0,
 		})
 		o = judge(statements, r)
+		var failed statement
+		if o.rejection != nil && r.failed < len(statements) {
+			failed = statements[r.failed]
+		}
 		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
@@ -235,10 +244,12 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		case o.retry == errLifted && !t.witnessed:
 			t.firm, t.witnessed = true, true
 		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
-		case o.rejection != nil && r.failed < len(statements) && statements[r.failed].early:
+		case failed.upserts && collides(r.err) && collisions[failed.op] < mostCollisions:
+			collisions[failed.op]++
+		case failed.early:
 			t.atCommit = true
-		case o.rejection != nil && r.verdict == verdictUnchecked && t.failedOp == 0:
-			t.failedOp = statements[r.failed].op
+		case failed.op > 0 && r.verdict == verdictUnchecked && t.failedOp == 0:
+			t.failedOp = failed.op
 		default:
 			return o, o.rejection != nil && misfits(r.err)
 		}
