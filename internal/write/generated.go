@@ -49,7 +49,7 @@ func (ids *temporaryIDs) occurIn(value []byte) bool {
 
 // resolve marks those of the operation's values that are temporary ids, and then takes the value of the generated
 // column, if it names one, as a new temporary id.
-func (ids *temporaryIDs) resolve(o *operation, generated string) *protocol.Error {
+func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	bad := func(format string, args ...any) *protocol.Error {
 		return rejectOp(o.number, protocol.BadWrite, format, args...)
 	}
@@ -57,10 +57,11 @@ func (ids *temporaryIDs) resolve(o *operation, generated string) *protocol.Error
 		switch c := &o.table.Columns[o.columns[i]]; {
 		case c.Type.Kind == row.Int && ids.known[string(o.values[i])]:
 			o.references = append(o.references, o.columns[i])
-		case ids.occurIn(o.values[i]):
+		case ids.occurIn(o.values[i]), ids.occurIn(op.Row[c.Name]): // Postgres's spelling of a float has other digits
 			return bad("column %q is not an integer, so it can take a temporary id only in a later write", c.Name)
 		}
 	}
+	generated := op.Serial
 	if generated == "" {
 		return nil
 	}

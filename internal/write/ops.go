@@ -91,7 +91,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	for i, op := range ops {
 		o, rejection := p.parse(i+1, op, &size)
 		if rejection == nil {
-			rejection = ids.resolve(o, op.Serial)
+			rejection = ids.resolve(o, op)
 		}
 		if rejection == nil {
 			rejection = cmp.Or(p.permit(o, claims), o.checkKey())
