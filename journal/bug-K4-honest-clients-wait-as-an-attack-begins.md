@@ -9,3 +9,5 @@ A profile of the first three seconds has 16% in reading hellos, 17% in compiling
 
 **Why it is open.** Each attacking account is still within its own allowance then, so it looks like a user who arrives with many queries, and an honest first load stands in one line with those. No order of the queue helps with that.
 Less work for each arrival would, as would a smaller allowance, which honest arrivals would pay for. We tried neither.
+
+**Once more, after the fix of P62.** That fix holds back only a user who has much memory, and was not meant for this. In one run on five cores of a busy machine, two honest waits were over a second, the longest 2.3 s, and no honest query was refused. We changed nothing for it.
