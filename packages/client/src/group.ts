@@ -13,12 +13,12 @@ import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { Backlog, overtakes } from "./storage/backlog.ts";
 import { DeviceStorage, isFull } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
+import { Leftovers } from "./storage/leftovers.ts";
 import {
   MemoryStorage,
   OUTCOMES_KEPT,
   firstState,
   type Failure,
-  type GroupState,
   type News,
   type Request,
   type Settlement,
@@ -68,8 +68,8 @@ export class Group {
   #last = 0;
   /** How many writes this tab has named. */
   #named = 0;
-  /** What was left on the device when it failed: its state, its last write, and whether it still has rows. */
-  #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
+  /** Set once the device has failed. While the tab still has `#tabs`, it is a retiring leader. */
+  #left: Leftovers | undefined;
   /** Whether this tab has tried to read its storage. It stores nothing before, so that a full disk is still read. */
   #begun = false;
   readonly #backlog: Backlog;
@@ -186,7 +186,7 @@ export class Group {
   async #admit(fresh: readonly PendingWrite[]): Promise<PendingWrite[]> {
     const { screen } = this;
     await this.#backlog.refresh();
-    const blocked = this.#backlog.blocks();
+    const blocked = this.#backlog.blocks() || (this.#tabs && (await this.#left?.hasUnread(this.#tabs.lastHeard)));
     const reasons = await Promise.all(
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
     );
@@ -270,10 +270,13 @@ export class Group {
       news = await this.#storage.exchange(request);
     }
     if (news.given) noteSpans(this.#config.name, news.given);
-    this.#noteQueue(news.last > news.state.settled);
+    const waiting = news.last > news.state.settled;
+    // A follower may find the database empty because it was cleared, while the leader still has the queue in memory.
+    if (waiting || this.#leading || news.state.settled > settled) this.#noteQueue(waiting);
     if (this.#storage !== this.#device) await this.#leaveDevice(news, settled);
     // A tab that joins sends its interests, which leads to a commit; so a leader that knows of none need not speak.
-    else if (adding.length > 0 || (request.commit && this.#interests.size > 0)) this.#tabs!.post({ type: "stored" });
+    else if (adding.length > 0 || (request.commit && this.#interests.size > 0))
+      this.#tabs!.post({ type: "stored", last: news.last });
     await screen.whenIdle(() => this.#show(news, adding));
     // A session knows only its own commits. After another leader's, it would send writes by a state that is out of date.
     if (news.conflict || news.state.commits !== (request.commit?.state.commits ?? commits)) this.#resign();
@@ -343,8 +346,8 @@ export class Group {
     const { state } = this.screen;
     this.#reportStorage(error);
     this.#tabs!.mute();
-    this.#left = { state, last: this.#last, rows: isFull(error) };
-    if (!this.#left.rows) await this.#device!.dropRows();
+    this.#left = new Leftovers(this.#device!, state, this.#last);
+    if (!isFull(error)) await this.#left.dropRows();
     if (!state.client || state.client !== this.#session?.client) return false;
     this.#storage = new MemoryStorage(state);
     this.#session.retire(this.#last);
@@ -367,17 +370,12 @@ export class Group {
   async #leaveDevice({ state, changes }: News, settledBefore: number): Promise<void> {
     const left = this.#left;
     if (!left) return;
-    if (left.rows && changes.length > 0) {
-      left.rows = false;
-      await this.#device!.dropRows();
-    }
+    if (changes.length > 0) await left.dropRows();
     if (!this.#tabs) return;
-    if (state.settled > settledBefore) {
-      const sent = Math.max(Math.min(state.sent, left.last), left.state.sent);
-      await this.#device!.dropWrites(left.state, Math.min(state.settled, left.last), { sent, ids: state.ids });
-    }
+    if (state.settled > settledBefore) await left.dropWrites(state);
     if (state.settled < left.last) return;
-    this.#backlog.note(false);
+    if (await left.hasUnread(this.#tabs.lastHeard)) this.#backlog.leaveUnread(this.#device!, left.last);
+    else this.#backlog.note(false);
     this.#leaveTabs();
   }
 

@@ -17,8 +17,8 @@ const isStuck = ({ connection, error }: Connection) =>
   connection === "stopped" || (connection === "connecting" && /^(token_expired|unauthorized)$/.test(error?.code ?? ""));
 
 export type TabMessage =
-  /** From any tab. */
-  | { readonly type: "stored" }
+  /** From any tab, with the number of the last stored write. */
+  | { readonly type: "stored"; readonly last: number }
   /** Tabs repeat the latest that they know of, and `at` says which that is. */
   | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
   /** To the leader. */
@@ -34,12 +34,14 @@ export interface TabListener {
 }
 
 /** The part of `Tabs` that a group uses. */
-export type OtherTabs = Pick<Tabs, "post" | "onDeath" | "mute" | "close">;
+export type OtherTabs = Pick<Tabs, "lastHeard" | "post" | "onDeath" | "mute" | "close">;
 
 /** For storage that belongs to one client. */
-export const noOtherTabs: OtherTabs = { post() {}, onDeath() {}, mute() {}, close() {} };
+export const noOtherTabs: OtherTabs = { lastHeard: 0, post() {}, onDeath() {}, mute() {}, close() {} };
 
 export class Tabs {
+  /** The number of the last write that another tab has said is stored. A muted tab still hears this. */
+  lastHeard = 0;
   readonly #name: string;
   readonly #listener: TabListener;
   readonly #channel: BroadcastChannel;
@@ -48,6 +50,7 @@ export class Tabs {
   readonly #timer = setInterval(() => this.#ask(), ASK_MS);
   #queued = new AbortController();
   #leading = false;
+  #muted = false;
   #unanswered = 0;
   /** This tab has led since the group was last online, and was stuck too. Two such tabs must not take turns for ever. */
   #tried = false;
@@ -57,6 +60,8 @@ export class Tabs {
     this.#listener = listener;
     this.#channel = new BroadcastChannel(name);
     this.#channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
+      if (data.type === "stored" && data.last > this.lastHeard) this.lastHeard = data.last;
+      if (this.#muted) return;
       if (data.type === "connection") {
         if (data.connection.connection === "online") this.#tried = false;
         if (this.#tried || !isStuck(data.connection)) this.#unanswered = 0;
@@ -79,7 +84,7 @@ export class Tabs {
   post(message: TabMessage): void {
     if (message.type === "connection") this.#tried = isStuck(message.connection);
     if (message.type === "refresh") this.#tried = false; // the app may have a good token now
-    if (this.#channel.onmessage) this.#channel.postMessage(message);
+    if (!this.#muted) this.#channel.postMessage(message);
   }
 
   onDeath(tab: string, died: () => void): void {
@@ -90,14 +95,14 @@ export class Tabs {
 
   /** Stops talking and waiting for the lead. A leader keeps its lock until `close`. */
   mute(): void {
-    this.#channel.onmessage = null;
-    this.#channel.close();
+    this.#muted = true;
     this.#queued.abort();
     clearInterval(this.#timer);
   }
 
   close(): void {
     this.mute();
+    this.#channel.close();
     this.#closing.abort();
   }
 
@@ -105,7 +110,7 @@ export class Tabs {
     let granted = false;
     const lead = () => {
       granted = this.#leading = true;
-      if (!this.#channel.onmessage) return undefined;
+      if (this.#muted) return undefined;
       this.#listener.leading(true);
       return this.#closed;
     };
@@ -114,7 +119,7 @@ export class Tabs {
       this.#leading = false;
       this.#unanswered = 0;
       this.#listener.leading(false);
-      if (this.#channel.onmessage) this.#contend({ signal: (this.#queued = new AbortController()).signal });
+      if (!this.#muted) this.#contend({ signal: (this.#queued = new AbortController()).signal });
     });
   }
 

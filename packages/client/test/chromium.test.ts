@@ -128,6 +128,44 @@ describe("storage", () => {
     expect(await applied()).toEqual(["1", "2"]);
   });
 
+  test("that is cleared lets no tab write ahead of the leader's queue, though a new tab finds none", async () => {
+    const [a, b] = [await open(), await open()];
+    await setOffline(b, true);
+    await b.evaluate(() => tab.comment(1, 100, "queued"));
+    await expect.poll(() => texts(a)).toContain("queued");
+    const cdp = await a.context().newCDPSession(a);
+    await cdp.send("Storage.clearDataForOrigin", { origin: origin(), storageTypes: "indexeddb,local_storage" });
+    await b.evaluate(() => tab.comment(2, 100, "ahead"));
+    const fresh = await blank();
+    // A tab that is out of view does not take the lead, however long this test takes.
+    await fresh.addInitScript(() => Object.defineProperty(document, "hidden", { value: true }));
+    await load(fresh);
+    await b.evaluate(() => tab.comment(3, 100, "still ahead"));
+    await setOffline(b, false);
+    await expect.poll(async () => (await outcomes(b)).sort()).toEqual(["rejected", "rejected", "unknown"]);
+    await setOffline(a, false);
+    await drained(a);
+    expect(await applied()).toEqual(["1"]);
+  });
+
+  test("that the browser closes, leaving a transaction unanswered, holds up no write", async () => {
+    const page = await open();
+    // Chromium does this when the disk is really full, which a test cannot bring about without privileges.
+    await page.evaluate(() => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function () {
+        IDBDatabase.prototype.transaction = transaction;
+        this.close();
+        setTimeout(() => this.dispatchEvent(new Event("close")));
+        const never = new Proxy({}, { get: () => () => ({}) });
+        return { objectStore: () => never } as never;
+      };
+      void tab.comment(1, 100, "on a full disk");
+    });
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    expect(await status(page)).toMatchObject({ storage: "memory", storageError: { code: "storage" } });
+  });
+
   test("whose connection is lost brings back no rejected write at a reload", async () => {
     const page = await open();
     await page.evaluate(() => {

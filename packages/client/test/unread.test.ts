@@ -264,3 +264,40 @@ test.each([200, 4096])("a client whose file is malformed from byte %d writes fro
   for (const title of ["first", `second ${from}`]) expect(await run(title, false)).toEqual({ status: "saved" });
   expect(await rig.saved("SELECT title FROM issue WHERE id = 105")).toEqual([`second ${from}`]);
 });
+
+test.each([true, false])(
+  "a failed leader lets no write overtake one that it has not read (readable: %s)",
+  async (readable) => {
+    fakeLocks();
+    const newTab = fullDevice();
+    const full = { leader: false, other: false };
+    const leader = newTab((mode) => full.leader && (!readable || mode !== "read") && Promise.resolve());
+    await leader.catchUp();
+    const other = newTab((mode) => full.other && mode !== "read" && Promise.resolve());
+    await other.catchUp();
+    leader.setOffline(true);
+    await leader.update("issue", { id: 109, title: "known to the leader" }).queued;
+    full.leader = true;
+    const inMemory = leader.update("issue", { id: 109, title: "in memory" });
+    expect(await inMemory.queued).toBe(false);
+    const channel = new BroadcastChannel('levada ["","1"]');
+    const told = new Promise((resolve) => (channel.onmessage = ({ data }) => data.type === "stored" && resolve(data)));
+    expect(await other.update("issue", { id: 108, title: "first" }).queued).toBe(true);
+    if (!readable) await told.then(() => new Promise(setImmediate));
+    channel.close();
+    full.other = true;
+    const rejected = { status: "rejected", code: "storage" };
+    expect(await other.update("issue", { id: 109, title: "no room" }).outcome).toMatchObject(rejected);
+    const whileRetiring = leader.update("issue", { id: 108, title: "second" });
+    await whileRetiring.queued;
+    for (const tab of [leader, other]) tab.setOffline(false);
+    expect(await inMemory.outcome).toEqual({ status: "saved" });
+    for (const tab of [other, leader])
+      expect(await tab.update("issue", { id: 108, title: "second" }).outcome).toMatchObject(rejected);
+    expect(await whileRetiring.outcome).toMatchObject(rejected);
+
+    await newTab().catchUp();
+    for (const tab of [other, leader])
+      expect(await tab.update("issue", { id: 108, title: "last" }).outcome).toEqual({ status: "saved" });
+  },
+);

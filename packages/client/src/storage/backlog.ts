@@ -18,6 +18,8 @@ export class Backlog {
   readonly #note: StorageDriver["queueNote"];
   /** Reads from the database which of the writes that this tab left there are still queued. */
   #stillQueued: (() => Promise<readonly number[] | undefined>) | undefined;
+  /** The writes that this tab has accepted were made before those that block it, and need not wait. */
+  #acceptedFirst = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(name: string, driver: StorageDriver | undefined) {
@@ -52,6 +54,12 @@ export class Backlog {
     };
   }
 
+  /** A failed leader has sent the writes up to `seen`. Other tabs have stored more, and it has accepted none since. */
+  leaveUnread(device: DeviceStorage, seen: number): void {
+    this.leave(true, device, seen);
+    this.#acceptedFirst = true;
+  }
+
   /** Brings `blocks` up to date. A database that is only full can still be read, and knows better than the note. */
   async refresh(): Promise<void> {
     if (this.blocks() && (await this.#stillQueued?.())?.length === 0) this.blocks = () => false;
@@ -60,7 +68,7 @@ export class Backlog {
   /** As `blocks`, for writes that were accepted earlier. Nobody tells this tab of a change, so `look` is soon called. */
   holds(look: () => void): boolean {
     clearTimeout(this.#timer);
-    if (!this.blocks()) return false;
+    if (this.#acceptedFirst || !this.blocks()) return false;
     this.#timer = setTimeout(() => this.refresh().then(look), POLL_MS);
     return true;
   }

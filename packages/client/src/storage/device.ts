@@ -87,6 +87,18 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction("read", read).catch(() => undefined);
   }
 
+  /** Whether any write is queued, apart from a group's writes up to a number. Gives `undefined` if that cannot be read. */
+  async queuedAfter(client: string, last: number): Promise<boolean | undefined> {
+    async function read(tx: StorageTransaction) {
+      const stored = await tx.get("meta", "state");
+      const state = isState(stored) ? stored : firstState;
+      // A database that was cleared has another group's writes, numbered anew.
+      const records = await tx.range("writes", Math.max(state.settled, state.client === client ? last : 0), END);
+      return records.some(([, body]) => typeof body === "string");
+    }
+    return this.#db.transaction("read", read).catch(() => undefined);
+  }
+
   /** Removes the contents of failed writes that have been reported. If that fails, the next load reports them again. */
   async markTold(outcomes: readonly (readonly [number, Settlement])[]): Promise<void> {
     const mark = (tx: StorageTransaction) => outcomes.forEach((outcome) => tx.put("writes", outcome[0], outcome));

@@ -63,7 +63,7 @@ export const indexedDBStorage: StorageDriver = {
       db.close();
       if (newVersion === null) wiped();
     };
-    return { transaction: (mode, work) => transact(db, mode, work), close: () => db.close() };
+    return { transaction: (mode, work) => whileOpen(db, transact(db, mode, work)), close: () => db.close() };
   },
 
   async wipe(name) {
@@ -77,6 +77,15 @@ export const indexedDBStorage: StorageDriver = {
     }
   },
 };
+
+/** On a full disk Chromium closes the connection, and never ends a transaction that was begun while it did so. */
+function whileOpen<T>(db: IDBDatabase, transaction: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const closed = () => reject(new Error("the browser has closed the database"));
+    db.addEventListener("close", closed);
+    transaction.then(resolve, reject).finally(() => db.removeEventListener("close", closed));
+  });
+}
 
 async function transact<T>(db: IDBDatabase, mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>) {
   const durability = mode === "durable write" ? "strict" : "relaxed";
