@@ -133,6 +133,8 @@ type History struct {
 	ID uint64
 	// Loaded is the version at which the copy was taken from Postgres. It does not know when a row changed before that.
 	Loaded uint64
+	// Ledger is the one that the copy is of, as upstream.LedgerSQL names it.
+	Ledger uint32
 }
 
 // History returns the copy's. It changes before the Sink gets the first tick that it is about.

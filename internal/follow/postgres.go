@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -21,6 +22,7 @@ const (
 type postgresState struct {
 	origin store.Origin
 	secret []byte
+	ledger uint32
 }
 
 // retry asks Postgres until it answers.
@@ -47,31 +49,40 @@ func (f *Follower) retry(ctx context.Context, ask func(context.Context) error) e
 func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	db, ours := f.config.Upstream, f.copy.Origin()
 	var identity upstream.Identity
-	err := f.retry(ctx, func(ctx context.Context) (err error) {
+	identify := func(ctx context.Context) (err error) {
 		identity, err = db.Identity(ctx)
 		return err
-	})
-	if err != nil {
+	}
+	if err := f.retry(ctx, identify); err != nil {
 		return nil, err
 	}
-	if err := f.Check(ctx, identity.Database); err != nil {
-		return nil, err
-	}
-	if f.config.Identified != nil {
-		f.config.Identified(identity.Secret)
-	}
-	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
-	return current, f.retry(ctx, func(ctx context.Context) (err error) {
-		if current.origin.History, err = db.History(ctx); err != nil {
-			return err
+	for {
+		if err := f.Check(ctx, identity.Database); err != nil {
+			return nil, err
 		}
-		current.origin.Epoch, err = db.CurrentEpoch(ctx)
-		if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
-			// Postgres may have been put back to before our copy.
-			err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())
+		if f.config.Identified != nil {
+			f.config.Identified(identity.Secret)
 		}
-		return err
-	})
+		before := identity
+		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger}
+		err := f.retry(ctx, func(ctx context.Context) (err error) {
+			if current.origin.History, err = db.History(ctx); err != nil {
+				return err
+			}
+			current.origin.Epoch, err = db.CurrentEpoch(ctx)
+			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
+				// Postgres may have been put back to before our copy.
+				err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())
+			}
+			if err != nil {
+				return err
+			}
+			return identify(ctx) // a restore may have come during the wait for an epoch
+		})
+		if err != nil || identity.Ledger == before.Ledger && bytes.Equal(identity.Secret, before.Secret) {
+			return current, err
+		}
+	}
 }
 
 // CheckFolder fails if the data folder belongs to another database.

@@ -26,6 +26,7 @@ type ticker struct {
 	*Follower
 	epoch         string
 	loaded        uint64 // as in a History
+	ledger        uint32 // likewise
 	reader        *changelog.Reader
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
@@ -36,7 +37,7 @@ type ticker struct {
 func (f *Follower) startTicker(current *postgresState) *ticker {
 	epoch := current.origin.Epoch.ID
 	reader := f.config.Log.Read(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir)
-	return &ticker{Follower: f, epoch: epoch, loaded: f.copy.Origin().Loaded, reader: reader, compared: time.Now()}
+	return &ticker{ledger: current.ledger, Follower: f, epoch: epoch, loaded: f.copy.Origin().Loaded, reader: reader, compared: time.Now()}
 }
 
 // close needs every snapshot to have been released.
@@ -72,7 +73,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if err != nil {
 		return store.Tick{}, began, err
 	}
-	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded})
+	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded, Ledger: t.ledger})
 	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
 	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil

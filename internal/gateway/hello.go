@@ -77,6 +77,9 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return resumption{}, err
 	}
+	if err := c.identify(hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
+		return resumption{}, err
+	}
 	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {
 		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
 			return resumption{}, err

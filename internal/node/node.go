@@ -214,6 +214,7 @@ func (n *Node) openStores() (err error) {
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
 		History:   func() uint64 { return n.follower.History().ID },
+		Ledger:    func() uint32 { return n.follower.History().Ledger },
 	})
 	if err != nil {
 		return err

@@ -17,9 +17,11 @@ const (
 	slotNameSQL = `(select 'levada_' || oid from pg_database where datname = current_database())`
 
 	// HistorySQL names the present run of the Postgres server by the microsecond at which it started. Within one run the
-	// WAL only grows, and no restore can happen without a restart. So any two commits that were delivered during the same
+	// WAL only grows, and no files can be restored without a restart. So any two commits that were delivered during the same
 	// run are in one history, which the system id and the timeline cannot promise after a disk has been put back.
 	HistorySQL = `(extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint`
+	// LedgerSQL names the ledger by its OID. A dump is restored without a restart, but it makes another ledger.
+	LedgerSQL = `coalesce(to_regclass('levada.ledger')::oid::bigint, 0)`
 
 	secondNameSQL = `(` + slotNameSQL + ` || '_second')`
 )

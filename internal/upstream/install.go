@@ -32,6 +32,7 @@ const upgradePatience = "200ms"
 type Identity struct {
 	Database string // a log or a data folder made under another name belongs to another database
 	Secret   []byte // 32 random bytes, which sign client ids
+	Ledger   uint32 // as LedgerSQL, so a dump's restore does change this
 
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
@@ -189,7 +190,8 @@ func (db *DB) Identity(ctx context.Context) (Identity, error) {
 }
 
 func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {
-	err = conn.QueryRow(ctx, "select database, secret from levada.meta").Scan(&id.Database, &id.Secret)
+	err = conn.QueryRow(ctx, "select database, secret, "+LedgerSQL+" from levada.meta").
+		Scan(&id.Database, &id.Secret, &id.Ledger)
 	return id, explainMissing(err)
 }
 

@@ -20,10 +20,30 @@ import (
 //
 //   - A node writes only in the history that its copy follows. If delivered commits were lost, it gets there only with
 //     a new copy, and has then closed its sockets and dropped their writes. A mutator's ticket names that history.
+//     A dump is restored without a restart, so the same holds for the ledger. That also keeps writes out of a restore
+//     that is under way, and the ids of one installation out of the next.
 //   - A write that was committed and lost before it was delivered is asked of its client again.
 //   - A client whose settled writes were lost goes on under a new id only once the old id is retired.
 
-var errOtherHistory = errors.New("the database has restarted or been replaced, and this node has yet to follow it")
+var (
+	errOtherHistory = errors.New("the database has restarted or been replaced, and this node has yet to follow it")
+	errStale        = errors.New("levada apply or a restore has changed the tables or rules, and this node has yet to hear how")
+)
+
+func (w *Writer) ledger() uint32 {
+	if w.config.Ledger == nil {
+		return 0
+	}
+	return w.config.Ledger()
+}
+
+// expectLedger fails unless the ledger is the one that the node follows. A connection can outlive a ledger.
+func (w *Writer) expectLedger() statement {
+	return statement{
+		sql:  "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END)",
+		args: [][]byte{strconv.AppendUint(nil, uint64(w.ledger()), 10)},
+	}
+}
 
 // expectHistory fails unless the connection is to that run of Postgres. Any will do for 0.
 func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error {
@@ -49,7 +69,7 @@ func (w *Writer) checkHistory(ctx context.Context, user string, again bool) erro
 	if !again || w.pool.history() == 0 {
 		return nil
 	}
-	return w.pool.run(ctx, attempt{user: user, patient: true, statements: []statement{{sql: "SELECT 1"}}}).err
+	return w.pool.run(ctx, attempt{user: user, patient: true, statements: []statement{w.expectLedger()}}).err
 }
 
 // awaitLog returns nil once the node has passed every commit made so far, or there is no more need to wait.
@@ -86,7 +106,7 @@ func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool
 // client, which is LedgerBehind only once no write can be applied under that id any more, not even after a failover.
 func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol.Error {
 	t := w.ticket(s, 0, min(settled, math.MaxInt64))
-	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{{
+	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.expectLedger(), {
 		sql: "SELECT levada.retire($1, $2, $3, $4, $5)",
 		args: [][]byte{
 			[]byte(t.client), strconv.AppendUint(nil, t.settled, 10), strconv.AppendInt(nil, t.issued.Unix(), 10),

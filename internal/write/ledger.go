@@ -69,6 +69,7 @@ func Install(ctx context.Context, url string) error {
 		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
 		"{{history}}", upstream.HistorySQL,
+		"{{ledger}}", upstream.LedgerSQL,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
@@ -110,13 +111,15 @@ type ticket struct {
 	witness     *witness // of its attempts that are witnessed
 	manner               // in which its row operations are judged
 	history     uint64   // the run of Postgres in which a mutator may claim it; 0 for any
+	ledger      uint32   // in which alone it may be claimed; 0 for any
 
 	owner    string // names the client's user
 	mostRows int    // that the owner may have in the ledger
 }
 
-// advanceSQL uses up no id under a configuration that levada apply has replaced.
-const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 THEN '` + verdictStale + `'
+// advanceSQL uses up no id under a configuration that levada apply has replaced, or in another ledger.
+const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 OR $10::bigint NOT IN (0, ` + upstream.LedgerSQL + `)
+	THEN '` + verdictStale + `'
 	ELSE levada.advance_from($9, $1, $2, $3, $4, $5, $7, $8) END`
 
 var (
@@ -136,7 +139,7 @@ func (t ticket) String() string {
 	if t.history == 0 {
 		return text
 	}
-	return fmt.Sprintf("%d@%s", t.history, text)
+	return fmt.Sprintf("%d.%d@%s", t.history, t.ledger, text)
 }
 
 func (t ticket) arguments(rejection []byte) [][]byte {
@@ -144,6 +147,7 @@ func (t ticket) arguments(rejection []byte) [][]byte {
 		[]byte(t.client), strconv.AppendUint(nil, t.id, 10), strconv.AppendUint(nil, t.settled, 10),
 		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection, t.applied,
 		[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10), []byte(t.origin),
+		strconv.AppendUint(nil, uint64(t.ledger), 10),
 	}
 }
 
@@ -207,7 +211,7 @@ func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *pr
 	if time.Since(issued) < w.admitAge() {
 		return nil
 	}
-	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
+	result := w.pool.run(ctx, attempt{user: client, statements: []statement{w.expectLedger(), {
 		sql: `WITH kept AS (
 			UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - $2::interval
 		) SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,

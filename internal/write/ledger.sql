@@ -536,7 +536,7 @@ END $$;
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(ticket, '^(?:\d+@)?(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
+  parts CONSTANT text[] := regexp_match(ticket, '^(?:[\d.]+@)?(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -562,8 +562,10 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
-  -- A request that was held across a restart may be of a write whose outcome a restore has taken back.
-  IF substring(ticket FROM '^(\d+)@')::bigint <> {{history}} THEN
+  -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
+  IF substring(ticket FROM '^(\d+)[.@]')::bigint <> {{history}}
+    OR substring(ticket FROM '^\d+\.(\d+)@')::bigint NOT IN (0, {{ledger}})
+  THEN
     RETURN false;
   END IF;
   IF 'ok' <> levada.advance_from(

@@ -48,6 +48,8 @@ type Config struct {
 	Reached func() (history, version uint64)
 	// History, if set, returns that run of Postgres, or 0 before there is one. Writes go to no other.
 	History func() uint64
+	// Ledger, if set, returns the ledger that the node follows, as upstream.LedgerSQL names it, or 0. Writes go to no other.
+	Ledger func() uint32
 
 	Log *slog.Logger
 
@@ -122,7 +124,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if schema != nil && p.write.Mutator == "" {
 			t.applied = []byte(schema.Applied)
 		}
-		if p.write.Mutator != "" {
+		if t.ledger = w.ledger(); p.write.Mutator != "" {
 			t.history = w.pool.history()
 		}
 		o := outcome{rejection: failed.verdict}
@@ -147,7 +149,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			w.repeated.Add(1)
 		}
 		if o.ledger == verdictStale {
-			o = outcome{retry: errors.New("levada apply has changed the tables or rules, and this node has yet to hear how")}
+			o = outcome{retry: errStale}
 		}
 		if o.retry == nil {
 			return t.refusal(o.ledger)
