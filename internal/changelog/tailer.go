@@ -43,9 +43,9 @@ type TailerConfig struct {
 	NoSecond bool          // never be the second tailer
 	SpoolDir string        // where a large transaction waits for its commit; by default the temporary folder
 
-	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore. Only
-	// the slot's last holder calls it, since no other tailer knows which rules were in force.
-	Repair func(context.Context) error
+	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore. It
+	// is told whether this tailer was the slot's last holder, since no other knows which rules were in force.
+	Repair func(ctx context.Context, lastHolder bool) error
 }
 
 type tailer struct {
@@ -92,8 +92,8 @@ func (t *tailer) runFirst(ctx context.Context) error {
 		if err == nil {
 			err = t.hold(ctx)
 		}
-		if errors.Is(err, upstream.ErrSetup) && t.Repair != nil && t.wasLastHolder() {
-			err = cmp.Or(t.Repair(ctx), err)
+		if errors.Is(err, upstream.ErrSetup) && t.Repair != nil && t.worked {
+			err = cmp.Or(t.Repair(ctx, t.wasLastHolder()), err)
 		}
 		switch err = t.classifyBusy(ctx, err); {
 		case ctx.Err() != nil:

@@ -196,7 +196,7 @@ func (n *Node) openCopy() (err error) {
 func (n *Node) openStores() (err error) {
 	o := n.options
 	n.records, err = record.Open(record.Config{
-		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger, CollectAfter: n.installed,
+		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger, CollectAfter: n.installed, MayInstall: n.db.CheckInstalled,
 		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), MostBytes: o.Config.RecordsMiB << 20,
 	})
 	if err != nil {

@@ -133,17 +133,17 @@ func (s Shared) database() (*upstream.DB, error) {
 func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
 	return changelog.TailerConfig{
 		Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer,
-		Repair: func(ctx context.Context) error { return s.reinstall(ctx, db) },
+		Repair: func(ctx context.Context, lastHolder bool) error { return s.reinstall(ctx, db, lastHolder) },
 	}
 }
 
-// reinstall follows a restore of a backup that lacks the schema levada.
-func (s Shared) reinstall(ctx context.Context, db *upstream.DB) error {
-	if done, err := db.Reinstall(ctx); !done {
+// reinstall follows a restore of a backup that lacks the schema levada, or has an earlier release's.
+func (s Shared) reinstall(ctx context.Context, db *upstream.DB, lastHolder bool) error {
+	if done, err := db.Reinstall(ctx, lastHolder); !done {
 		return err
 	}
-	s.Logger.Warn("the schema levada was gone, as after a restore; installed it again, with the tables and rules last in force")
-	for write.Install(ctx, s.Upstream) != nil {
+	s.Logger.Warn("the schema levada was gone or out of date, as after a restore; installed it again")
+	for write.Install(ctx, s.Upstream) != nil || db.GrantAgain(ctx) != nil {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -26,6 +26,8 @@ type Config struct {
 
 	// CollectAfter, if set, is closed once the database is known to be the right one. No record is deleted before.
 	CollectAfter <-chan struct{}
+	// MayInstall, if set, can put off the making of the table, as while a restore that will bring its own is under way.
+	MayInstall func(context.Context) error
 }
 
 // Fence orders the sockets that have served a group: what one with a higher fence has stored, no other overwrites.
@@ -42,6 +44,8 @@ type Store struct {
 	queue  queue
 	reads  chan *read
 	values []byte // of the batch being written
+
+	mayInstall func(context.Context) error // as in Config
 
 	failing atomic.Bool // the latest statement failed
 	full    atomic.Bool // the table is over its bound
@@ -68,7 +72,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("the record database: %w", err)
 	}
 	s := &Store{
-		pool: pool, log: cmp.Or(cfg.Log, slog.Default()), stop: stop,
+		pool: pool, log: cmp.Or(cfg.Log, slog.Default()), stop: stop, mayInstall: cfg.MayInstall,
 		queue:   queue{byClient: map[string]*entry{}, filled: make(chan struct{}, 1)},
 		reads:   make(chan *read, maxWaitingReads),
 		closing: make(chan struct{}), flushed: make(chan struct{}),

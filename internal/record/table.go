@@ -43,7 +43,7 @@ func (s *Store) attempt(parent context.Context, timeout time.Duration, statement
 	defer cancel()
 	err := statement(ctx)
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == undefinedTable {
-		if _, err = s.pool.Exec(ctx, installSQL); err == nil {
+		if err = s.install(ctx); err == nil {
 			err = statement(ctx)
 		}
 	}
@@ -59,5 +59,15 @@ func (s *Store) attempt(parent context.Context, timeout time.Duration, statement
 	case err == nil && failed:
 		s.log.Info("the record database works again")
 	}
+	return err
+}
+
+func (s *Store) install(ctx context.Context) error {
+	if s.mayInstall != nil {
+		if err := s.mayInstall(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := s.pool.Exec(ctx, installSQL)
 	return err
 }

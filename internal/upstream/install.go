@@ -124,8 +124,11 @@ func explainConnect(err error) error {
 	return err
 }
 
-// install also stores these tables and rules, if there are any, before any other process can store its own.
-func (db *DB) install(ctx context.Context, conn *pgx.Conn, tables []wantedTable) error {
+// install also stores the tables and rules of former notes, if there are any, before any other process can store its own.
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) error {
+	if err := checkRestored(ctx, conn); err != nil {
+		return err
+	}
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}
@@ -153,8 +156,8 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, tables []wantedTable)
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
-		if err == nil && tables != nil {
-			_, err = tx.Exec(ctx, "select levada.want($1)", tables)
+		if err == nil && former != nil {
+			err = wantAgain(ctx, tx, former)
 		}
 		return err
 	})
@@ -195,10 +198,12 @@ func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) 
 	return id, explainMissing(err)
 }
 
+var errNotInstalled = setupError("the schema levada is missing: the tailer that last had the slot installs it once every " +
+	"synced table is there, and so does a node that starts")
+
 func explainMissing(err error) error {
 	if sqlState(err) == undefinedTable {
-		return setupError("the schema levada is missing: the tailer that last had the slot installs it once every synced " +
-			"table is there, and so does a node that starts")
+		return errNotInstalled
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,7 @@ func (r *reconciler) compare(s *state) error {
 	}
 	r.compared = time.Now()
 	_, err := r.conn.Exec(r.running, "select levada.note()")
-	return err
+	return cmp.Or(err, r.db.rememberBackends(r.running, r.conn))
 }
 
 // nextNote returns from when an entry needs another note, in Unix seconds.

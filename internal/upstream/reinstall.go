@@ -2,9 +2,12 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // A backup need not have the schema levada. What is installed after such a restore must name the database as before, or
@@ -25,34 +28,103 @@ func (db *DB) databaseID() string {
 	return newID()
 }
 
-// Reinstall makes the schema levada again if it is gone, with the tables and rules that this DB's last Tail knew. The
-// process's own may be from before a levada apply.
+// Reinstall follows a restore that has left the schema levada missing, or as an earlier release had it.
 //
-// It does nothing until those tables are there with their keys, since a restore makes its schemas first and its keys last.
-func (db *DB) Reinstall(ctx context.Context) (done bool, _ error) {
-	last := db.lastState.Load()
-	if last == nil {
-		return false, nil
-	}
-	var tables []wantedTable
-	var names []string
-	for _, name := range slices.Sorted(maps.Keys(last.Entries)) {
-		if wanted := last.Entries[name].Note.Wanted; wanted != nil {
-			if tables = append(tables, *wanted); wanted.Namespace != "levada" {
-				names = append(names, wanted.quoted())
-			}
-		}
-	}
+// A missing one is made only if this DB's last Tail is the latest of all, and gets the tables and rules which that knew. The
+// process's own may be from before a levada apply. Those tables must be there with their keys, which a restore makes late.
+func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
 		return false, err
 	}
 	defer hangUp(conn)
-	var awaits bool
-	err = conn.QueryRow(ctx, `select to_regnamespace('levada') is null and not exists (select from unnest($1::text[]) name
-		where not exists (select from pg_index where indrelid = to_regclass(name) and indisunique))`, names).Scan(&awaits)
-	if err == nil && awaits {
-		err = db.install(ctx, conn, tables)
+	version, err := installedVersion(ctx, conn)
+	last := db.lastState.Load()
+	switch {
+	case err != nil || version >= installVersion:
+		return false, err
+	case version > 0:
+		err = db.install(ctx, conn, nil)
+		return err == nil, err
+	case last == nil || !latest:
+		return false, nil
 	}
-	return awaits && err == nil, err
+	var former []formerNote
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(last.Entries)) {
+		if n := last.Entries[name].Note; n.Wanted != nil {
+			if former = append(former, n.former()); n.Wanted.Namespace != "levada" {
+				names = append(names, n.Wanted.quoted())
+			}
+		}
+	}
+	var keyed bool
+	err = conn.QueryRow(ctx, `select not exists (select from unnest($1::text[]) name
+		where not exists (select from pg_index where indrelid = to_regclass(name) and indisunique))`, names).Scan(&keyed)
+	if err != nil || !keyed {
+		return false, err
+	}
+	if err = checkCatalogAtRest(ctx, conn); err == nil {
+		err = db.install(ctx, conn, former)
+	}
+	return err == nil, err
+}
+
+// formerNote is what a note knew of the columns that clients must not get. The restored table may have those under older
+// names, so levada.renote treats it as it does a table that a migration has dropped and made again.
+type formerNote struct {
+	Wanted  *wantedTable `json:"wanted"`
+	Cleared []string     `json:"cleared"` // as levada.cleared
+	Renamed []string     `json:"renamed,omitempty"`
+	Strayed []strayed    `json:"strayed,omitempty"`
+}
+
+func (n *note) former() formerNote {
+	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed}
+	for _, c := range n.Shape.Columns {
+		if !slices.Contains(n.Wanted.Exclude, c.Name) && !slices.Contains(n.Renamed, c.Name) {
+			f.Cleared = append(f.Cleared, c.Name)
+		}
+	}
+	return f
+}
+
+// wantAgain stores the tables and rules of former notes. The mark makes levada.want take each for a change.
+func wantAgain(ctx context.Context, tx pgx.Tx, former []formerNote) error {
+	_, err := tx.Exec(ctx, `insert into levada.synced select note->'wanted'->>'name', jsonb_set(note, '{wanted,former}', 'true')
+		from jsonb_array_elements($1) note on conflict do nothing`, former)
+	if err == nil {
+		_, err = tx.Exec(ctx, "select levada.want(jsonb_path_query_array($1, '$[*].wanted'))", former)
+	}
+	return err
+}
+
+// rememberBackends notes the roles that may claim a mutator's write, for GrantAgain.
+func (db *DB) rememberBackends(ctx context.Context, conn *pgx.Conn) error {
+	var roles []string
+	err := conn.QueryRow(ctx, `select array(select rolname::text from aclexplode(proacl) join pg_roles r on r.oid = grantee
+		where grantee <> proowner) from pg_proc where oid = to_regprocedure('levada.claim(text)')`).Scan(&roles)
+	if err == nil {
+		db.backends.Store(&roles)
+	} else if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	return err
+}
+
+// GrantAgain lets the roles that could run mutators before a restore do so after Reinstall, once those functions are back.
+func (db *DB) GrantAgain(ctx context.Context) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	var grants string
+	err = conn.QueryRow(ctx, `select coalesce(string_agg(format('grant usage on schema levada to %I; '
+		'grant execute on function levada.claim(text), levada.report(text, text) to %1$I', rolname), '; '), '')
+		from pg_roles where rolname = any ($1::text[])`, db.backends.Load()).Scan(&grants)
+	if err == nil {
+		_, err = conn.Exec(ctx, grants)
+	}
+	return err
 }

@@ -118,6 +118,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 			return e, nil
 		}
 	}
+	if err == nil {
+		err = checkNoPgRestore(ctx, c.conn) // with --clean, it ends the epoch before it drops anything else
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,8 @@ type note struct {
 
 // strayed names the columns that have a family's hidden values, although the family does not list them.
 type strayed struct {
-	Family, Names []string
+	Family []string `json:"family"`
+	Names  []string `json:"names"`
 }
 
 // exposes reports whether a column has such values, or is computed from them. That does not matter while the table lacks

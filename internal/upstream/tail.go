@@ -76,6 +76,12 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 		return nil, err
 	}
 	defer unlockAll(conn)
+	if err := checkInstalled(ctx, conn); err != nil {
+		return nil, err
+	}
+	if err := db.rememberBackends(ctx, conn); err != nil {
+		return nil, err
+	}
 	if _, err := hasStandbys(ctx, conn); err != nil { // before a commit that could wait for a tailer
 		return nil, err
 	}

@@ -117,8 +117,9 @@ type DB struct {
 	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
 	silences   atomic.Uint32
 	furthest   atomic.Uint64
-	remembered atomic.Pointer[string] // see Remember
-	lastState  atomic.Pointer[state]  // of the last Tail that held the slot, when it was closed
+	remembered atomic.Pointer[string]   // see Remember
+	lastState  atomic.Pointer[state]    // of the last Tail that held the slot, when it was closed
+	backends   atomic.Pointer[[]string] // see rememberBackends
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }

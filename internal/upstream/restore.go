@@ -1,0 +1,127 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A dump is restored over many transactions: tables, then rows, then keys, triggers and the publication. Whatever Levada
+// made meanwhile would collide with the dump's own, and an epoch would let writes in ahead of the app's constraints.
+// Postgres does not say when a restore has ended. pg_restore is known by its name, and any other program by its work.
+
+var errRestoring = errors.New("a restore seems to be under way, and Levada waits for its end")
+
+// provenance is where the schema levada has come from.
+type provenance int
+
+const (
+	unminted provenance = iota // there is none, or it has no epoch
+	minted                     // its epoch was minted in this database, with the present publication
+	unkeyed                    // it is from a dump whose keys have yet to be restored
+	dumped                     // it may be from a dump
+)
+
+func readProvenance(ctx context.Context, conn *pgx.Conn) (provenance, error) {
+	var keyed, own bool
+	err := conn.QueryRow(ctx, `select exists (select from pg_index where indrelid = c.oid)
+		from pg_class c join pg_attribute on attrelid = c.oid
+		where (relnamespace, relname, attname) = (to_regnamespace('levada'), 'meta', 'secret')`).Scan(&keyed)
+	if err == nil && !keyed {
+		return unkeyed, nil
+	} else if err == nil {
+		err = conn.QueryRow(ctx, `select not `+elsewhereSQL+` and exists (
+			select from pg_publication p where p.oid::text = footing->'publication'->>0) from levada.epoch`).Scan(&own)
+	}
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return unminted, nil
+	case own:
+		return minted, nil
+	case err == nil || strings.HasPrefix(sqlState(err), "42"): // or the table is not there yet, or not ours yet
+		return dumped, nil
+	}
+	return 0, err
+}
+
+// checkRestored fails while the schema levada may be in the middle of a restore.
+func checkRestored(ctx context.Context, conn *pgx.Conn) error {
+	switch from, err := readProvenance(ctx, conn); {
+	case err != nil || from == minted:
+		return err
+	case from == unkeyed:
+		return fmt.Errorf("%w: levada.meta has no key yet; if the restore has failed, run it again", errRestoring)
+	case from == dumped:
+		return checkCatalogAtRest(ctx, conn)
+	}
+	return checkNoPgRestore(ctx, conn)
+}
+
+func checkNoPgRestore(ctx context.Context, conn *pgx.Conn) error {
+	var pid int
+	err := conn.QueryRow(ctx, `select coalesce(min(pid), 0) from pg_stat_activity
+		where datname = current_database() and application_name = 'pg_restore'`).Scan(&pid)
+	if pid != 0 {
+		return fmt.Errorf("%w: pg_restore is connected, as process %d", errRestoring, pid)
+	}
+	return err
+}
+
+// checkCatalogAtRest watches for a second, and fails if anybody makes, drops or builds what a restore would.
+func checkCatalogAtRest(ctx context.Context, conn *pgx.Conn) error {
+	const look = `with lasting as (select oid from pg_class where relpersistence <> 't')
+		select exists (
+			select from pg_locks where relation in (select oid from lasting)
+				and database = (select oid from pg_database where datname = current_database())
+				and mode in ('ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')),
+			(select sum(oid::bigint) from (
+				select oid from lasting
+				union all select oid from pg_constraint where conrelid in (select oid from lasting)
+				union all select oid from pg_trigger where tgrelid in (select oid from lasting)
+				union all select oid from pg_policy union all select oid from pg_publication_rel
+				union all select oid from pg_event_trigger) objects)::text`
+	var lockedBefore, lockedAfter bool
+	var before, after string
+	err := checkNoPgRestore(ctx, conn)
+	if err == nil {
+		err = conn.QueryRow(ctx, look).Scan(&lockedBefore, &before)
+	}
+	if err == nil && !lockedBefore {
+		if _, err = conn.Exec(ctx, "select pg_sleep(1)"); err == nil {
+			err = conn.QueryRow(ctx, look).Scan(&lockedAfter, &after)
+		}
+	}
+	if err != nil {
+		return err
+	} else if lockedAfter || before != after {
+		return fmt.Errorf("%w: tables, indexes or triggers are being made", errRestoring)
+	}
+	return checkNoPgRestore(ctx, conn)
+}
+
+// checkInstalled fails unless the schema levada is whole, and at least of this release.
+func checkInstalled(ctx context.Context, conn *pgx.Conn) error {
+	if err := checkRestored(ctx, conn); err != nil {
+		return err
+	}
+	switch version, err := installedVersion(ctx, conn); {
+	case err != nil || version >= installVersion:
+		return err
+	case version == 0:
+		return errNotInstalled
+	}
+	return setupError("the schema levada is an earlier release's, as after a restore: a tailer upgrades it, and so does a node that starts")
+}
+
+// CheckInstalled fails while nothing may be added to the schema levada, because it is missing or is being restored.
+func (db *DB) CheckInstalled(ctx context.Context) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	return checkInstalled(ctx, conn)
+}
