@@ -437,3 +437,23 @@ func TestAHelloInTheUpgradeRequestIsCheckedLikeAnyOther(t *testing.T) {
 		}
 	})
 }
+
+// Its id would meet an empty ledger, which would have it send again the writes that the restored tables already have.
+func TestAClientThatWaitsForACopyOfAnotherInstallationIsExpired(t *testing.T) {
+	var secret atomic.Pointer[[]byte]
+	secret.Store(&testSecret)
+	simulated(t, func(t *testing.T, r *rig) {
+		var ready State
+		r.change(func(s *State) { ready, *s = *s, State{Renewing: true} })
+		hello := helloOf(1)
+		hello.Client = auth.IssueClient(testSecret, "1", time.Now())
+		returning, fresh := r.greet(hello), r.greet(helloOf(2))
+		r.await("clients_waiting", 2)
+		secret.Store(new([]byte("the next installation's")))
+		r.change(func(s *State) { *s = ready })
+		returning.expectError(protocol.ClientExpired)
+		if _, err := auth.CheckClient(*secret.Load(), "2", expect[*protocol.Welcome](fresh).Client); err != nil {
+			t.Error(err)
+		}
+	}, func(cfg *Config) { cfg.Secret = func() []byte { return *secret.Load() } })
+}

@@ -103,3 +103,26 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	f.exec("DELETE FROM levada.ledger") // as a restore would
 	f.want(fmt.Sprintf("SELECT levada.claim('%s')", held.Load()), "false")
 }
+
+// A dump is restored without a restart, and in place even without the end of any connection.
+func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
+	f := newFixture(t)
+	_, history, _ := f.followed()
+	ledger, _ := strconv.ParseUint(f.value("SELECT "+upstream.LedgerSQL), 10, 32)
+	w := f.node(Config{History: func() uint64 { return history }, Ledger: func() uint32 { return uint32(ledger) }})
+	f.settle(w, "c", time.Now(), event(1))
+	f.exec(`ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL)`)
+
+	first := ticket{client: "d", issued: time.Now(), id: 1, history: history, ledger: w.ledger()}
+	if o := w.reject(t.Context(), first, errRestored, attempt{}); o.ledger != verdictStale {
+		t.Errorf("an id was used: %+v", o)
+	}
+	f.want(fmt.Sprintf("SELECT levada.claim('%s')", first), "false")
+	if got := w.Retire(t.Context(), Socket{Client: "c", Issued: time.Now()}, 1); got.Code != protocol.Unavailable {
+		t.Errorf("a client that has lost writes is told %v", got)
+	}
+	if got := w.Admit(t.Context(), "c", time.Now().Add(-LongestRetention)); got.Code != protocol.Unavailable {
+		t.Errorf("an old client is told %v", got)
+	}
+	f.want("SELECT count(*) FROM levada.ledger", "0")
+}

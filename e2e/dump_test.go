@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Not every Postgres of the tests comes with pg_dump, so these tests do by hand what a restore does.
+
+const dropLevada = "DROP SCHEMA levada CASCADE; DROP PUBLICATION levada; "
+
+// restore tries again, since it may deadlock with the tailer.
+func (w *world) restore(sql string) {
+	w.Helper()
+	w.until("the restore is through", func() bool {
+		_, err := w.db.Exec(w.ctx(), sql)
+		return err == nil
+	})
+}
+
+func TestNothingIsWrittenWhileADumpIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	for program, work := range map[string]string{"pg_restore": "SELECT", "psql": "BEGIN; CREATE INDEX ON audit (n)"} {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, devcluster.Options{})
+			u := w.connect(1, client.Options{})
+			u.save(client.Insert("note", note(1001, 1, "before")))
+			restorer := pgtest.Connect(t, w.Upstream+"&application_name="+program)
+			_, err := restorer.Exec(w.ctx(), work)
+			w.must(err)
+			w.restore(`DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop, levada_rewrite; DROP PUBLICATION levada;
+				ALTER TABLE note DROP CONSTRAINT note_body_check; DROP TABLE IF EXISTS levada.record;
+				ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL);
+				INSERT INTO levada.ledger TABLE levada.lost`)
+
+			bad := u.write(client.Insert("note", note(1002, 1, "bad")))
+			const made = `SELECT EXISTS (SELECT FROM note WHERE id = 1002) OR EXISTS (SELECT FROM pg_publication)
+				OR to_regclass('levada.record') IS NOT NULL`
+			w.until("the node holds back, or has not", func() bool {
+				return strings.Contains(w.Nodes[0].Output(), "a restore seems to be under way") && w.stat("write_retries") >= 3 ||
+					w.value(made) == "true"
+			})
+			if w.value(made) == "true" {
+				t.Fatal("the node has changed a database that is half restored")
+			}
+			w.exec("ALTER TABLE note ADD CHECK (body <> 'bad'); CREATE PUBLICATION levada")
+			w.must(restorer.Close(w.ctx()))
+			if err := bad.Wait(w.ctx()); err == nil || !strings.Contains(err.Error(), string(protocol.Constraint)) {
+				t.Errorf("the write's outcome is %v", err)
+			}
+		})
+	}
+}
+
+func TestARestoreWithoutTheSchemaLevadaIsFollowedThoughAnEmptyOneWasMade(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.restore(dropLevada + "DELETE FROM note WHERE id = 1; CREATE SCHEMA levada")
+	u.agree(notes, notesOfTeam, 1)
+}
+
+func TestARestoreWithoutTheSchemaLevadaKeepsTheBackendsGrants(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	w.exec(`CREATE ROLE "the backend"; GRANT USAGE ON SCHEMA levada TO "the backend";
+		GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO "the backend"`)
+	w.must(w.Nodes[0].Stop()) // or it could take seconds to notice
+	w.restart(w.Nodes[0])
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.restore(dropLevada + "DELETE FROM note WHERE id = 1")
+	u.agree(notes, notesOfTeam, 1)
+	w.exec(`SET LOCAL ROLE "the backend"; SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c'),
+		levada.report('1:0:0:c', '{}')`)
+}
+
+func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank.but(`"columns": ["id", "team", "balance"]`, `"exclude": ["pin"]`), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	accounts := u.complete(teamAccounts, u.team())
+	w.restore(dropLevada + "ALTER TABLE account RENAME pin TO code; DELETE FROM account WHERE id = 1")
+	u.await("it has followed the restore", func(s *client.Snapshot) bool {
+		rows := s.Results[accounts.ID()].Rows
+		return len(rows) > 0 && rows[0].Get("id") != int64(1)
+	})
+	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil {
+		t.Errorf("it was sent %v", code)
+	}
+}
+
+func TestARestoreOfAnEarlierReleasesSchemaIsFollowed(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.restore(`UPDATE levada.meta SET version = 1; DROP FUNCTION levada.polled, levada.claim, levada.advance_from CASCADE;
+		DELETE FROM note WHERE id = 1`)
+	w.must(w.Postgres.Restart(w.ctx()))
+	w.db.Reset()
+	u.save(client.Insert("note", note(1001, 1, "after")))
+	u.agree(notes, notesOfTeam, 1)
+}
