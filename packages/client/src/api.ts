@@ -212,7 +212,7 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   inspect(): Inspection;
   /** Disconnects all the user's tabs, or lets them connect again. */
   setOffline(offline: boolean): void;
-  /** Asks for a token now, as when the user's claims have changed. It also starts a `stopped` client again. */
+  /** Asks for a token now, as when the user's claims have changed. All tabs then follow this tab's token. It also starts a `stopped` client again. */
   refreshToken(): void;
   /** Ends this client. What is stored stays, pending writes included. */
   close(): Promise<void>;

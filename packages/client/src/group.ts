@@ -120,11 +120,15 @@ export class Group {
   }
 
   setOffline(offline: boolean): void {
-    this.#tell({ type: "offline", offline, at: Math.max(Date.now(), (this.#choice?.at ?? 0) + 1) });
+    const choice = { type: "offline", offline, at: Math.max(Date.now(), (this.#choice?.at ?? 0) + 1) } as const;
+    this.#tabs?.post(choice);
+    this.#hear(choice);
   }
 
+  /** The group has the leader's token, and this tab's may have other claims. */
   refreshToken(): void {
-    this.#tell({ type: "refresh" });
+    if (this.#leading) this.#session?.refreshToken();
+    else void this.loaded.then(() => this.ended ?? this.#tabs?.takeLead());
   }
 
   /** Writes that were made are stored first. */
@@ -433,12 +437,6 @@ export class Group {
     else this.#tabs?.post({ type: "interests", tab: this.#tab, interests: own });
   }
 
-  /** Tells every tab, this one too. */
-  #tell(message: TabMessage): void {
-    this.#tabs?.post(message);
-    this.#hear(message);
-  }
-
   #hear(message: TabMessage): void {
     if (this.ended) return;
     switch (message.type) {
@@ -449,8 +447,6 @@ export class Group {
         this.#choice = message;
         this.#offline = message.offline;
         return this.#session?.setOffline(message.offline);
-      case "refresh":
-        return this.#session?.refreshToken();
       case "damaged":
         return this.#session?.rewriteRows();
       case "ask":

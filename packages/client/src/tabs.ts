@@ -23,7 +23,7 @@ export type TabMessage =
   | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
   /** To the leader. */
   | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
-  | { readonly type: "ask" | "refresh" | "damaged" }
+  | { readonly type: "ask" | "damaged" }
   /** From the leader. */
   | { readonly type: "elected" }
   | { readonly type: "connection"; readonly connection: Connection };
@@ -34,10 +34,10 @@ export interface TabListener {
 }
 
 /** The part of `Tabs` that a group uses. */
-export type OtherTabs = Pick<Tabs, "lastHeard" | "post" | "onDeath" | "mute" | "close">;
+export type OtherTabs = Pick<Tabs, "lastHeard" | "post" | "onDeath" | "takeLead" | "mute" | "close">;
 
 /** For storage that belongs to one client. */
-export const noOtherTabs: OtherTabs = { lastHeard: 0, post() {}, onDeath() {}, mute() {}, close() {} };
+export const noOtherTabs: OtherTabs = { lastHeard: 0, post() {}, onDeath() {}, takeLead() {}, mute() {}, close() {} };
 
 export class Tabs {
   /** The number of the last write that another tab has said is stored. A muted tab still hears this. */
@@ -51,6 +51,8 @@ export class Tabs {
   #queued = new AbortController();
   #leading = false;
   #muted = false;
+  /** Counts this tab's requests for the lead. Only the latest holds, so that the tab never takes the lead from itself. */
+  #requests = 0;
   #unanswered = 0;
   /** This tab has led since the group was last online, and was stuck too. Two such tabs must not take turns for ever. */
   #tried = false;
@@ -83,7 +85,6 @@ export class Tabs {
 
   post(message: TabMessage): void {
     if (message.type === "connection") this.#tried = isStuck(message.connection);
-    if (message.type === "refresh") this.#tried = false; // the app may have a good token now
     if (!this.#muted) this.#channel.postMessage(message);
   }
 
@@ -91,6 +92,13 @@ export class Tabs {
     navigator.locks
       .request(`${this.#name} tab ${tab}`, { mode: "shared", signal: this.#closing.signal }, died)
       .catch(() => {});
+  }
+
+  takeLead(): void {
+    if (this.#leading || this.#muted) return;
+    this.#unanswered = 0;
+    this.#queued.abort();
+    this.#contend({ steal: true });
   }
 
   /** Stops talking and waiting for the lead. A leader keeps its lock until `close`. */
@@ -107,8 +115,10 @@ export class Tabs {
   }
 
   #contend(options: LockOptions): void {
+    const request = ++this.#requests;
     let granted = false;
     const lead = () => {
+      if (request !== this.#requests) return undefined;
       granted = this.#leading = true;
       if (this.#muted) return undefined;
       this.#listener.leading(true);
@@ -126,9 +136,7 @@ export class Tabs {
   /** A browser may freeze a tab and leave it its locks. Storage refuses such a leader's commits when it wakes. */
   #ask(): void {
     if (this.#leading || globalThis.document?.hidden) return;
-    if (this.#unanswered++ < UNANSWERED_ASKS) return this.post({ type: "ask" });
-    this.#unanswered = 0;
-    this.#queued.abort();
-    this.#contend({ steal: true });
+    if (this.#unanswered++ < UNANSWERED_ASKS) this.post({ type: "ask" });
+    else this.takeLead();
   }
 }

@@ -12,6 +12,7 @@ import {
 } from "../src/index.ts";
 import { DeviceStorage } from "../src/storage/device.ts";
 import { firstState } from "../src/storage/storage.ts";
+import type { TokenSource } from "../src/sync/token.ts";
 import { mutators, q, schema } from "./tracker.ts";
 
 const view = (project: number) => q.issue.where("project_id", "=", project).related("comments");
@@ -52,7 +53,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     firstState,
     view,
     /** Without a token, it is cut off from the network. */
-    async start(options: { url: string[]; user: number; token?: string; project?: number; serial?: boolean }) {
+    async start(options: { url: string[]; user: number; token?: TokenSource; project?: number; serial?: boolean }) {
       const { url, user, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
         url,

@@ -4,9 +4,10 @@ import type { BrowserTab, Tab } from "../../testing/browsers.ts";
 import { damageRows, drained, leads, outcomes, setOffline, setUpDevice, shown, status, texts } from "./device.ts";
 import { seeded } from "./engine.ts";
 import { chromium, firefox, type Platform } from "./platforms.ts";
+import { tokenFor } from "./rig.ts";
 
 describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platform) => {
-  const { open, load, blank, rig, applied, withQueuedWrites } = setUpDevice(platform);
+  const { open, load, blank, origin, rig, applied, withQueuedWrites } = setUpDevice(platform);
 
   test("bring stored rows up to a migration that they missed, and follow one that they see", async () => {
     const added = (page: Tab) =>
@@ -103,6 +104,32 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await expect.poll(() => texts(a)).toContain("unsent");
     await expect.poll(() => status(b)).toMatchObject({ connection: "offline", pendingWrites: 1 });
     expect(await leads(a)).toBe(true);
+  });
+
+  test("follow the claims of the one that last asked for a token", async () => {
+    await rig().sql("INSERT INTO issue (id, project_id, title) VALUES (1, 1001, 'private')");
+    onTestFinished(async () => void (await rig().sql("DELETE FROM issue WHERE id = 1")));
+    await rig().caughtUp();
+    const [a, b] = [await open({ project: 1001 }), await blank()];
+    await b.goto(origin());
+    const tokens = [tokenFor(1), tokenFor(1, { projects: [1001] })];
+    await b.evaluate(
+      async ({ url, tokens }) => {
+        let token = tokens[0]!;
+        await tab.start({ url, user: 1, token: () => token, project: 1001 });
+        await tab.client.catchUp();
+        token = tokens[1]!;
+        tab.client.refreshToken();
+        tab.client.refreshToken();
+      },
+      { url: rig().addresses, tokens },
+    );
+    for (const page of [b, a])
+      await expect.poll(() => shown(page, 1001)).toMatchObject({ status: "complete", texts: ["private"] });
+    await a.evaluate(() => tab.client.refreshToken());
+    for (const page of [a, b])
+      await expect.poll(() => shown(page, 1001)).toMatchObject({ status: "complete", texts: [] });
+    expect([await leads(a), await leads(b)]).toEqual([true, false]);
   });
 
   test("that die at random while all write lose no queued write, and repeat none", async () => {
