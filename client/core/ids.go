@@ -191,11 +191,24 @@ func (ws *writes) resolve(w *pendingWrite) {
 	w.rewrite(func(id []byte) []byte {
 		real, settled := ws.realIDs[string(id)]
 		if real != "" {
+			w.Resolved = true
 			return []byte(real)
 		}
 		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
 		return id
 	})
+}
+
+// distrustRealIDs makes each temporary id of a settled write stand for no row. Postgres may have been restored to before
+// that write, and its sequence then gives the same real id to another row.
+func (ws *writes) distrustRealIDs() {
+	for i, id := range ws.madeIDs {
+		ws.madeIDs[i].Real, ws.realIDs[id.Temporary] = "", ""
+	}
+	for i := range ws.pending {
+		w := &ws.pending[i]
+		w.Doomed = w.Doomed || w.Resolved
+	}
 }
 
 // waits reports whether the pending write at a place uses a temporary id of an earlier one.

@@ -67,6 +67,8 @@ type pendingWrite struct {
 	Temporary map[string][]string `json:"temporary,omitempty"`
 	// Doomed says that it uses the temporary id of a row that was not saved. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
+	// Resolved says that a real id has taken the place of a temporary one in it.
+	Resolved bool `json:"resolved,omitempty"`
 
 	// Origin is sent unless the write is prompt: it was marked as sent under the present id when it was first stored.
 	// A backup can have any other write without that mark, and would send it under its next id.
@@ -233,8 +235,9 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
 	if reason.Code == protocol.ClientExpired {
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
-		c.replayWrites()
 	}
+	ws.distrustRealIDs()
+	c.replayWrites()
 	for i := range ws.pending {
 		ws.pending[i].prompt = false
 	}

@@ -190,3 +190,20 @@ test("a write that used a rejected row's id is `missing_id`, also if one ledger 
   const { failed } = connect({ db });
   await expect.poll(() => failed.map(({ code }) => code)).toEqual(["constraint", "missing_id"]);
 });
+
+test("after a restore, a temporary id does not stand for the row that now has its real id", async () => {
+  const [{ client }, { client: other }] = [connect(), connect()];
+  const draft = client.insert("note", { name: "draft" });
+  await draft.outcome;
+  const id = client.realId(draft.id);
+  client.setOffline(true);
+  const [removal, unrelated] = [client.delete("note", { id: draft.id }), client.insert("audit_log", { name: "" })];
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger);
+    UPDATE note SET name = 'another user''s' WHERE id = ${id}`);
+  await other.catchUp();
+  client.setOffline(false);
+  expect(await removal.outcome).toMatchObject(missing);
+  expect(await unrelated.outcome).toMatchObject({ status: "saved" });
+  expect(await client.delete("note", { id: draft.id }).outcome).toMatchObject(missing);
+  expect(await rig.saved(`SELECT name FROM note WHERE id = ${id}`)).toEqual(["another user's"]);
+});

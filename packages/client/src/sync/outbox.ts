@@ -3,6 +3,7 @@
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
 import type { Problem } from "../api.ts";
+import { mapValues } from "../ast.ts";
 import type { WriteBody } from "../guess.ts";
 import { blockOf, idsIn, idsOf, namedBlock, wasGiven, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
 import type { PendingWrite } from "../screen.ts";
@@ -171,6 +172,14 @@ export class Outbox {
     state.settled = Math.max(state.settled, upTo);
     state.sent = Math.max(state.sent, upTo);
     this.#keepIds(before);
+  }
+
+  /**
+   * Makes each temporary id of a settled write stand for no row. Postgres may have been restored to before that write,
+   * and its sequence then gives the same real id to another row.
+   */
+  distrustRealIds(): void {
+    this.#state.ids &&= mapValues(this.#state.ids, () => null);
   }
 
   /** Gives up the client's id. The writes that are still pending go to the next one. */
