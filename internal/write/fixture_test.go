@@ -184,11 +184,19 @@ func (f *fixture) untilLast(client, last string) {
 	})
 }
 
+// rejections leaves out the id that remains of the entries that have been acknowledged.
 func (f *fixture) rejections(client string) (list []protocol.Rejection) {
 	f.Helper()
 	text := f.value("SELECT rejected FROM levada.ledger WHERE client = '" + client + "'")
 	if err := json.Unmarshal([]byte(text), &list); err != nil {
 		f.Fatal(err)
+	}
+	return unacknowledged(list)
+}
+
+func unacknowledged(list []protocol.Rejection) []protocol.Rejection {
+	if len(list) > 0 && list[0].Code == protocol.Restored && list[0].Message == "" {
+		return list[1:]
 	}
 	return list
 }

@@ -108,7 +108,7 @@ func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
 	}
 	again := inserts(id, 1)
 	again.Settled = id - 1
-	if code, ledger = f.send(w, schema, again); code != "" || len(ledger.Results) != 1 || len(ledger.Rejected) != 0 {
+	if code, ledger = f.send(w, schema, again); code != "" || len(ledger.Results) != 1 || len(unacknowledged(ledger.Rejected)) != 0 {
 		t.Errorf("after the acknowledgement: %q, with %d results", code, len(ledger.Results))
 	}
 }

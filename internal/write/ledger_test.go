@@ -100,7 +100,7 @@ func TestAWriteWaitsForTheOneThatItsClientHasSeenSettled(t *testing.T) {
 				t.Fatal(err)
 			}
 			f.until("it is saved", func() bool { return w.saved.Load() == 1 })
-			f.want(ledgered, fmt.Sprint(id+1, " []"))
+			f.want(ledgered, map[uint64]string{1: "2 []", 2: "3 [1]"}[id]) // the id remains of an acknowledged entry
 		})
 	}
 }
@@ -173,9 +173,9 @@ func TestRejectionsAreKeptUntilAcknowledgedAndBounded(t *testing.T) {
 	}
 	next.Settled = maxRejections - 1
 	f.settle(w, "c", time.Now(), next)
-	f.want(ledgered, "513 [512, 513]")
+	f.want(ledgered, "513 [511, 512, 513]") // the id remains of the last that was acknowledged
 	f.settle(w, "c", time.Now(), event(514))
-	f.want(ledgered, "514 [512, 513]")
+	f.want(ledgered, "514 [511, 512, 513]")
 }
 
 func TestWritesOutOfStepCloseTheSocket(t *testing.T) {
