@@ -237,3 +237,17 @@ func TestTheLargestWriteSurvivesARestore(t *testing.T) {
 		t.Errorf("it was restored as %+v", w.Ops)
 	}
 }
+
+func TestAWriteWhoseEntryTheLedgerHasDroppedIsNotTakenForSaved(t *testing.T) {
+	h := liveHarness(t)
+	for range 3 {
+		h.write(`{"delete": "note", "row": {"id": 1}}`)
+	}
+	p := ledger(3)
+	p.Ledger.Rejected = []protocol.Rejection{{ID: 2, Code: protocol.Restored}}
+	h.patch(p, nil)
+	s := h.last.Settled
+	if len(s) != 3 || !errors.Is(s[0].Err, ErrUnknown) || !errors.Is(s[1].Err, ErrUnknown) || s[2].Err != nil {
+		t.Fatal(s)
+	}
+}

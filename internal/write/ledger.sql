@@ -37,7 +37,10 @@ CREATE OR REPLACE FUNCTION levada.advance(
   who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  -- The column "rejected" also lists the results of saved writes, under the code "saved".
+  -- The column "rejected" also lists the results of saved writes, under the code "saved". Entries that the client has
+  -- acknowledged are dropped, but the last leaves its id, under the code "restored". Otherwise a backup of the client's
+  -- storage, in which those writes are still pending, would take them for saved.
+  seen    CONSTANT jsonpath := '$[*] ? (@.id <= $settled).id';
   unseen  CONSTANT jsonpath := '$[*] ? (@.id > $settled)';
   results CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code == "saved")';
   reasons CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code != "saved")';
@@ -55,7 +58,9 @@ BEGIN
 
   UPDATE levada.ledger
   SET last = id, touched = greatest(touched, now()),
-      rejected = jsonb_path_query_array(rejected, unseen, known)
+      rejected = coalesce((SELECT jsonb_build_array(jsonb_build_object('id', dropped, 'code', 'restored'))
+                           FROM jsonb_path_query(rejected, seen, known) dropped ORDER BY dropped DESC LIMIT 1), '[]')
+                 || jsonb_path_query_array(rejected, unseen, known)
                  || CASE WHEN rejection IS NULL THEN '[]'
                          WHEN {{most_message_bytes}} > octet_length(jsonb_path_query_array(rejected, reasons, known)::text)
                          THEN rejection ELSE rejection #- '{0,message}' END

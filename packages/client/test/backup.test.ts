@@ -63,3 +63,45 @@ test("an app that seeds Math.random alike in each run has no write taken for a r
     await client.close();
   }
 });
+
+test.for([
+  ["one that the backup does not have", 0],
+  ["one that the backup has as sent", 1],
+] as const)("a rejected write is not taken for saved once %s has acknowledged it", async ([, together]) => {
+  const sql = "CREATE TABLE note (id bigserial PRIMARY KEY, body text CHECK (body <> 'bad'));";
+  const rig = await startRig({ sql, more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const db = new DatabaseSync(":memory:");
+  let backup: typeof db | undefined;
+  let loses = "the next";
+  class Socket extends WebSocket {
+    override send(frame: string) {
+      if (frame.includes('"body":"bad"')) backup ??= copyOf(db);
+      if (!frame.includes(loses)) super.send(frame);
+    }
+  }
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket: Socket, connectOnServer: true };
+  const load = (from: typeof db) => {
+    const storage = sqliteStorage((text, params) => from.prepare(text).all(...params));
+    const client = createClient({ ...options, schema, storage, log() {} });
+    onTestFinished(() => void client.close());
+    return client;
+  };
+  const first = load(db);
+  await first.fetch({ ast: { from: "note" } });
+  const bad = first.insert("note", { body: "bad" });
+  if (!together) await bad.outcome;
+  const next = first.insert("note", { body: "the next" });
+  await bad.outcome;
+  loses = "\0";
+  [true, false].forEach(first.setOffline); // it is sent again, and now acknowledges the rejection
+  await next.outcome;
+  await first.close();
+
+  const restored = load(backup!);
+  const failures: string[] = [];
+  restored.onFailedWrite(({ status }) => failures.push(status));
+  await restored.loaded;
+  await expect.poll(() => restored.status.current.pendingWrites).toBe(0);
+  expect(failures).toEqual(["unknown"]);
+});

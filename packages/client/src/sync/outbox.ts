@@ -20,6 +20,8 @@ const BLOCKS_KEPT = 500;
 
 const missingId: Problem = { code: "missing_id", message: "it uses the id of a row that was not saved" };
 
+const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
+
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
 /** Reads the result of a saved write. A backend may have written it, and whatever it says, the write is saved. */
@@ -142,8 +144,11 @@ export class Outbox {
   settle({ last, entries }: Ledger): void {
     const state = this.#state;
     const [before, reached] = [state.settled, last + state.offset];
+    // The ledger drops entries once they are acknowledged, which a state that came from a backup does not remember.
+    const dropped = Math.max(...[...entries].map(([id, { code }]) => (code === "restored" ? id : 0)));
     while (state.settled < Math.min(reached, state.sent)) {
-      const entry = entries.get(++state.settled - state.offset);
+      const id = ++state.settled - state.offset;
+      const entry = entries.get(id) ?? (id < dropped && restored);
       if (entry) this.outcomes.set(state.settled, this.#outcomeOf(state.settled, entry));
     }
     this.#keepIds(before);
@@ -158,7 +163,7 @@ export class Outbox {
 
   #outcomeOf(number: number, entry: Problem): Settlement {
     if (entry.code === "saved") return readResult(entry.message, this.#write(number)?.body);
-    if (entry.code === "restored") return { status: "unknown", ...entry };
+    if (entry.code === "restored") return { status: "unknown", ...(entry.message ? entry : restored) };
     return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
   }
 
