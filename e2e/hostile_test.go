@@ -128,7 +128,7 @@ func pry(w *world, victim string) string {
 	for i, op := range pryingWrites {
 		s.send(fmt.Sprintf(`{"type": "write", "id": %d, "settled": %d, "ops": [%s]}`, i+1, i, op))
 		s.until(func(p *protocol.Patch) bool {
-			if p.Ledger != nil && len(p.Ledger.Rejected) != 1 {
+			if p.Ledger != nil && (len(p.Ledger.Rejected) != min(i+1, 2) || p.Ledger.Rejected[min(i, 1)].ID != uint64(i+1)) {
 				w.Errorf("%s was saved", op)
 			}
 			return p.Ledger != nil
