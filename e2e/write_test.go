@@ -53,7 +53,7 @@ func TestWritesAreSettledThroughTheLog(t *testing.T) {
 	u.agree(mine, notesOfTeam, 1)
 	mate.agree(theirs, notesOfTeam, 1)
 	u.save(client.Delete("note", client.Values{"id": 1004}))
-	if got := w.value("SELECT concat(last, rejected) FROM levada.ledger"); got != "8[]" {
+	if got := w.value("SELECT concat(last, rejected) FROM levada.ledger"); got != `8[{"id": 6, "code": "restored"}]` {
 		t.Errorf("the ledger has %s", got)
 	}
 }

@@ -11,6 +11,6 @@ The ledger is then exactly where the backup expects it.
 
 **Fix.** When the ledger drops entries, it keeps the id of the last, under the code `restored`. A client that has settled that id ignores it, like any old entry. Any other reports that write, and each earlier one without an entry, as `unknown`.
 
-**Tests.** Both ways in `packages/client/test/backup.test.ts`, and `TestAWriteWhoseEntryTheLedgerHasDroppedIsNotTakenForSaved`. Three tests and a fixture of `internal/write`, and `TestHiddenRowsChangeNothingThatAHostileClientHears`, read the ledger's list, and now expect the id that remains.
+**Tests.** Both ways in `packages/client/test/backup.test.ts`, and `TestAWriteWhoseEntryTheLedgerHasDroppedIsNotTakenForSaved`. Three tests and a fixture of `internal/write`, and two of `e2e`, read the ledger's list, and now expect the id that remains.
 
 **Cost.** A change of the protocol that older clients bear. The ledger's row of a client that has ever had a rejection or a result keeps about 35 bytes, and each patch with that ledger about 12.
