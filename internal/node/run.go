@@ -167,7 +167,19 @@ func (s Shared) install(
 	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
 ) (upstream.Identity, error) {
 	for warned := ""; ; {
-		identity, err := db.Install(ctx)
+		var identity upstream.Identity
+		outdated, err := db.Outdated(ctx)
+		if outdated != "" && check != nil {
+			if err := check(ctx, outdated); err != nil {
+				return identity, err
+			}
+		}
+		install := func() (err error) { identity, err = db.Install(ctx); return err }
+		if outdated != "" && s.Log == "" { // an upgrade would stop whoever else is serving
+			err = alone(ctx, db, install)
+		} else if err == nil {
+			err = install()
+		}
 		if err == nil && check != nil {
 			if err := check(ctx, identity.Database); err != nil {
 				return identity, err
@@ -198,8 +210,17 @@ func (s Shared) install(
 	}
 }
 
-var errNotAlone = errors.New("another process is serving this database under other tables or rules, which stay in " +
-	"force: stop it first, or give this node its --log; levada apply changes the rules of running nodes")
+var errNotAlone = errors.New("another process is serving this database under other tables or rules, or an earlier " +
+	"release, and nothing was changed: stop it first, or give this node its --log; levada apply changes the rules of running nodes")
+
+// alone makes a change if no other process serves the database.
+func alone(ctx context.Context, db *upstream.DB, change func() error) error {
+	err := db.Alone(ctx, predecessorPatience, change)
+	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
+		return fmt.Errorf("%w (%w)", errNotAlone, err)
+	}
+	return err
+}
 
 // rulesError is a mistake in the configuration's rules.
 type rulesError struct{ error }
@@ -218,17 +239,13 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 		return check(identity.Schema)
 	case !identity.Differs:
 	case s.Log == "":
-		err := db.Alone(ctx, predecessorPatience, func() error {
+		return alone(ctx, db, func() error {
 			changed, err := db.Apply(ctx, check)
 			if err == nil {
 				s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
 			}
 			return err
 		})
-		if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
-			return fmt.Errorf("%w (%w)", errNotAlone, err)
-		}
-		return err
 	default:
 		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
 			"if these are the right ones, run levada apply")

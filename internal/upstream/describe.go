@@ -53,9 +53,9 @@ func installForNow(ctx context.Context, conn *pgx.Conn) error {
 	}
 	version, err := installedVersion(ctx, conn)
 	if err == nil && version < installVersion {
-		_, err = conn.Exec(ctx, installSQL)
+		err = runInstallSQL(ctx, conn)
 	}
-	return explainOwnership(err)
+	return err
 }
 
 func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*Catalog, error) {

@@ -89,12 +89,15 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	if err := db.install(ctx, conn, nil); err != nil {
-		return nil, err
-	}
-	described, err := db.describe(ctx, conn)
+	described, err := db.describeUninstalled(ctx, conn) // so that a mistake installs and upgrades nothing
 	if err == nil {
 		err = check(described.schema)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "rollback")
+	}
+	if err == nil {
+		err = db.install(ctx, conn, nil)
 	}
 	if err == nil {
 		err = setIdentities(ctx, conn, described.notes)
@@ -147,10 +150,8 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) 
 		if err != nil || version >= installVersion {
 			return err
 		}
-		if _, err := tx.Exec(ctx, "set local lock_timeout = '"+upgradePatience+"';"+installSQL); sqlState(err) == lockNotAvailable {
-			return fmt.Errorf("the schema levada cannot be upgraded until a transaction that uses it, such as pg_dump's, has ended: %w", err)
-		} else if err != nil {
-			return explainOwnership(err)
+		if err := runInstallSQL(ctx, conn); err != nil {
+			return err
 		}
 		secret := make([]byte, 32)
 		rand.Read(secret)
@@ -161,6 +162,30 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) 
 		}
 		return err
 	})
+}
+
+// runInstallSQL needs a transaction.
+func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "set local lock_timeout = '"+upgradePatience+"';"+installSQL)
+	if sqlState(err) == lockNotAvailable {
+		return fmt.Errorf("the schema levada cannot be upgraded until a transaction that uses it, such as pg_dump's, has ended: %w", err)
+	}
+	return explainOwnership(err)
+}
+
+// Outdated returns the Identity.Database of an installation that an earlier release made, and otherwise "". Install
+// and Apply would upgrade it, after which that release's processes can sync nothing.
+func (db *DB) Outdated(ctx context.Context) (database string, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return "", explainConnect(err)
+	}
+	defer hangUp(conn)
+	version, err := installedVersion(ctx, conn)
+	if err == nil && version > 0 && version < installVersion {
+		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&database)
+	}
+	return database, err
 }
 
 func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err error) {
