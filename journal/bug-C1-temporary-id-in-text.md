@@ -1,5 +1,7 @@
 # C1. A temporary id inside a text reached Postgres
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** `note_${id}`, or an id at the start of a line, was saved with the temporary id in it, by both clients.
 
 **Cause.** Ids were found in the write's JSON by a pattern with word boundaries. There is none after a letter or `_`, and an escape such as `\n` ends

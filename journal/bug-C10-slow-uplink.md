@@ -1,5 +1,7 @@
 # C10. A device with a large replica and a slow uplink never connected
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With 80,000 rows and 256 kbit/s, the node ended each socket as `slow` before the hello had arrived. A write of 1,000 KB was cut off
 in the same way.
 

@@ -1,5 +1,7 @@
 # C11. After unreadable rows, the app stayed empty
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A stored record of rows was cut short. After a reload the node sent the rows again, but the query stayed empty and `partial`.
 
 **Cause.** One `try` stood around all the changes of an exchange, so the old record's exception skipped the reset that followed it.

@@ -1,5 +1,7 @@
 # C12. A logout did not end a tab without a database
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After the site's data had been cleared, or without Web Locks, another tab went on showing and syncing the user's rows after
 `logout`.
 

@@ -1,5 +1,7 @@
 # C13. One odd value ended a client's sync
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A mutator's result with `{"$bigint": "red"}`, or a JSON text with millions of escapes, stopped a client for good while it said
 `online`.
 

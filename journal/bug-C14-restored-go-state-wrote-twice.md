@@ -1,5 +1,7 @@
 # C14. A Go client whose storage was restored applied a write again
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A file with a queued write was backed up, the write was saved, and the file was put back. The write was applied twice.
 
 **Cause.** When the ledger was ahead of the state, the client gave up only the writes that it knew to have been sent, and sent the rest under new ids.

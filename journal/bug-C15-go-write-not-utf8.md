@@ -1,5 +1,7 @@
 # C15. One Go write that was not UTF-8 stopped the client for good
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A `json.RawMessage` with a Latin-1 byte was stored and sent. The node closed the socket, also after every restart.
 
 **Cause.** `measure` trusted `json.Marshal`, which passes a `RawMessage` on as it is.

@@ -1,5 +1,7 @@
 # C16. One changed letter in the stored state stopped every load
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With a letter of the group's id or of the claims changed, the client stopped at every load, in place of starting anew.
 
 **Cause.** Only the types of the state's fields were checked.

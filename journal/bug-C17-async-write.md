@@ -1,5 +1,7 @@
 # C17. An async function in `client.write` saved only a part
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** `client.write(async (rows) => …)` was reported saved, but only the operations before the first `await` were sent.
 
 **Cause.** The function's result was ignored, and `rows` went on taking operations into a list that had already been stored.

@@ -1,5 +1,7 @@
 # C18. A rejected mutator stayed in the row
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A mutator pushed a tag onto an array that it had read. It was rejected, and queries still showed the tag.
 
 **Cause.** `tx.read` gave the very objects that the replica keeps for each row and that queries show.

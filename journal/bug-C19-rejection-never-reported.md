@@ -1,5 +1,7 @@
 # C19. A rejection that was stored as the app died was never reported
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The app died between the commit that stored a rejection and its report. After the reload the write was gone, and `onFailedWrite`
 heard nothing.
 

@@ -1,5 +1,7 @@
 # C2. A temporary id with no row was saved as a number
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A write was saved with a temporary id in it, if that came from an insert that was refused on the spot, or from a mutator whose
 backend made no such row.
 

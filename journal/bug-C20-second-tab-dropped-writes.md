@@ -1,5 +1,7 @@
 # C20. A second tab made a full tab drop its writes
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A leading tab's storage filled up offline, and another tab took the lead. The first tab reported the writes that it had made since
 as `unknown`, and nobody sent them.
 

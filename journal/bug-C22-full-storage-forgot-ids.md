@@ -1,5 +1,7 @@
 # C22. After storage had filled up, a reload sent a temporary id
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** An insert was saved after the disk had filled up. After a reload, the queued write that used its id was saved with the temporary
 id.
 

@@ -1,5 +1,7 @@
 # C23. A rejected write came back after the database's connection was lost
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A tab lost its connection to IndexedDB, and then reported a write as rejected. A reload showed the write again.
 
 **Cause.** Settled writes were deleted through the connection that had failed, and the error was ignored.

@@ -1,5 +1,7 @@
 # C24. After storage had filled up, a reload showed an earlier version
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A write was reported saved after the disk had filled up. A reload without a network showed the row as it was before.
 
 **Cause.** The stored rows were kept after a `QuotaExceededError`, while the tab went on in memory.

@@ -1,5 +1,7 @@
 # C25. A site could render only two public pages a second
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Beyond that rate, `prefetch` with `user: null` waited out its timeout, and pages had no rows.
 
 **Cause.** Each call joined with a socket of its own. A signed-out client is charged by its address, which here is the web server's, and may join 256

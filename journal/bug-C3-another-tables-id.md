@@ -1,5 +1,7 @@
 # C3. A temporary id was replaced by the id of another table's row
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A mutator inserted into `members`, and on the backend first into `audit_log`. Deleting the new member by its temporary id deleted
 another member.
 

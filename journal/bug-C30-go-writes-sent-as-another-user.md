@@ -1,5 +1,7 @@
 # C30. The Go client could send one user's writes as another
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** It was found by reading. Writes that were stored before any node had issued a client id were sent under whichever user's token the
 next process gave.
 

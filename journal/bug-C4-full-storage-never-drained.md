@@ -1,5 +1,7 @@
 # C4. A long queue on full storage was never sent
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With a full disk and thousands of queued inserts, the client reconnected for ever with `write_gap`.
 
 **Cause.** A session whose storage had failed acknowledged no outcome, so that a reload or another tab could still learn them. The ledger takes no

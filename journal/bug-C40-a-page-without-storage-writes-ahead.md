@@ -1,5 +1,7 @@
 # C40. A page that could not open its storage wrote ahead of what was queued there
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A write waited on the device. At the next load IndexedDB did not open, so the page worked in memory, and saved a later change to the same
 column. The load after that sent the earlier write, which won. The same happened if the database opened but its first transaction failed.
 

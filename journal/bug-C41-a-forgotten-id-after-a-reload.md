@@ -1,5 +1,7 @@
 # C41. A temporary id that was kept across a reload and 500 later inserts was saved as a number
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** An app kept a temporary id of the TypeScript client, made 500 further writes with ids, was reloaded, and then used that id. Unless a
 foreign key stopped it, Postgres got the 16 digits. For an insert that was refused on the spot, the reload alone was enough.
 

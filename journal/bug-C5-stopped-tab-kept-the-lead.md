@@ -1,5 +1,7 @@
 # C5. A tab that could not connect kept the lead
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** An old tab had stopped with `wrong_user`, or had only an expired token. No new tab of that user synced.
 
 **Cause.** Only the leader's token is used, and a leader was replaced only if it did not answer.

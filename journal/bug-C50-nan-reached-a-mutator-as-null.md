@@ -1,5 +1,7 @@
 # C50. NaN reached a mutator as null
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** An app passed a row with a float's `NaN` or an infinity to a mutator, which saved it. The write was reported saved, and Postgres had NULL.
 
 **Cause.** Arguments and results go through `JSON.stringify`, which writes `null` for those numbers.

@@ -1,5 +1,7 @@
 # C51. NaN inside a JSON column's value was saved as null
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** In TypeScript, `client.update("doc", { id: 1, meta: { price: NaN } })` was reported saved, and Postgres had `{"price": null}`. So it was with an infinity, an invalid `Date`, and `undefined` or a function in a list.
 A `Map`, a `Set`, an `Error` or an `ArrayBuffer` was saved as `{}`, also through a mutator's arguments. A cycle overflowed the stack.
 

@@ -1,5 +1,7 @@
 # C6. Signing in again gave the ended client
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After `logout`, `clientPerUser` gave the same user the ended client, so nothing loaded and every write was rejected.
 
 **Cause.** It compared only the user.

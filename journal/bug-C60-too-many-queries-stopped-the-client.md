@@ -1,5 +1,7 @@
 # C60. Too many queries at once stopped the client
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** With 4,500 queries open, a client was stopped with "a hello may open at most 4000 queries", and its writes waited. On a live socket, some more were answered with `slow`, and the next hello stopped it.
 A hello of over 16 MiB of queries did the same. Promise 10 says that a query is refused alone.
 

@@ -1,5 +1,7 @@
 # C7. A queue of inserts with a serial key was saved at 3 a second
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Of 1,000 queued inserts whose ids Postgres makes, half were still pending after 45 s.
 
 **Cause.** A user pays for the length of its row in the ledger, sixteen times over, since no honest client needs many rejections. But that row also

@@ -1,5 +1,7 @@
 # C8. An effect saw two queries at two versions
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** In Solid 1, and in a Vue watcher with `flush: "sync"`, a card that one commit moved between two lists was for a moment in both or
 in neither.
 

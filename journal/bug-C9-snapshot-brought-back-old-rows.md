@@ -1,5 +1,7 @@
 # C9. A snapshot brought back old rows
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A prefetched query that was first shown after a write had been saved had the server's older rows, as `complete`.
 
 **Cause.** Each query left the snapshot only when its own answer came, whatever version the client had reached.

@@ -1,5 +1,7 @@
 # D1 to D7. Exceptions in the documents that were open bugs
 
+**Found by.** The comparison of each promise with its first wording.
+
 **How it showed.** We compared each promise with its first wording. Seven had gained an exception, or had one on another page, with no known issue and no test. Each promise now has its full strength again, and each break has a test that is expected to fail. All seven were open when we wrote this.
 
 | | promise | what happens | why it is open |

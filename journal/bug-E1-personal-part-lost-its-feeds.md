@@ -1,5 +1,7 @@
 # E1. A personal part that skipped ticks stayed joined to old parents
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On a busy node, a list such as "the latest tasks, each with my tag" lost the user's tags, and kept tags of tasks that had left the list. The digest was right, since the view itself was wrong.
 
 **Cause.** A view that has lately skipped ticks skips to an earlier tick than the latest, so that a client's views meet. It throws away all its hits first. Changes after that tick are found again by its routes, but the

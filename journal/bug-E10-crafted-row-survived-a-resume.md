@@ -1,5 +1,7 @@
 # E10. A change that was made to keep a row's hashes was missed by offline clients
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A user changed "Pay 100 to Bob" to "Pay 900 to Eve", with references that gave both rows the same FNV-1a hash and the same CRC. A client that resumed by content kept the old text.
 
 **Cause.** Neither hash has a key, so whoever writes both versions can search for such a pair in a minute.

@@ -1,5 +1,7 @@
 # E12. A node ignored GOGC
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With `GOGC=off`, a node still collected garbage four times for 300 MiB, unless `GOMAXPROCS` was set too. No answer was wrong.
 
 **Cause.** `cores.Govern` starts collections itself, and went by its own percentage. Only `SpaceCollections` looked at `GOGC`.

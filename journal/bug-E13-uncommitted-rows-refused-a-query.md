@@ -1,5 +1,7 @@
 # E13. Rows that were never committed had a query refused for good
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A transaction inserted 200,000 notes under one team, and moved them away before its commit. That team's query of 100 rows was refused as `over_budget`.
 
 **Cause.** A large transaction takes several ticks, and a view that outgrew its budget at any of them ended.

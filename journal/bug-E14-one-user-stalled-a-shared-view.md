@@ -1,5 +1,7 @@
 # E14. One user's costly queries stalled the views that it shared
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One write gave a user 40 costly repairs, and changed a list that a second user shared. The second got no patch for 32 s.
 
 **Cause.** A shared view's task is queued on one subscriber's account. That was chosen before the same tick put the account in debt, and never again.

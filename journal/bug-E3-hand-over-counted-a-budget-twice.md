@@ -1,5 +1,7 @@
 # E3. A hand-over counted a user's budget twice
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A drain took a query away for good from a user who held over half of `budget.user_mib`.
 
 **Cause.** The placeholder that opens the views on the next node was charged for their rows, and so was the real group, while both existed.

@@ -1,5 +1,7 @@
 # E30. A panic under the hub's lock ended the process
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** [E8](bug-E8-restarted-view-ended-the-node.md) was one such. Only a step's `Run` was recovered from, and not `Start`, `Finish`, `Advance`, `Poll` or a client's request. The process may also be the tailer and a log server.
 A fault in a mapped file during a tick was recovered from, but the hub was then shut down as if it were whole.
 

@@ -1,5 +1,7 @@
 # E31. Many accounts could fill a node with unread patches
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** By reading. [E4](bug-E4-unread-patches-counted-against-nothing.md) bounds each user's unread patches. A thousand accounts that ask for one shared view of 20 MiB, and never read, would make a node hold 20 GiB.
 
 **Fix.** The gateway also counts them for the whole node. Beyond a quarter of `node_mib`, or three times `user_mib` if that is more, it closes sockets as `slow` until a quarter of that room is free (`gateway/unsent.go`).

@@ -1,5 +1,7 @@
 # E33. The Postgres password could be seen in two places
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** `levada dev` gave its node the URL on the command line, which `ps` shows to every user. And `postgres://u:123/SECRET@host/db` parses as the host `u`, the port 123 and the database `SECRET@host/db`, which each failed connection logged.
 
 **Fix.** The URL goes to child processes in their environment. A URL with a `/` before its first `@` is refused, with the remedy and without its text.

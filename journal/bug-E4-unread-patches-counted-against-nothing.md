@@ -1,5 +1,7 @@
 # E4. Patches that waited for a socket counted against nothing
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user asked for the same 20 MiB on 100 sockets, read none of it, and made the node grow by 3 GiB.
 
 **Cause.** Closing a query gave its bytes back while its patch still lay in the socket. And a complete query that grew, by a commit or a new token, was counted only at each 16th patch.

@@ -1,5 +1,7 @@
 # E40. A crowd on slow links never loaded, and one user could have others closed
 
+**Found by.** A tester of an earlier fix.
+
 **How it showed.** Both came with the fix for [E31](bug-E31-many-accounts-filled-memory-with-patches.md). 40 clients each needed ten seconds to read a patch, and the node had room for the patches of ten. None had its patch after two minutes.
 And a user who spread two thirds of the room over many new sockets had other users' sockets closed, although those were being read.
 

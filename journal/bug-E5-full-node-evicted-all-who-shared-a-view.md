@@ -1,5 +1,7 @@
 # E5. A full node evicted all who shared a view
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** When the memory for views was full, 200 users who shared one list all lost it, and the ten who had filled the node lost nothing.
 
 **Cause.** A view's size is charged to its first subscriber. Ending that user's query freed nothing, and moved the charge to the next.

@@ -1,5 +1,7 @@
 # E6. Rows that had left an idle device stayed charged
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A laptop's rows were all deleted. An hour later the user's phone was refused as `over_budget`.
 
 **Cause.** A group's bytes were counted only when queries came or went, or at each 16th patch.

@@ -1,5 +1,7 @@
 # E7. A query beside a late view was neither answered nor refused
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** While one of a client's views ran 2 s late, a new query on a row that kept changing had no state after five minutes.
 
 **Cause.** A view keeps its older results for a second, so the two never had a tick in common. The deadlines covered only queries that were not ready, and groups that got no patch.

@@ -1,5 +1,7 @@
 # E8. A shared part that had lost its ticks made the node panic
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A list with "my" related rows was in a slow repair for a minute, or while a million rows changed. The node then died with `index out of range [-1]`.
 
 **Cause.** The view let go of its ticks, and only the latest was kept. It was hydrated there, and gave its personal parts a hit in that tick. Their repair looked at the tick before, which was gone.

@@ -1,5 +1,7 @@
 # E9. The ticks that were kept for a slow view had no bound in bytes
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user with one slow view made tiny writes to long rows, and a node with `node_mib` 256 grew by 2.7 GiB in 6 s.
 
 **Cause.** A view that is behind keeps every later tick, with the whole old and new row of each change. That was bounded by age and by the number of changes only.

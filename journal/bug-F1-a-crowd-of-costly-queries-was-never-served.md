@@ -1,5 +1,7 @@
 # F1. A crowd of costly queries was never served
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** 1,200 clients each opened a sum that costs 50 ms. The node worked at full speed, and answered none in 100 s.
 
 **Cause.** Users in debt take equal turns, so all their queries would have ended together after a minute. The deadline cancelled each at 30 s, and its client asked again.

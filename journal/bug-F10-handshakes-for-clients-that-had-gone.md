@@ -1,5 +1,7 @@
 # F10. A restarted node signed only for clients that had gone
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A node of one core with an RSA-2048 certificate served 6,000 clients, and was restarted. A minute later it served none of them, and they had dialed 87,652 times.
 
 **Cause.** A signature takes 1.5 ms, and a client gave a dial 3 s. Handshakes were computed in the order of arrival, so once the line was 3 s long, each was for a client that was about to leave and dial again.

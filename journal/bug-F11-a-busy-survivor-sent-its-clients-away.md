@@ -1,5 +1,7 @@
 # F11. A busy survivor sent its own clients away
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A node that was 2 s behind because of a dead node's crowd asked all its own clients to move, in two runs of four. That made recovery 10 s longer.
 
 **Cause.** `Fitness.Compare` took any fresh node for better, and did not ask why this one was behind.

@@ -1,5 +1,7 @@
 # F12. An overloaded node understated its lag, and dropped closed queries late
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Quaydesk with 6,000 clients on one core: the median commit took 19 s while the node said that it was 2 s behind, and closed queries stayed for up to 30 s past their grace period.
 
 **Cause.** We suspected the users' debts, and a first fix for those changed nothing: a trace showed that nobody was in debt. The queue goes round the users, with one task for each in a turn, and `Late` measured one round.

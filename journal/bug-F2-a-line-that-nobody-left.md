@@ -1,5 +1,7 @@
 # F2. Clients stayed in one node's line while others stood idle
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Of two nodes, one was ready later. In the next 10 s the first loaded 1,718 clients and the second none, with lines of 4,154 and 0.
 
 **Cause.** A client could be sent on only just after its hello, and only to a node that was ready by then. Nothing took it out of the line again.

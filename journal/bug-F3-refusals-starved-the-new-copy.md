@@ -1,5 +1,7 @@
 # F3. Refusals starved the new copy
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After a new epoch, nodes that had no copy spent most of their cores on refusing the same clients again and again. With 8,800 TLS clients on two cores, the copy took two to three times as long as with none.
 
 **Cause.** A client could wait at a node for only 5 s. It was then refused, after its handshake and its hello, and came back every 3 s.

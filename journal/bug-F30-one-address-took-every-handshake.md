@@ -1,5 +1,7 @@
 # F30. One address could take nearly every TLS handshake
 
+**Found by.** A tester of an earlier fix.
+
 **How it showed.** In the attack on [F10](bug-F10-handshakes-for-clients-that-had-gone.md), a stranger kept 6,000 connections dialing a node of one core with an RSA certificate, each with the same recorded first message.
 That costs it no computing and needs no token. Half of 40 honest clients were not connected after 12 s. Before F10's fix, three quarters or more were not after 14 s.
 

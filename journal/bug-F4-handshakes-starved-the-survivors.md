@@ -1,5 +1,7 @@
 # F4. A crowd's handshakes starved a survivor's own clients
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** When a dead node's 2,100 clients came over TLS, commits took 1.6 to 1.8 s at p99 to reach the 4,400 clients of the surviving core.
 
 **Cause.** Thousands of handshakes ran as goroutines beside the engine's one worker, and Go shares its cores equally among them.

@@ -1,5 +1,7 @@
 # F5. The checker took a rounded time for a doubled write
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On a schema that keeps times to the millisecond, a client wrote one row twice within a millisecond, and a migration came between the two commits. The lab reported that the second write had been applied in the first one's commit.
 
 **Cause.** The checker excuses a value that another write to the same row may have left. It told rows apart by a pointer to their table, and each migration makes new tables.

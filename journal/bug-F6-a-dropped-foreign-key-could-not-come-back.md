@@ -1,5 +1,7 @@
 # F6. The fault `migrate` could not put back a foreign key
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A run ended with "the fault went wrong", and no report.
 
 **Cause.** One step drops a column with its foreign key, and adds both again two seconds later. If the workload had deleted a parent row meanwhile, the key could not be validated.

@@ -1,5 +1,7 @@
 # F7. A drain gave up while the other nodes had a line
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A node was drained while the other had a line of 10 s. All its 42 clients were disconnected after 5.2 s, although the drain could have taken 25.
 
 **Cause.** A drain closes the remaining sockets when nobody has left for 5 s, so that clients that know no other node do not hold it up. It could not tell those from clients whose spare sockets wait in a line.

@@ -1,5 +1,7 @@
 # F8. The lab's audit blamed a right row that was kept across migrations
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A client was offline while one column was renamed and named back, and another moved to the end. It rightly kept a row whose bytes were unchanged, and the audit said that the row was not Postgres's.
 
 **Cause.** For a row that no commit has touched, the audit takes the cells of the first later migration for the client's. That migration had renamed a column, so its sum lacked a cell.

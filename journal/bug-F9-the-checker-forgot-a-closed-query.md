@@ -1,5 +1,7 @@
 # F9. The checker forgot a closed query of a client that lagged
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On a starved machine the checker reported "query 1 is called complete, but is not open". The patch had been made before the node heard of the close.
 
 **Cause.** When a client lags so much that a drop cannot be timed, the checker excuses it. It also forgot the query then, although later patches could still name it.

@@ -1,5 +1,7 @@
 # K11. A full budget cuts a grace period short
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it shows.** A client is at `budget.queries` or `budget.user_mib`, counting the queries that it has closed. It opens another, and the oldest closed one is dropped before its grace period is over.
 
 **No fix is possible.** Take a client that never has more than one query open, and within one grace period opens and closes *n* of them, each with other rows, and each within the budget. When it opens the next, a node can do one of three things.

@@ -1,5 +1,7 @@
 # K11. A pending write that named a new column was not shown
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it showed.** An app was updated for a migration that its device had not yet heard of. None of a write that named the new column or table was shown until it was saved.
 
 **Cause.** Both clients took an unknown name for a failed guess, and took back the whole write.

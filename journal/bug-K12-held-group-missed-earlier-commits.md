@@ -1,5 +1,7 @@
 # K12. A group that a migration held was not sent the commits from before it
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it showed.** A client's socket was busy at a commit, or its view had yet to be repaired. A change of rules then held its group, and it got that commit only once its new views were ready.
 
 **Cause.** A group that must move lets go of its views, and a patch can only be made from views.

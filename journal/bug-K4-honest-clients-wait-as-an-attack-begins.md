@@ -1,5 +1,7 @@
 # K4. Honest clients wait as an attack begins
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it showed.** Under an attack by 3% of the clients, others waited for up to 22 s, and some had queries refused. The lab did not say which of those refusals were on an attacker's own account, and `lab/known/k4.sh` judged both kinds.
 It now judges only clients on other accounts, as strictly as before.
 

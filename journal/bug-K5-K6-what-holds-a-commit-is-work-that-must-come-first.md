@@ -1,5 +1,7 @@
 # K5, K6. A new rule or a large change delays later commits
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 Both are open. In neither does a client wait for anything that the order of versions would let it skip, so only less work or more cores would shorten them.
 
 **K5.** A rule applies from its own version on, and a replica is at one version. So a client that reads the table can be sent no later commit until its views have been read under the new rule. Going on under the old one meanwhile would send rows that the new one hides.

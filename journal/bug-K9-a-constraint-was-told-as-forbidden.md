@@ -1,5 +1,7 @@
 # K9. An allowed insert that broke a constraint was told `forbidden`
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it showed.** A rule read the column `draft`, whose default passes. An insert that left it out and broke a `CHECK` was told `forbidden`.
 
 **Cause.** Such a rule was tested only in `RETURNING`. A constraint fails before that, and its name may tell a stranger about hidden rows.

@@ -1,5 +1,7 @@
 # K9. Two migrations of one table could deadlock in the event trigger
 
+**Found by.** It was a known issue, which the review of b9051ec listed.
+
 **How it showed.** One of them failed to make its note, which ended the epoch.
 
 **Cause.** The trigger held the note's row and waited for the table, to print the predicates of its partial indexes. The other migration held the table and waited for the row.

@@ -1,5 +1,7 @@
 # L1. A merge labelled its run with an enum's old labels
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After `ALTER TYPE ... ADD VALUE` and a merge, one update made the node take its copy for damaged. After a second new label, queries silently missed rows.
 
 **Cause.** Runs from before and after a last label was added have the same keys, so they may be merged. The result took the table of its smallest input, which could lack the label.

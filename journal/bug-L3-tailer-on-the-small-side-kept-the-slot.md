@@ -1,5 +1,7 @@
 # L3. A tailer that was cut off with one log server kept the slot
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The majority stored nothing, could start no node, and got no commits once its second tailer had stopped.
 
 **Cause.** The server beside the holder echoed its keepalives, so it never gave up.

@@ -1,5 +1,7 @@
 # L4. A node of a copied database stopped the original's sync
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** It was let into the original's log. When the original's tailer next lost the slot, no standby took it.
 
 **Cause.** A copy has the original's identity, and standbys took any tailer's batches for progress.

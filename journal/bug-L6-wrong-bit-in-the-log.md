@@ -1,5 +1,7 @@
 # L6. One wrong bit in the log took all memory at each start
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The bit was in a record's sequence number.
 
 **Cause.** With its index file, JetStream fills the hole up to that number before it looks at a checksum.

@@ -1,5 +1,7 @@
 # L8. Levada stayed on a primary whose name had moved
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A standby was promoted and given the name, and the old primary ran on. Nodes called themselves current, and saved writes there.
 
 **Cause.** The tailer and the writers kept their connections for good.

@@ -1,5 +1,7 @@
 # N1. A node that was refused at its start had already replaced the rules
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Somebody ran `levada serve` without `--log` on a database that a cluster was serving. After 10 s it exited, since the slot was taken.
 But from its first moment the cluster went by that node's rules, and a user got another's rows. A node with another database's folder did the same.
 

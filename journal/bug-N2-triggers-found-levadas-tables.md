@@ -1,5 +1,7 @@
 # N2. An app's trigger found Levada's tables in place of its own
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With the roles of the deployment guide, a trigger that named a table `ledger` or `revision` made every client's write fail. One that ran `UPDATE meta` changed `levada.meta`, and the write was reported saved.
 An app with its tables in the schema `app` could not write at all.
 

@@ -1,5 +1,7 @@
 # N6. `levada dev` waited for ever, and never said why
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With one free replication slot, or with an open transaction anywhere on the server, `levada dev` printed "Copying your tables …" and nothing more. The reason was only in the node's log file.
 
 **Cause.** Nothing read the node's log until the node was ready.

@@ -1,5 +1,7 @@
 # N7. An identity that Levada had set broke the app's deletes after a migration
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Prisma gave a many-to-many table a primary key and dropped its unique index. From then on Postgres refused its deletes, also after `levada uninstall` if the app had a publication of its own.
 
 **Cause.** That index was the replica identity, and Postgres does not go back to the primary key when it is dropped.

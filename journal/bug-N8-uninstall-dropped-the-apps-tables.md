@@ -1,5 +1,7 @@
 # N8. `levada uninstall` dropped the app's tables
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The app's migrations ran as a role named `levada`. Once the schema `levada` existed, Postgres's default search path put every new table there.
 `levada uninstall` then deleted those tables with their rows. A view of the app's that read the ledger went too.
 

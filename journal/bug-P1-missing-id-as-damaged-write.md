@@ -1,5 +1,7 @@
 # P1. A missing id was reported as a damaged write
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After a reload, a write that used a rejected row's id was reported as `bad_write`, and not as `missing_id`.
 
 **Cause.** Such a write is replaced by a stand-in that the node rejects. The client worked out afterwards why, from ids that it had not yet noted when

@@ -1,5 +1,7 @@
 # P2. A write was applied twice after `ledger_behind`
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A node was cut off with writes in its queue, and Postgres lost a commit. The client was told `ledger_behind` elsewhere, and sent its writes again under a new id. The first node came back and applied them under the old one.
 
 **Cause.** `ledger_behind` was decided from a node's copy, and left no mark in Postgres.

@@ -1,5 +1,7 @@
 # P20. A resume by a brief content sometimes resent rows that had not changed
 
+**Found by.** A run of the project's own tests.
+
 **How it showed.** `TestLostSlotStartsANewEpochAndKeepsPendingWrites` and the failover tests failed in about one run of eight: a client was sent 23 or 24 rows, where at most 22 could have changed.
 
 **Cause.** A brief content cannot tell two rows apart that share a bucket and a 12-bit check, so both are sent. The tests' rows had no such pair until each client salted its fingerprints at random.

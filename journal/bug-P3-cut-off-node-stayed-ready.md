@@ -1,5 +1,7 @@
 # P3. A node that reached only Postgres stayed ready
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** It lost the log and its peers, and kept its clients on old rows for as long as that lasted.
 
 **Cause.** A node judged itself only by its peers' answers.

@@ -1,5 +1,7 @@
 # P31. A device's backup from before its first connection repeated its writes
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A client that had never connected queued a write, and its storage was backed up. The write was saved, the backup was restored, and the write was saved again.
 
 **Cause.** A node issues the client's id at the first connection. So that state has none, and the fix for [C14](bug-C14-restored-go-state-wrote-twice.md) has no ledger row to compare it with.

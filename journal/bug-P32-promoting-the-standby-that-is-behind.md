@@ -1,5 +1,7 @@
 # P32. Promoting the standby that is behind lost a saved write
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** The primary had two asynchronous standbys, and one was away. A write was reported saved, the primary died, and the standby that had been away was promoted without the write.
 
 **Cause.** Since [U15](bug-U15-failover-took-back-a-saved-write.md), a commit was delivered once *some* standby had it. Levada cannot know which one will be promoted.

@@ -1,5 +1,7 @@
 # P4. A cut-off node became ready again when its peers were restarted
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** It then served old rows, also revoked ones, to new clients.
 
 **Cause.** It threw away the answers of processes with new ids, which it could have learned only through the log.

@@ -1,5 +1,7 @@
 # P40. A drain right after the only other node has become ready disconnects every client
 
+**Found by.** The black-box check.
+
 It broke promise 34, "A drain disconnects nobody". No row or write is lost, and the clients connect again by themselves.
 
 **How it showed.** In a trial of the black-box check's fault `strand-node-and-restart-others`, one node of three was cut off, and the other two were restarted in turn.

@@ -1,5 +1,7 @@
 # P41. `client.loaded` resolves before the stored rows and writes are shown
 
+**Found by.** The black-box check.
+
 `loaded` "resolves once what the device had stored is shown". With a mutator among the stored writes, it resolves some microtasks early in a tab that does not lead, or does not yet.
 An app that reads `pendingWrites` then is told 0, and `fetch` of a `local()` query, which waits for `loaded`, gives no rows.
 

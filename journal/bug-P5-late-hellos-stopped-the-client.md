@@ -1,5 +1,7 @@
 # P5. Two late hellos stopped a TypeScript client for good
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A proxy held up two dials in a minute. Each, when it arrived, replaced the client's live socket, and the client obeyed the second `replaced`.
 
 **Cause.** The hello travels in the upgrade request, so a dial that was given up can still join.

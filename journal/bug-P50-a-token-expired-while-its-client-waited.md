@@ -1,5 +1,7 @@
 # P50. A token expired while its client waited
 
+**Found by.** The black-box check.
+
 **How it showed.** At seed 270407 of [the black-box check](800-runs-of-the-black-box-check.md), devices whose tokens last 3 to 6 s stayed out of a starved node for up to 66 s.
 
 **The cause.** A patch does not say which token it follows, so a client sent no token until a patch had answered the one before. A node closes a socket whose token expires.

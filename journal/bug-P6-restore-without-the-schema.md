@@ -1,5 +1,7 @@
 # P6. A restore without the schema `levada` was not followed
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Running nodes served the lost rows as ready, and restarted ones exited until their folders were emptied.
 
 **Cause.** Levada installed itself only at a start, and then under a new identity.

@@ -1,5 +1,7 @@
 # Q1. No node started on a database whose default collation was not C
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On an `en_US.UTF-8` database, the usual kind, the tailer dropped and made its slot twice a second, for ever. Each time it logged
 that "a migration came while it was being minted".
 

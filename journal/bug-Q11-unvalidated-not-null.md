@@ -1,5 +1,7 @@
 # Q11. An endless list lost rows under a NOT NULL that was not yet validated
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On Postgres 18, paging by such a column skipped rows that had NULL in it.
 
 **Cause.** Postgres 18 sets `attnotnull` for a constraint that is `NOT VALID`, and the bound of a page left out "or is null" for a column that was not nullable.

@@ -1,5 +1,7 @@
 # Q2. An aggregate over a composite key showed 0, or another parent's figure
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With `task (org_id, id)` and a child `entry (id, task_id, org_id)`, task 1/7 showed no entries where Postgres had two.
 Tasks 1/2 and 2/1 showed each other's sums. The status was `complete`.
 

@@ -1,5 +1,7 @@
 # Q20. Under ICU's root order, some characters have other places than in Postgres (partly open)
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** On an `en-US` database, a list of names that begin with emoji had other neighbours than the same SQL. Of some 1,400 emoji, 262 were misplaced against ICU 78, and 66 of some 140 marks of punctuation and currency signs.
 
 **Cause.** Nodes and clients carry [a small table](503-text-in-human-order.md) in place of ICU's. A character that it does not cover goes by its code point.

@@ -1,5 +1,7 @@
 # Q22. A NULL in an array was saved as the text "NULL"
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** On a database with `array_nulls = off`, a client wrote `[null]` to a text array, and Postgres stored the word.
 
 **Cause.** Arrays are sent as text, such as `{NULL}`, and that setting changes how Postgres reads it.

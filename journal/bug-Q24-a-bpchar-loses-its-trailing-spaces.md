@@ -1,5 +1,7 @@
 # Q24. A `bpchar` with no length lost its trailing spaces when it was saved
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A column of the type `bpchar`, with no length, held `'ab  '`. A client read `'ab'`, and if it wrote that back, the spaces were gone. So were those of any new value that it wrote. `char(n)` is not affected, since Postgres pads it again.
 
 **Cause.** Postgres ignores trailing spaces when it compares such values. Levada gets the same answers by leaving the spaces out of the cell, and a write stored the cell.

@@ -1,5 +1,7 @@
 # Q3. Saving a row back changed values that the app had not touched
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** An app read a row, and saved `{...row, title}` or `{...row.meta, theme}`. In Postgres, `1234567890123456789` inside JSON became `1234567890123456800`, `19.90` became `19.9`, and a JSON `null` became SQL's NULL.
 A `json` column lost its order and white space, an array its bounds, a `jsonb[]` its dimensions, a float's `-0` its sign, and a `bpchar` without a length its trailing spaces. Mutators on the backend did the same, and so in part did the Go client.
 

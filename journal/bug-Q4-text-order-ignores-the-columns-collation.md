@@ -1,5 +1,7 @@
 # Q4. Text was ordered in one way whatever its column's collation
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A list that was ordered or bounded by text had other rows than the same SQL. On a database with the C library's `en_US.UTF-8`, 69 of 71 pages of song titles differed.
 Under a Swedish collation, `name < 'B'` included Åberg.
 

@@ -1,5 +1,7 @@
 # Q41. `ilike` had the capitals of Unicode 15, whatever the database had
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** ICU 60 lacks 129 of our capitals, among them Georgian's, and the builtin locales of Postgres 18 have 27 that we lack. So `ilike` with a Georgian letter found its capital where such a Postgres did not.
 A TypeScript client went by its own engine's Unicode, and so could disagree with its node too.
 

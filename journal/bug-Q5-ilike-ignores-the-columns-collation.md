@@ -1,5 +1,7 @@
 # Q5. `ilike` ignored the column's collation
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Under `C`, `ilike 'école'` found ÉCOLE, and Postgres did not. Under ICU, `ilike 'οδος'` missed ΟΔΟΣ, which Postgres found. A rule with `ilike` granted other rows than the same SQL.
 
 **Cause.** Postgres lowercases both sides by the column's collation. Nodes, clients and backends always used Unicode's simple mapping, and so did the oracle and the lab's checker, so no test could see it.

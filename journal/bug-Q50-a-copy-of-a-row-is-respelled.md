@@ -1,5 +1,7 @@
 # Q50. A copy of a row was not quite that row (partly open)
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** An app inserted `{...row, id}`. The copy's arrays started at 1, and a `bpchar` without a length had no trailing spaces. In TypeScript, a column that held a JSON `null` was SQL's NULL, which a `NOT NULL` column refuses.
 A `json` column lost its white space, and `19.90` became `19.9` if it was the whole value.
 

@@ -1,5 +1,7 @@
 # Q51. A change of an array of JSON was not exact
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** When an app changed a `json[]` or a `jsonb[]`, the JSON `null`s among its other elements became SQL's NULLs, a `19.90` could become `19.9`, and further dimensions became lists inside the elements.
 A write that only respelled an element, or reordered the keys of a `json` element, had no effect.
 

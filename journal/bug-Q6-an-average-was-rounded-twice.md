@@ -1,5 +1,7 @@
 # Q6. An average was rounded twice
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The average of three prices of 0.10 was 0.09999999999999999.
 
 **Cause.** All three evaluators rounded the exact sum to a double, and then divided.

@@ -1,5 +1,7 @@
 # Q60. A search for `〇〇`, `Ⅳ` or `µ` found every row
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** To check [R3](bug-R3-a-search-took-letters-for-spaces.md), we searched for each letter of Unicode alone. Some 350 were neither words nor refused, so their search had no words and matched every row.
 Among them were `µ`, Roman numerals, `々`, `〇` and Arabic's mathematical letters. So it was with the radicals that text from a PDF often has for Chinese characters.
 

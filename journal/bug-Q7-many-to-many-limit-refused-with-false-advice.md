@@ -1,5 +1,7 @@
 # Q7. A many-to-many relation was refused with advice that could not help
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A tag with `limit(1)` on its 26,000 posts was refused as over budget, with the advice to give it a smaller limit. A grouped aggregate, which may have no limit, got the same advice.
 
 **Cause.** A limit on a many-to-many relation counts for each junction row, so the query needs all of those. There was one message for every query.

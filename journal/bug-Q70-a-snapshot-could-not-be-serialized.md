@@ -1,5 +1,7 @@
 # Q70. A snapshot with a JSON `null` could not be serialized
 
+**Found by.** A tester of an earlier fix.
+
 **How it showed.** If a prefetched row had a JSON `null`, or a number such as `19.90`, as a column's whole value, `devalue` threw "Cannot stringify POJOs with symbolic keys". SvelteKit, Nuxt and our own examples
 send a page's data with `devalue`, so one such row would fail the page.
 

@@ -1,5 +1,7 @@
 # Q8. A row that a pending write brought into a list showed a count of 0
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A card with three replies, all on the device, was moved to another lane. It showed 0 replies there until the write was saved. So did a row that moved up into a limited list. A sum or a minimum showed null.
 
 **Cause.** A node sends nothing for an aggregate of no rows. Both clients took "the query is complete and nothing was sent" to mean zero, which holds only for the parents in the node's own answer.

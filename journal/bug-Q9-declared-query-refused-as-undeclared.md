@@ -1,5 +1,7 @@
 # Q9. A declared query was refused once enough of its optional filters were set
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A search screen had an optional filter that was an `and`. With seven or eight filters set, its query was refused as `undeclared`.
 
 **Cause.** The client's `and` arrives flattened. The matcher first tried to leave the declared one out, which had to fail, but only after it had tried every subset of the later filters. That used up its steps.

@@ -1,5 +1,7 @@
 # R1. A hidden column was shown under another name
 
+**Found by.** The review of search and column families.
+
 **How it showed.** A family's rule hid `salary`. After `RENAME salary TO old_salary` and `ADD salary`, which is a common way to change a type, everybody who could read a row got `old_salary`. That was a documented exception.
 The same followed from swapping two names, also between two families. A generated column that was computed from `salary` was shown once its source had been replaced in that way, or after `DROP EXPRESSION`.
 

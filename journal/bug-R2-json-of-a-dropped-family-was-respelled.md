@@ -1,5 +1,7 @@
 # R2. Saving a row back changed the JSON of a family that the device had dropped
 
+**Found by.** The review of search and column families.
+
 **How it showed.** An app read a row whose JSON was in a column family, and kept it in a form. The row left its query, and the app saved it back. A JSON `null` became SQL's NULL, and `19.90` became `19.9`.
 
 **Cause.** A write is spelled against the text that the device last had ([Q3](bug-Q3-saving-a-row-changed-its-json.md)), and the device kept that text only when a whole row left. A row of several families leaves piece by piece, and a list may keep

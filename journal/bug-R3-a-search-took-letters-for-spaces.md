@@ -1,5 +1,7 @@
 # R3. A search took the letters of some scripts for spaces
 
+**Found by.** The review of search and column families.
+
 **How it showed.** A search for a word in Adlam, Glagolitic or Georgian's capitals matched every row. A search in Georgian's small letters missed a title in capitals. That was a documented limit.
 
 **Cause.** Whole blocks count as separators, because Unicode may still give them cases and decompositions, on which Go, a browser and Postgres would then disagree.

@@ -1,5 +1,7 @@
 # S1. The time of a search spelled out hidden rows
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A client searched for `%GUESS%` followed by 200 `_`. The tail is costly, and is reached only in a text that has the guess. It ran on hidden rows too, so 240 empty answers gave away an 8-digit code.
 
 **Cause.** A query's tests and its rule were merged into one conjunction, which was ordered by the kind of test. Patterns came before `is null` and `or`, and every test came before any subquery.

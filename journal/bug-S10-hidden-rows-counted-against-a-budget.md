@@ -1,5 +1,7 @@
 # S10. Hidden rows counted against a budget
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One commit took a user out of a team, and added rows to that team. The user's query, whose answer did not change, was refused for good as `over_budget` in 59 of 60 tries.
 
 **Cause.** The view was repaired under the user's former access, and outgrew its budget. If the group had its turn before the gate had taken in the same tick, it refused the query with the view's error.

@@ -1,5 +1,7 @@
 # S11. Blocked sockets held every turn to load
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One account had costly searches waiting, and 33 sockets read nothing. An honest user's first load of an empty list then took 10 to 12 s, until those sockets timed out.
 
 **Cause.** A group keeps its turn until its first patch, and a blocked socket is sent none. It costs no work, so its user never got into debt, which would have ended the turn. The gateway ends a long turn only while the engine has

@@ -1,5 +1,7 @@
 # S2. Small updates of long rows stalled the node
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user changed a number in 15 of its own rows of 1 MB, hundreds of times a second. Other users' commits then took up to 23 s, and ever longer.
 
 **Cause.** Such a write is tiny in the stream, but every node rebuilds each whole row. Nothing charged those bytes to the user.

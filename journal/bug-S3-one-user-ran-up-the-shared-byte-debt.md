@@ -1,5 +1,7 @@
 # S3. One user ran up everybody's debt of bytes
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user sent long messages and hung up, for 15 s. After it had gone, an honest user's writes of 1.2 MB took 39 s, and a large hello was refused.
 
 **Cause.** A sender borrowed a whole message from the shared rate, however far that was in debt, and the debt stayed when it hung up.

@@ -1,5 +1,7 @@
 # S4. Writes that waited for their rate were kept decoded
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user sent 64 messages of 350,000 empty operations, and the node grew by 3.4 GB. A bound on each user's large messages had since brought that down to 400 MB for each user.
 
 **Cause.** A message was decoded before it waited for its user's rate, and only its text was counted.

@@ -1,5 +1,7 @@
 # S5. Queries that had no answer yet escaped their user's budget
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One hello with 300 declared ranges of 40,000 rows made a node grow by 1.9 GiB, where a user may have 128 MiB.
 
 **Cause.** Rows were counted only just before a patch. A group gets none until all the queries of its hello are ready, nor while its socket is busy. The second bound, on a user's memory,

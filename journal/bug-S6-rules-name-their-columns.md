@@ -1,5 +1,7 @@
 # S6. Under a rule with no list of columns, a user could set its own credits, or lift its own suspension
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With `write: it is mine` on a table of accounts, a user set its own `credits`. It could also delete its row and insert it again, which put `suspended` back to its default.
 
 **The cause.** A rule without a list allowed every column that did not look dangerous. Levada judged that by what rules and keys read, and by words in the column's name, such as "admin".

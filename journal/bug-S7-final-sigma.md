@@ -1,5 +1,7 @@
 # S7. Two citext keys that differ in a final sigma stopped all sync
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** On an ICU database, one user inserted "İΣ" and "İσ". Postgres saved both, and every copy then failed with "two rows of tag have the same key".
 
 **Cause.** The rule for a final sigma in `x/text/cases` is not ICU's.

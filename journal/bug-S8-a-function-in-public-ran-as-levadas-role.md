@@ -1,5 +1,7 @@
 # S8. A role that could only create objects in `public` ran SQL as Levada's role
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A role with no other right created `public.to_timestamp(bigint)`. The first write of any client ran it as Levada's role, and it read Levada's secret.
 Every role has that right in a database that was upgraded from Postgres 14 or older. An operator, such as `=` for two `varchar`s or for a domain, worked as well.
 

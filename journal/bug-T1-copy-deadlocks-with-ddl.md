@@ -1,5 +1,7 @@
 # T1. A copy could deadlock with Levada's own DROP TRIGGER
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** `TestTheTriggerGoesWhenNoGeneratedColumnIsWanted` failed now and then with "starting a copy: deadlock detected".
 
 **Cause.** `DROP TRIGGER` locks a table's partitions in another order than a copy does. The app's own DDL can do the same.

@@ -1,5 +1,7 @@
 # T10. A client that a migration held could miss a new row for good
 
+**Found by.** A run of the project's own tests.
+
 **How it showed.** `TestRandomLags` failed at seed 21475336956, beyond the seeds that CI runs: a patch did not lead to the union of its group's views. In the shipped build, a list of 600 rows lacked a row that had been inserted.
 It stayed complete and lacked the row also after the migration. The digest agreed with the client's rows, so nothing noticed.
 

@@ -1,5 +1,7 @@
 # T11. A refusal for lack of memory can tell of a hidden row
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 This bug is open.
 
 **How it showed.** We restored `TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds` of `18a7216`. A user guesses at a value in another user's row. The reads are the same for a right guess and a wrong one, and so are the bytes that count

@@ -1,5 +1,7 @@
 # T12. A node that reached nothing was ready, if its peers refused connections
 
+**Found by.** A run of the project's own tests.
+
 **How it showed.** We wrote the successor that `TestClientMovesOnlyToAFresherNode` of `18a7216` lacked: a node that wrongly thinks itself fit. A node lost the log and Postgres, and the other node was restarted with another peer port.
 The first went on answering `/ready` with 200, and kept its clients on old rows, although they had the other's address. [P4](bug-P4-stale-node-became-ready-again.md) had left this case.
 

@@ -1,5 +1,7 @@
 # T20. A test raced with the recovery of the log
 
+**Found by.** A run of the project's own tests.
+
 **How it showed.** `TestLogThatLosesServersOrDisksCostsOnlyTime` failed once, with "the node with the old disk did not take a checkpoint". Every client had the right rows.
 
 **Cause.** The test wipes the log and restarts the node whose tailer has the lost batches in memory, so that a second node cannot catch up without a checkpoint. But a tailer stores those batches again as soon as the new stream exists.

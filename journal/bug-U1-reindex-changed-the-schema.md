@@ -1,5 +1,7 @@
 # U1. REINDEX CONCURRENTLY changed the schema twice
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** If the tailer looked at the catalog in the middle of `REINDEX CONCURRENTLY`, every node went through two needless
 migrations. No row was wrong. `TestHarmlessDDLChangesNoSchema` failed whenever a look fell into that moment.
 

@@ -1,5 +1,7 @@
 # U10. After the slot was advanced by hand, no node became ready
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A migration's note lay in the WAL that was skipped, so every copy failed its check against the tailer's state.
 
 **Cause.** Any valid slot of the right name was taken to continue the epoch.

@@ -1,5 +1,7 @@
 # U11. A table whose key is a unique index stayed hidden after a migration
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After it got a partition, a primary key or a new copy of its index, its queries were `migrating` for good.
 
 **Cause.** Levada made the index its replica identity, and only when an epoch began or a configuration was applied. A new partition has no identity, and that of a dropped or outdone index is of no use.

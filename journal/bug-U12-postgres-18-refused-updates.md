@@ -1,5 +1,7 @@
 # U12. On Postgres 18, a generated column and REPLICA IDENTITY FULL broke the app's updates
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After a migration that brought the two together in a synced table, Postgres refused every update and delete of it.
 
 **Cause.** That was checked only before a table was published.

@@ -1,5 +1,7 @@
 # U14. Two citext keys that only Postgres tells apart stopped all sync
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With an ICU older than Unicode 11, a client inserted a Georgian letter and its capital. The node took its copy for damaged, and each new copy failed.
 
 **Cause.** Levada lowercased by Go's tables, whatever the database knew.

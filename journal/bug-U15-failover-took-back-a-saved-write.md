@@ -1,5 +1,7 @@
 # U15. A failover to an asynchronous standby took back a saved write
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The standby was cut off, a write was reported saved, and the standby was promoted without it.
 
 **Cause.** The tailer held commits back only if `synchronous_standby_names` was set.

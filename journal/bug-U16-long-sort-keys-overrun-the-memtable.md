@@ -1,5 +1,7 @@
 # U16. Long sort keys overran the memtable
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A client saved 75 rows with 198 KB of the character U+FDFA in an indexed column, and then updated them all in one small write. Every node logged that its copy was damaged, and copied Postgres again.
 
 **Cause.** Before a tick, the store reserves room for its rows. It allowed twice a cell's length for the cell's sort key. In human order that character stands for 18 letters, and its key takes 22 times its bytes. Russian takes over three times.

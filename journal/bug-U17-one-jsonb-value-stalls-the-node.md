@@ -1,5 +1,7 @@
 # U17. One jsonb value with a long key stalled every node
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Once nodes had indexed a `jsonb` column's contents, a client saved a key of 500,000 letters over a list of 240,000 numbers. The next commit of any table took 8 s.
 
 **Cause.** A token is a path and a value. The path was built and hashed anew for each element of the list, inside the tick.

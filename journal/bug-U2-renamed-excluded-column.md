@@ -1,5 +1,7 @@
 # U2. An excluded column was sent under another name
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After `ALTER TABLE t RENAME password_hash TO password_digest`, every client that could read the rows got the values. Once that was mended, they still got them if the table was replaced
 by one with the other name, or if the column was dropped and another added, which is how some tools rename.
 

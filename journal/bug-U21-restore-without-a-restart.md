@@ -1,5 +1,7 @@
 # U21. A restore without a restart cost a client one wrong patch
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Postgres went back without restarting, and the log and the nodes forgot the lost commits too. A client that had one was resumed by its keys. It refused the patch by its digest and loaded again.
 
 **Cause.** A history is named by the server's start time, and a client's version was trusted if that name was the node's. When a whole machine is resumed, only the clients remember what was lost.

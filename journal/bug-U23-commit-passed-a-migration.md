@@ -1,5 +1,7 @@
 # U23. Without the event trigger, a commit could pass a migration
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** While a migration's commit waited for a standby, a later commit of another table was delivered with the migrated table's old rows.
 
 **Cause.** The look before a delivery waited only for the transactions in the stream, and a migration that changes no row is not in it.

@@ -1,5 +1,7 @@
 # U3. One value that Postgres could not send stopped all sync for good
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After one row with half a character in a SQL_ASCII database, or with an unsynced `aclitem[]`, every stream failed at the same commit. Deleting the row did not help.
 
 **Cause.** Only a commit that was too long was got past. Any other error of the output plugin was tried again for ever.

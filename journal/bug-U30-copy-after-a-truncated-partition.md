@@ -1,5 +1,7 @@
 # U30. A copy could miss that a partition had been truncated
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A copy that began after one partition was truncated, and before the tailer had read that, got the schema before. The backfill's rows then went to a table that it lacked.
 
 **Cause.** A copy checks that the tailer has taken every note. But the stream starts this backfill without a note.

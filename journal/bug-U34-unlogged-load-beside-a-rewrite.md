@@ -1,5 +1,7 @@
 # U34. An unlogged load was missed if the same migration rewrote the partition
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** Without the event trigger, a migration loaded a partition unlogged and added a `serial` column. If that column was not synced, the rows were missing for ever. If it was, they were missing until it had been
 backfilled, and an update of one found no row in the copy.
 

@@ -1,5 +1,7 @@
 # U35. A commit could pass another role's migration that waited for a standby
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** As [U23](bug-U23-commit-passed-a-migration.md), if Levada's role was not allowed to see what the migration's session waited for.
 
 **Cause.** `pg_stat_activity` hides another role's wait, so the look did not know that the migration had committed.

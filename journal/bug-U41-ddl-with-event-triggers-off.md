@@ -1,5 +1,7 @@
 # U41. DDL that a superuser hides from the event triggers
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** After `ALTER EVENT TRIGGER ... DISABLE`, a migration and `ENABLE ALWAYS`, the epoch went on, and a partition that had been loaded unlogged lacked its rows for ever. `SET event_triggers = off`,
 from Postgres 17, does the same. Other migrations were found by the comparison of every five seconds, and the versions until then had the old rows.
 

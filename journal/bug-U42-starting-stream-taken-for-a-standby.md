@@ -1,5 +1,7 @@
 # U42. On Postgres 18, a logical stream that was starting could be taken for a standby
 
+**Found by.** A run of the project's own tests.
+
 **How it showed.** In a run of random migrations on Postgres 18, with a role that is no superuser, two of eight databases stopped delivering commits. The run did not show it again, so the cause was found by reading,
 and then brought about on purpose.
 

@@ -1,5 +1,7 @@
 # U50. A user with any Postgres role could fill a tailer's memory
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A logical message of up to 1 GB whose prefix named the epoch was read whole, as a backfill's is. It changed no row.
 
 **Cause.** The epoch's id was the only proof that the message was Levada's, and every client is told that id.

@@ -1,5 +1,7 @@
 # U64. A former primary that came back was followed again
 
+**Found by.** A tester of an earlier fix.
+
 **How it showed.** The URL listed two hosts, and Levada had followed a failover to the second. The first was started again as a primary. Every new connection reached it, so the next tailer read a database that lacked the writes saved since the failover.
 
 **Cause.** Of several hosts, a connection took the first that was not in recovery. Only a running tailer compared timelines.

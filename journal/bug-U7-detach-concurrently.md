@@ -1,5 +1,7 @@
 # U7. DETACH PARTITION CONCURRENTLY was seen up to 5 s late
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** While an open reader kept the command between its halves, new versions still had the partition's rows.
 
 **Cause.** The first half commits by itself, and no event trigger fires at its end.

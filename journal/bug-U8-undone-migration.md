@@ -1,5 +1,7 @@
 # U8. Without the event trigger, a migration that was undone left wrong rows
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Detaching a partition, changing it and attaching it again, in one transaction, left the old rows on every node for ever. So did loading a partition unlogged, and swapping the names of two
 columns or labels around an update.
 

@@ -1,5 +1,7 @@
 # U9. A starting node served commits that Postgres had lost
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** After a restore the log still had the lost commits, and the tailer started too early to see them. A node read them, was then past the end of the WAL, and called itself current.
 
 **Cause.** Catching up ended at any version beyond the WAL, whichever run of Postgres it came from.

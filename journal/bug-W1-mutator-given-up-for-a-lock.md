@@ -1,5 +1,7 @@
 # W1. Another's lock, or a stalled pooler, had good mutators given up
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** While `CREATE INDEX` held a table for 75 s, a row operation waited and was saved, but a mutator was rejected as `gave_up`. A pooler without a free server did the same, and so did a busy backend.
 
 **Cause.** The node blamed every timeout on the write, if the backend answered `OPTIONS`. A backend does that without its database, and the answer says nothing of locks.

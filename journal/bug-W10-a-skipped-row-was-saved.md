@@ -1,5 +1,7 @@
 # W10. An operation that a trigger skipped was reported saved, at times without any check of its rule
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A `BEFORE` trigger turned a second insert of an item into more of it, and returned NULL. A stranger's insert that left out the owner was saved, and changed the owner's row. An update that a trigger dropped was reported saved too.
 
 **Cause.** The last check of a rule is in `RETURNING`, which runs once for each written row. With no row there was no check, and nothing counted the rows.

@@ -1,5 +1,7 @@
 # W11. A write that only the old primary had stayed pending for ever
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A commit's wait for the synchronous standby was cancelled, so the node took the write for done. The failover lost it, and kept the epoch and the socket, so the client never sent it again.
 
 **Cause.** A node forgets a write once Postgres has it, and a client sends writes again only on a new socket.

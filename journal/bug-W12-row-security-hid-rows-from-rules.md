@@ -1,5 +1,7 @@
 # W12. Row-level security hid rows from write rules
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A migration forced row-level security on two tables while a node ran. A banned user's post was then saved, and a delete was reported saved with its row still there.
 
 **Cause.** The node looked for row security only at its start. A rule's subquery saw only what the policies showed.

@@ -1,5 +1,7 @@
 # W13. One user held up everybody's long writes
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** One user sent writes that deadlock among themselves on 200 sockets. Another user's write of 60 rows then took 15 s, where it takes 12 ms alone.
 
 **Cause.** Long writes and second attempts skipped their user's turns, and joined one line for the patient connections, in which a user could have any number of places.

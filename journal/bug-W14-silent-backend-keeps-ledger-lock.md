@@ -1,5 +1,7 @@
 # W14. A backend that fell silent kept its client's lock
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** An instance froze after `levada.claim`. Every retry, and the rejection too, waited for its lock, for as long as Postgres kept the connection.
 
 **Cause.** Only `@levada/server` limited its transaction, and the contract did not ask for that.

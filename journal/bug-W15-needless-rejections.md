@@ -1,5 +1,7 @@
 # W15. Writes that Postgres could run were rejected
 
+**Found by.** The review of b9051ec.
+
 **How it showed, and why.** There were four cases.
 
 1. An upsert of an existing row whose key is `GENERATED ALWAYS AS IDENTITY` was `bad_write`. Postgres refuses a statement that could insert into such a column.

@@ -1,5 +1,7 @@
 # W17. A write was saved after its right had been revoked
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Two owners each deleted the other's membership at once, and in 80 of 200 teams both writes were saved. A post with a slow commit was saved a second after its author's membership had gone.
 
 **Cause.** A rule's subqueries locked nothing.

@@ -1,5 +1,7 @@
 # W18. A write of many shapes never reached a distant Postgres
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With Postgres 30 ms away, a write of 150 rows that named different columns was cut off as silent, again and again.
 
 **Cause.** Each new statement was prepared in a round trip of its own. The watchdog found Postgres waiting for its client, and closed the connection with all that it had prepared.

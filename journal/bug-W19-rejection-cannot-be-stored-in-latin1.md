@@ -1,5 +1,7 @@
 # W19. A rejection could not be stored in a LATIN1 database
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A refusal with a typographic apostrophe was never recorded, so its client could not write any more.
 
 **Cause.** Postgres could not convert the message, and the node took every error of that statement for an outage.

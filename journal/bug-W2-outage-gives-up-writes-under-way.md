@@ -1,5 +1,7 @@
 # W2. An outage with status 500 cost the writes that were under way
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** The backend began to answer 500 to everything just after it had answered one write. A write that was under way was rejected 30 s later.
 
 **Cause.** One answer to anybody counted as proof that the backend was well. The probe had mended the first case, but an outage that let one request through now and then still took every waiting write.

@@ -1,5 +1,7 @@
 # W20. The node that first had a write applied it again
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** As [P2](bug-P2-write-applied-twice-after-ledger-behind.md), with a restore in place of a failover.
 
 **Cause.** The same.

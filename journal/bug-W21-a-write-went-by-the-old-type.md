@@ -1,5 +1,7 @@
 # W21. Just after a column was widened, a write went by its old type
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A migration made `int4` into `int8` and `real` into `float8`, and the node had not heard yet. A write of 5,000,000,000 was rejected. A write of 0.123456789012 was reported saved, and Postgres had 0.12345679104328156.
 
 **Cause.** The node spells values by its own schema, and a prepared statement keeps the types of its arguments. The node asked whether it was behind only after certain errors, and never after a success.

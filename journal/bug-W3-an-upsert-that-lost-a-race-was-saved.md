@@ -1,5 +1,7 @@
 # W3. An upsert that lost a race was reported saved, and had no effect
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Two users upserted the same seat at once, each naming themselves. Both were told "saved" for 59 of 200 seats.
 
 **Cause.** An upsert that named no column which an update may change ended in `ON CONFLICT DO NOTHING`. If the other's row appeared after the first check, no rule judged it, and a statement without an error counted as a success.

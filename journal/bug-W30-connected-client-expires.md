@@ -1,5 +1,7 @@
 # W30. A client that stayed connected for too long lost its next write
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A client stayed connected, without writing, while its ledger row was collected or its id passed the horizon. Its next write was answered with `client_expired`, and reported as `unknown`.
 
 **Cause.** Only a hello kept a client's row, or told it to take a new id in good time.

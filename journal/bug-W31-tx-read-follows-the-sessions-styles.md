@@ -1,5 +1,7 @@
 # W31. `tx.read` printed ranges and intervals in the session's styles
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** In a database that is not in UTC, a mutator on the backend read another text for a `tstzrange` than its guess on the client did. `DateStyle` and `IntervalStyle` did the same.
 
 **Cause.** Such types travel as Postgres prints them, and the backend's session had the app's settings.

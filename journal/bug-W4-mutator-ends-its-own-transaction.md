@@ -1,5 +1,7 @@
 # W4. A mutator's COMMIT or ROLLBACK ended the write's transaction
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A helper sent `COMMIT` through `sql`, and the mutator then refused: half of the write was saved, and reported as saved. After a `ROLLBACK`, later statements committed by themselves.
 
 **Cause.** `sql` passed any text on, and `poolOf` knew only the three plainest spellings.

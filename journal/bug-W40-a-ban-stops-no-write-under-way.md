@@ -1,5 +1,7 @@
 # W40. A ban, or an update of a shared row, did not stop a write that was under way
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A post had passed its rule, and its commit was slow. Meanwhile its author was banned, or its board was closed. The post was saved after that had committed.
 
 **Cause.** The fix of [W17](bug-W17-a-write-outlived-its-right.md) relied on locks alone. A `not exists` has no row to lock, and a row that many users rely on can be locked only against deletion.

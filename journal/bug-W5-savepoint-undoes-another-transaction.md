@@ -1,5 +1,7 @@
 # W5. One ORM transaction's savepoint undid another's work
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** Two Drizzle transactions ran at once in a mutator. One rolled back to its savepoint, which also undid the other's insert, and the write was reported saved.
 
 **Cause.** They share one connection, and savepoints were passed on unseen.

@@ -1,5 +1,7 @@
 # W50. The end of a bad deployment cost the writes that were under way
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A deployment made every mutator fail or time out, and the writes waited, as they do for 10 minutes. It was rolled back, and one write went through. Each write whose attempt at the old deployment
 failed after that was given up at once, although its next attempt would have been saved. With attempts that time out after 20 s, that is nearly every waiting write.
 

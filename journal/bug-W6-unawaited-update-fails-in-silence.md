@@ -1,5 +1,7 @@
 # W6. An operation that was not awaited could fail in silence
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A mutator did not await a `tx.update` of a missing row, and then awaited an insert. The insert alone was saved.
 
 **Cause.** The handler forgot an operation once it had ended, and marked its failure as handled.

@@ -1,5 +1,7 @@
 # W60. The mutator handler no longer loaded outside Node
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** After the second fix of W5 and W6, a bundle of `@levada/server` for a browser or an edge runtime did not build. Where Node's hooks do nothing, a mutator that rolled back to its own savepoint after a timer was rejected.
 
 **Cause.** `trace.ts` imported `node:async_hooks`, read `process` as it loaded, and trusted the hooks.

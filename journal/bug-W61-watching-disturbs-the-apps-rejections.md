@@ -1,5 +1,7 @@
 # W61. Following a mutator disturbed the app's own unhandled rejections
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** With two copies of `@levada/server` in a process, the app's rejections were swallowed. One that the app listened for with `once`, or under `--unhandled-rejections=strict`, was raised a second time.
 A mutator's rejection right after one of the app's was missed, so half of its write was saved. A failure in the callback of an interval or a connection that a mutator had happened to open rejected its write.
 If the mutator had returned before its helper failed, the write was rejected, but the rejection still ended the process.

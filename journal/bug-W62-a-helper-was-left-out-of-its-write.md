@@ -1,5 +1,7 @@
 # W62. A helper that still waited for a timer or a service was left out of its write
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A mutator called an async helper without `await`. The helper slept, or called a service, and then used `tx`. By then the write had been reported saved.
 
 **Cause.** The handler waited only for statements that had been asked for.

@@ -1,5 +1,7 @@
 # W63. A write was given up although its trouble would have passed
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A backend with a `lock_timeout` of 50 ms answered 500 while another transaction had its row. A mutator timed out on a service that was down. Both writes were rejected as `gave_up`.
 
 **Cause.** The node looked at an attempt only twice a second. And it took a transaction that waits for no lock to be at work, although it may be idle while its backend waits for something else.

@@ -1,5 +1,7 @@
 # W64. A slow mutator on a hot row lost every conflict
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A mutator took 100 ms and then updated a row that others updated all the time. It was tried for ever.
 
 **Cause.** Under `REPEATABLE READ` a row must not change between the snapshot and the update. Trying again changes nothing about that.

@@ -1,5 +1,7 @@
 # W65. `client.write` saved only the early operations of a function that started async work (narrowed)
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** In `client.write((rows) => { rows.insert(…); items.forEach(async (item) => { await …; rows.insert(…) }) })`, the first insert was saved, and the others threw.
 
 **Cause.** The function returns nothing that shows its work, so the write was stored at once. This is what remained of [C17](bug-C17-async-write.md).

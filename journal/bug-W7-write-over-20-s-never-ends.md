@@ -1,5 +1,7 @@
 # W7. A write that took over 20 s in all was tried for ever
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A write of 1,000 deletes of 25 ms each was cut off and begun again without end, and its client could not write any more.
 
 **Cause.** The attempt's deadline gives a network error, which never counted as the write's own.

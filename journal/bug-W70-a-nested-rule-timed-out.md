@@ -1,5 +1,7 @@
 # W70. A write under a nested rule timed out, and was given up
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** A rule asked for a team of the row's organization in which the user has a seat. With 5,000 teams, 100,000 seats and no index for that join, a write took 42 ms before the fix of
 [W17](bug-W17-a-write-outlived-its-right.md). After it, the write timed out three times and was given up.
 

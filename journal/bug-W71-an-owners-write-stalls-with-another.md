@@ -1,5 +1,7 @@
 # W71. An owner's write and another's change of the same row waited for each other
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** Twelve users wrote to two boards and their posts, and a trigger counted each change of a post in its board. Of 3,131 writes, 67 took half a second or more.
 It came with the fix of [W17](bug-W17-a-write-outlived-its-right.md).
 

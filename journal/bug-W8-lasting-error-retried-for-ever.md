@@ -1,5 +1,7 @@
 # W8. Errors that come every time were taken for an outage
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** A mutator with too many values for one statement (08P01), or a trigger that raised 28000, was tried for ever, and blocked its client.
 
 **Cause.** Whole classes of SQLSTATE were taken for momentary, wherever they were raised.

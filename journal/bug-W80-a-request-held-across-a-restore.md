@@ -1,5 +1,7 @@
 # W80. A mutator's request that was held across a restore could still be applied
 
+**Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
+
 **How it showed.** It was noted with [P2](bug-P2-write-applied-twice-after-ledger-behind.md). A backend holds a request, while another attempt settles the write and Postgres is restored to before that. The old request then claims the id in
 the new history, even if its client was told that the write is rejected.
 

@@ -1,5 +1,7 @@
 # W9. A mutator was given a rounded user id
 
+**Found by.** The review of b9051ec.
+
 **How it showed.** With 64-bit numbers as `sub`, a mutator's ownership check let one user edit another's comment.
 
 **Cause.** The handler, or the framework before it, parsed the node's request into doubles.

@@ -1,5 +1,7 @@
 # W90. A trigger could give a write the right that was just revoked
 
+**Found by.** A tester of an earlier fix.
+
 **How it showed.** A trigger adds a post's author to the post's team, unless the author is a member. A member posted, and the membership was deleted after the rule was tested and before the trigger ran.
 The trigger inserted it again, the write's [last judgement](bug-W40-a-ban-stops-no-write-under-way.md) found that row, and the write was saved. So it was if the trigger updated the row back, or opened a board that had just been closed.
 
