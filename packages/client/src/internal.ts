@@ -2,8 +2,8 @@
 export { nullsFirst, reference, toLiteral, totalOrder } from "./ast.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
-export { literalText, parseJson, spelledArray } from "./replica/json.ts";
+export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";
-export { claimLiterals, writtenLiteral } from "./replica/literal.ts";
+export { claimLiterals, exactClaims, writtenLiteral } from "./replica/literal.ts";
 export * as words from "./view/words.ts";
 export { average } from "./view/aggregate.ts";

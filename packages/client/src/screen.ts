@@ -7,6 +7,7 @@ import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./gue
 import { LiveRecord, callEach, firstToHear, listen } from "./live.ts";
 import type { Claims, Mutators } from "./mutators.ts";
 import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
+import { parseClaims } from "./replica/literal.ts";
 import { Replica } from "./replica/replica.ts";
 import { reportStatus, type Report } from "./report.ts";
 import type { Schema } from "./schema.ts";
@@ -91,7 +92,7 @@ export class Screen {
   /** Moves to a later state. Returns false if the stored rows turn out to be damaged. */
   advance(state: GroupState, changes: readonly Change[]): boolean {
     if (state.claims && state.claims !== this.state.claims) {
-      this.#claims = JSON.parse(state.claims);
+      this.#claims = parseClaims(state.claims);
       this.rebase();
     }
     this.state = state;

@@ -1,5 +1,6 @@
 /** Reads a node's request, without rounding its long integers. */
 import type { Claims, Json } from "@levada/client";
+import { exactClaims, parseJson } from "@levada/client/internal";
 
 export interface Call {
   readonly mutator: string;
@@ -20,8 +21,9 @@ export function readCall(text: string): Call | undefined {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || typeof call.ticket !== "string") return undefined;
     const exact = call.exact ?? text;
-    if (!/\d{16}/.test(exact)) return call;
+    if (!/\d[\d.]{15}/.test(exact)) return call;
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
+    exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;
     const { args } = parse(exact, (digits) => (isDouble(digits) ? digits : `{"$bigint":"${digits}"}`));
     return { ...call, claims, args };

@@ -6,6 +6,7 @@ import {
   checkTest,
   checkUse,
   claimLiterals,
+  longNumber,
   fieldsOf,
   nullsFirst,
   reference,
@@ -251,10 +252,12 @@ class Compiler {
 
   /** Tests a part of a jsonb value, which is NULL if it is missing or JSON's null. */
   #partTest(part: string, test: Test, literal: Json): string {
-    const values = test === "in" || takesElements(test) ? [literal].flat() : [literal];
-    if (values.some((value) => value !== null && typeof value === "object")) {
-      throw new TypeError("a JSON test needs a string, a number or a boolean");
-    }
+    const values = (test === "in" || takesElements(test) ? [literal].flat() : [literal]).map((value) => {
+      if (value === null || typeof value !== "object") return value;
+      const digits = longNumber(value);
+      if (!digits) throw new TypeError("a JSON test needs a string, a number or a boolean");
+      return { $json: digits };
+    });
     const when = (kind: string, then: string) => `(CASE WHEN jsonb_typeof(${part}) = '${kind}' THEN ${then} END)`;
     const list = () => `(${this.parameters.add(arrayText({ kind: "json", name: "jsonb" }, values))}::jsonb[])`;
     if (takesElements(test))
@@ -269,7 +272,9 @@ class Compiler {
       return `${string} ${test} ${this.#pattern({ kind: "text", name: "text" }, literal)}`;
     if (!["<", "<=", ">", ">="].includes(test)) throw new TypeError(`there is no test called ${String(test)}`);
     if (typeof literal === "string") return `${text} ${test} ${this.parameters.add(literal)}`;
-    const number = this.parameters.add(typeof literal === "number" ? String(literal) : null);
+    const number = this.parameters.add(
+      typeof literal === "number" ? String(literal) : (longNumber(Object(literal)) ?? null),
+    );
     return `${when("number", `${part}::numeric`)} ${test} ${number}`;
   }
 

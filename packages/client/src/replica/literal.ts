@@ -1,10 +1,11 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
 import { findClaim, toLiteral } from "../ast.ts";
+import type { Claims } from "../mutators.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
 import { withoutPadding } from "./equality.ts";
-import { jsonText, literalText, spelledArray, textLiteral } from "./json.ts";
+import { jsonText, literalText, longNumber, notes, parseJson, spelledArray, textLiteral } from "./json.ts";
 import { jsonArrayLiteral, type Stored } from "./stored.ts";
 import { parseTime } from "./time.ts";
 
@@ -127,18 +128,32 @@ export function writtenLiteral(type: ColumnType | undefined, value: unknown, bef
   return type?.kind === "float" && Object.is(value, -0) ? "-0" : toLiteral(value);
 }
 
+/** Claims as queries read them, with each number exact. It is kept with the claims that the app reads. */
+export const exactClaims = notes<Json>();
+
+/** For the app, an integer that a double cannot hold becomes a string. */
+export function parseClaims(json: string): Claims {
+  const quoteIfInexact = (t: string) => (/^-?\d+$/.test(t) && !Number.isSafeInteger(Number(t)) ? `"${t}"` : t);
+  const claims = JSON.parse(json.replace(/"(?:\\.|[^"\\])*"|[-+.\deE]+/g, quoteIfInexact));
+  return exactClaims.set(claims, parseJson(json)) as Claims;
+}
+
 /**
  * The value of a claim, or with `list` its values. One that is missing or not of the type is null. So is a `sub` that
  * is not spelled as Postgres prints its value, because "02" and "2" are two users and must not own the same rows.
  */
 export function claimLiterals(type: ColumnType, claims: Json, name: string, list: boolean): Json[] {
-  const claim = findClaim(claims, name);
-  return (list ? [claim].flat() : [claim]).map((literal) => {
-    if (type.kind === "json") return typeof literal === "object" ? null : literal; // for a part of a jsonb value
+  const claim = findClaim(exactClaims.get(claims) ?? claims, name);
+  return (list ? [claim].flat() : [claim]).map((given) => {
+    const digits = longNumber(Object(given));
+    if (type.kind === "json") return typeof given === "object" && !digits ? null : given; // for a part of a jsonb value
+    const literal = digits && /int|float|numeric/.test(type.kind) ? digits : given;
     const bytes = literal === null ? undefined : literalBytes(type, literal);
     if (bytes === undefined) return null;
     if (name !== "sub") return literal;
-    const spelling = String(type.kind === "bytes" ? literal : appValue(type, bytes));
+    const spelling = String(
+      type.kind === "bytes" ? literal : appValue(type.kind === "int" ? { ...type, name: "int8" } : type, bytes),
+    );
     const respelled =
       type.kind === "numeric" ? /\.\d*0$/.test(spelling) : type.kind === "bytes" && /[A-F]/.test(spelling);
     return spelling === String(literal) && !respelled ? literal : null;

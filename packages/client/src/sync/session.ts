@@ -12,7 +12,7 @@ import { Link } from "./link.ts";
 import { Outbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { SyncedQueries, type Interest } from "./queries.ts";
-import { Tokens, claimsOf, type TokenSource } from "./token.ts";
+import { Tokens, claimsOf, claimsText, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 
 // The log is replaced by a snapshot when reading it would take about half as long as reading the rows.
@@ -426,7 +426,7 @@ export class Session {
       this.#error = undefined;
     }
     if (patch.first || patch.claims) {
-      state.claims = JSON.stringify(claimsOf(this.#offered.token));
+      state.claims = claimsText(this.#offered.token);
       this.#offered.answered = true;
     }
     this.#queries.receive(patch);

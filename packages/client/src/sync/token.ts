@@ -1,6 +1,7 @@
 /** Keeps a fresh token at hand. */
 import type { Claims } from "../mutators.ts";
 import { toText } from "../replica/bytes.ts";
+import { parseClaims } from "../replica/literal.ts";
 import { between } from "./link.ts";
 
 // A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.
@@ -11,13 +12,14 @@ const PATIENCE_MS = 30_000;
 /** What a client with no user gives in place of a token. */
 export const SIGNED_OUT = "signed-out";
 
+/** The JSON of a token's claims. It throws if the token is no JWT. */
+export const claimsText = (token: string): string =>
+  token === SIGNED_OUT ? "{}" : toText(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/")));
+
 /** Reads a JWT without checking it, which is the node's job. Queries need the claims to be answered here. */
 export function claimsOf(token: string): Claims | undefined {
-  if (token === SIGNED_OUT) return {} as Claims;
   try {
-    const json = toText(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/")));
-    const quoteIfInexact = (t: string) => (/^-?\d+$/.test(t) && !Number.isSafeInteger(Number(t)) ? `"${t}"` : t);
-    return JSON.parse(json.replace(/"(?:\\.|[^"\\])*"|[-+.\deE]+/g, quoteIfInexact)) ?? undefined;
+    return parseClaims(claimsText(token));
   } catch {
     return undefined;
   }

@@ -2,7 +2,7 @@
 import { own } from "../ast.ts";
 import { Reader, fromText, toText, type Bytes } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
-import { parseTagged } from "../replica/json.ts";
+import { longNumber, parseTagged } from "../replica/json.ts";
 import { plainDecimal } from "../replica/literal.ts";
 import type { ColumnType, Json } from "../schema.ts";
 
@@ -16,6 +16,8 @@ function tagged(type: string, text: string): string {
 
 /** An operand of a test of a jsonb value. */
 export function scalar(literal: Json): Sortable {
+  const digits = longNumber(Object(literal));
+  if (digits) return tagged("n", digits);
   if (literal !== null && typeof literal === "object")
     throw new TypeError("a JSON test needs a string, a number or a boolean");
   return literal === null ? null : tagged((typeof literal)[0]!, String(literal));
