@@ -1,6 +1,6 @@
 import { deflateRawSync } from "node:zlib";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { WebSocket } from "ws";
+import { WebSocket, WebSocketServer } from "ws";
 import { createClient } from "../src/index.ts";
 import { Wire } from "../src/sync/wire.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
@@ -88,4 +88,19 @@ test("a damaged patch is passed on as it came, for the session to refuse", async
   const { socket, heard } = open();
   socket.onmessage!({ data: Uint8Array.from([2, 9, 7, 7]).buffer });
   await expect.poll(() => heard).toEqual(["\x02\x09\x07\x07"]);
+});
+
+test("a message may be longer than the 100 MiB that ws allows by default", async () => {
+  const bytes = 101 << 20;
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  server.on("connection", (socket) => socket.on("error", () => {}).send(Buffer.alloc(bytes)));
+  await new Promise((listening) => server.on("listening", listening));
+  onTestFinished(() => server.close());
+  const url = `ws://127.0.0.1:${(server.address() as { port: number }).port}`;
+  const received = await new Promise((done) => {
+    const listener = { opened() {}, received: done, closed: () => done("closed") };
+    const wire = new Wire(WebSocket as never, url, undefined, listener);
+    onTestFinished(() => wire.close());
+  });
+  expect((received as ArrayBuffer).byteLength).toBe(bytes);
 });

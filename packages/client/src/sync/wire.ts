@@ -10,6 +10,8 @@ const MAX_EARLY_HELLO_BYTES = 32 << 10;
 // Proxies commonly refuse a header of 8 KB.
 const MAX_OFFER_LENGTH = 7500;
 const COMPRESSED_PATCH = 2;
+// A patch is one message, and the package `ws` would take only 100 MiB. The Go client has the same limit.
+const WS_OPTIONS = { maxPayload: 1 << 30 };
 
 export interface WireListener {
   opened(): void;
@@ -71,7 +73,9 @@ export class Wire {
       if (!this.#listener) return;
       let socket: WebSocket;
       try {
-        socket = this.#socket = new Socket(url, protocols);
+        // Only `ws` has `terminate`. React Native warns of an option that it does not know.
+        const options = (Socket.prototype && "terminate" in Socket.prototype ? [WS_OPTIONS] : []) as [];
+        socket = this.#socket = new Socket(url, protocols, ...options);
       } catch (error) {
         if (hello === undefined) throw error;
         return listener.closed(); // the next dial has no hello, and so tells the app why
