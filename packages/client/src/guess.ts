@@ -11,7 +11,7 @@ import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
-import type { ColumnSchema, ColumnType, Json, Schema } from "./schema.ts";
+import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "./schema.ts";
 import { Plan } from "./view/plan.ts";
 import { View } from "./view/view.ts";
 
@@ -96,6 +96,15 @@ function storedBefore(replica: Replica, name: string, row: object, column: strin
   }
 }
 
+/** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
+export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
+  return Object.entries(row).filter(([name, value]) => {
+    const column = own(table?.columns, name);
+    const computed = column ? column.generated : own(table?.relations, name);
+    return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));
+  });
+}
+
 /**
  * The four row operations, each of which hands its `Op` to `run`. `newId` gives a temporary id for a table as Postgres names it.
  */
@@ -107,17 +116,8 @@ export function rowWriter<Returns>(
 ): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
-      const { key, columns } = own(schema, table) ?? {};
-      // An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key.
-      const given = Object.entries(row).filter(([column, value]) => {
-        const related = !own(columns, column) && own(own(schema, table)?.relations, column);
-        return (
-          value !== undefined &&
-          !related &&
-          !own(columns, column)?.generated &&
-          (name !== "delete" || key?.includes(column))
-        );
-      });
+      const columns = own(schema, table)?.columns;
+      const given = writtenFields(own(schema, table), name, row);
       let keep: string[] | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {

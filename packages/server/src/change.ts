@@ -1,6 +1,6 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
 import type { ColumnType, Schema } from "@levada/client";
-import { holdsJson, originOf, serialColumn, writtenLiteral, type Stored } from "@levada/client/internal";
+import { holdsJson, originOf, serialColumn, writtenFields, writtenLiteral, type Stored } from "@levada/client/internal";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
@@ -38,9 +38,7 @@ function writtenAs(type: ColumnType): ColumnType {
 export function change(schema: Schema, verb: Verb, table: string, row: object): Change {
   const target = new Source(schema, table);
   const { key } = target.table;
-  const written = ([column, value]: [string, unknown]) =>
-    value !== undefined && !target.type(column).generated && (verb !== "delete" || key.includes(column));
-  const given = new Map(Object.entries(row).filter(written));
+  const given = new Map(writtenFields(target.table, verb, row));
   const serial = verb === "insert" ? serialColumn(schema, table) : undefined;
   const missing = key.find((column) => !given.has(column) && column !== serial);
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
