@@ -100,7 +100,7 @@ func (w *WriteRules) Lists(t *row.Table, verb Verb, column int) bool {
 // Writable reports whether a client may set a column in an insert, or change it in an update.
 func (w *WriteRules) Writable(t *row.Table, verb Verb, column int) bool {
 	switch {
-	case t.Columns[column].Generated:
+	case t.Columns[column].ReadOnly():
 		return false
 	case slices.Contains(t.Key, column):
 		return verb == Insert

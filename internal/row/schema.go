@@ -109,7 +109,13 @@ type Column struct {
 	// A column of the table's key is never Keyed: no update can change it, and REINDEX briefly gives it a second index.
 	Keyed  bool `json:"keyed,omitempty"`  // it is in a foreign key or a unique index
 	Serial bool `json:"serial,omitempty"` // Postgres takes its default from a sequence
+
+	// Numbered says that it is GENERATED ALWAYS AS IDENTITY, and not in the key.
+	Numbered bool `json:"numbered,omitempty"`
 }
+
+// ReadOnly reports whether Postgres alone gives the column its values.
+func (c *Column) ReadOnly() bool { return c.Generated || c.Numbered }
 
 // Sort is one column of an order.
 type Sort struct {

@@ -79,7 +79,7 @@ func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Tabl
 		if column.Guarded {
 			fields += ", guarded: true"
 		}
-		if column.Generated {
+		if column.ReadOnly() {
 			fields += ", generated: true"
 		}
 		if column.Serial && column.Type.Kind == row.Int && slices.Contains(key, name) {

@@ -66,6 +66,7 @@ type columnShape struct {
 	Nullable, Generated bool
 	Virtual             bool // it is generated, and not stored
 	Keyed, Serial       bool // as in row.Column
+	Always              bool // it is GENERATED ALWAYS AS IDENTITY
 	Sources             []string
 }
 
@@ -217,6 +218,7 @@ func (r *tableReader) readColumns() {
 				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    keyed && !slices.Contains(r.shape.Key, c.Name),
+				Numbered: c.Always && !slices.Contains(r.shape.Key, c.Name),
 			})
 		}
 	}

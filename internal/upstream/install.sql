@@ -574,7 +574,7 @@ begin
           'name', attname, 'number', attnum, 'oid', atttypid::bigint,
           'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
           'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
-          'nullable', levada.nullable(attrelid, attnum, attnotnull),
+          'always', attidentity = 'a', 'nullable', levada.nullable(attrelid, attnum, attnotnull),
           'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
           'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),

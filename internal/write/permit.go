@@ -78,7 +78,7 @@ func (p *policy) checkInsert(o *operation) *protocol.Error {
 }
 
 func (o *operation) unwritable(verb query.Verb, column int) *protocol.Error {
-	if c := o.table.Columns[column]; c.Generated {
+	if c := o.table.Columns[column]; c.ReadOnly() {
 		return rejectOp(o.number, protocol.BadWrite, "column %q is generated, so it cannot be written", c.Name)
 	}
 	return rejectOp(o.number, protocol.Forbidden, "clients may not write column %q unless rules.%s.%s.columns lists it",

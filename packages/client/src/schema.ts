@@ -51,7 +51,7 @@ export interface ColumnSchema extends ColumnType {
   readonly nullable?: boolean;
   /** A rule may hide the column in a row that the user can read. The row then lacks it. */
   readonly guarded?: boolean;
-  /** Postgres computes the column, so a write leaves it out. It is null in a pending insert. */
+  /** Postgres computes the column, so a write leaves it out. In a pending insert it is null, or for an identity a stand-in. */
   readonly generated?: boolean;
   /** It is in the key, and is `serial` or an identity. An insert that leaves it out is shown under a temporary id. */
   readonly serial?: boolean;

@@ -18,3 +18,18 @@ test("a mutator leaves out a row's related rows, and for a delete all but its ke
     expect(await rig.saved("SELECT title FROM book")).toEqual(left);
   }
 });
+
+test("an identity column outside the key is left as it is", async () => {
+  const sql = `CREATE TABLE book (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, title text);
+    INSERT INTO book (id) VALUES (1);`;
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["book"], { save: (tx, row) => tx.update("book", row) });
+  const client = connect();
+  const book = await client.fetch(q.book.one());
+  for (const write of [
+    client.update("book", { ...book, title: "a" }),
+    client.mutate.save({ ...book, title: "b" }),
+    client.insert("book", { ...book, id: 2, title: "copy" }),
+  ])
+    expect(await write.outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT number || title FROM book ORDER BY id")).toEqual(["1b", "2copy"]);
+});

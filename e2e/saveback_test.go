@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// saveBack starts a table v, and returns a user and all the values of the first row as the user has read them.
+func saveBack(t *testing.T, ddl string) (*user, client.Values) {
+	w := start(t, app{ddl, `{"tables": {"v": {}}, "rules": {"v": {"read": true, "write": true, ` + allColumns + `}}}`},
+		devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	result, err := u.open(`{"from": "v"}`, nil).Complete(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := client.Values{}
+	for _, name := range result.Rows[0].Columns() {
+		values[name] = result.Rows[0].Get(name)
+	}
+	return u, values
+}
+
+func TestARowWithAnIdentityOutsideItsKeyCanBeSavedBack(t *testing.T) {
+	t.Parallel()
+	u, values := saveBack(t, `CREATE TABLE v (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, title text);
+		INSERT INTO v (id) VALUES (1)`)
+	for _, op := range []func(string, client.Values) client.Op{client.Update, client.Upsert} {
+		values["title"] = "new"
+		u.save(op("v", values))
+		u.refuse(protocol.BadWrite, "is generated", op("v", client.Values{"id": 1, "number": 2}))
+	}
+	u.refuse(protocol.BadWrite, "is generated", client.Upsert("v", client.Values{"id": 2, "number": 1 << 30}))
+	u.agree(u.open(`{"from": "v"}`, nil), "SELECT 1 AS id, 1 AS number, 'new' AS title")
+}
