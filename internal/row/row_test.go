@@ -57,7 +57,7 @@ func TestCellsCompareAndSortAsPostgresDoes(t *testing.T) {
 func TestALiteralIsExactOrRefused(t *testing.T) {
 	for kind, literals := range map[Kind]string{
 		Int: `1.5 9223372036854775808 "x" true [1]`, Float: `1e999 "0x10" "inf"`, Numeric: `1e1000 "." ""`,
-		Text: `1 "\u0000"`, Date: `"2026-02-30" "2026-01-01T00:00:00Z"`, Timestamp: `"2026-01-01T25:00:00Z" 17`,
+		Text: `1 "\u0000"`, Date: `"2026-02-30" "2026-01-01T00:00:01Z" "2026-01-01T00:00:00+01:00"`, Timestamp: `"2026-01-01T25:00:00Z" 17`,
 		Array: `"a" [["a"],["b","c"]] [1]`,
 	} {
 		for literal := range strings.FieldsSeq(literals) {
