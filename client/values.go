@@ -15,7 +15,7 @@ import (
 
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
 // bytea, a time.Duration is a time of day, and floats may be NaN or infinite, except in a JSON column.
-// Give a date as "2026-01-31".
+// Give a date as "2026-01-31", or as Row.Get does: a time.Time of midnight in UTC.
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
 // as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
@@ -138,7 +138,11 @@ func literal(value any) any {
 	case []byte:
 		return `\x` + hex.EncodeToString(v)
 	case time.Time:
-		return v.Truncate(time.Microsecond)
+		v = v.Truncate(time.Microsecond)
+		if v.Year() < 0 || v.Year() > 9999 { // which json.Marshal refuses
+			return fmt.Sprintf("%+07d%s", v.Year(), v.Format("-01-02T15:04:05.999999Z07:00"))
+		}
+		return v
 	case time.Duration:
 		us := v.Microseconds()
 		return fmt.Sprintf("%02d:%02d:%02d.%06d", us/3600e6, us/60e6%60, us/1e6%60, us%1e6)

@@ -36,3 +36,16 @@ func TestARowWithAnIdentityOutsideItsKeyCanBeSavedBack(t *testing.T) {
 	u.refuse(protocol.BadWrite, "is generated", client.Upsert("v", client.Values{"id": 2, "number": 1 << 30}))
 	u.agree(u.open(`{"from": "v"}`, nil), "SELECT 1 AS id, 1 AS number, 'new' AS title")
 }
+
+func TestARowWithDatesAndFarTimesCanBeSavedBack(t *testing.T) {
+	t.Parallel()
+	u, values := saveBack(t, `CREATE TABLE v (id int PRIMARY KEY, d date, ds date[], early timestamptz, late timestamp);
+		INSERT INTO v VALUES (1, '2026-01-31', '{0044-03-15 BC,12345-01-01}', '0044-03-15 12:00:00.5Z BC', '12345-01-01 01:02:03')`)
+	values["id"] = 2
+	u.save(client.Insert("v", values))
+	u.agree(u.open(`{"from": "v", "where": ["d", "=", "2026-01-31T00:00:00Z"], "select": ["id"]}`, nil),
+		"SELECT id FROM v ORDER BY id")
+	u.world.until("the copy is exact", func() bool {
+		return u.world.value("SELECT count(DISTINCT (d, ds, early, late)) || '/' || count(*) FROM v") == "1/2"
+	})
+}

@@ -36,6 +36,9 @@ func (t *Type) parseTime(s string) (int64, error) {
 	case s == "-infinity":
 		return MinusInfinity, nil
 	}
+	if t.Kind == Date {
+		s = strings.TrimSuffix(s, "T00:00:00Z") // as Go spells the time.Time that a date is read as
+	}
 	m := dateTime.FindStringSubmatch(s)
 	if m == nil || t.Kind == Date && m[4] != "" {
 		return 0, errLiteral

@@ -51,7 +51,7 @@ export function parseTime(type: ColumnType, text: string): bigint | undefined {
   const twin = new Date(Date.UTC(Number(year) - cycles * 400, Number(month) - 1, Number(day)));
   if (twin.getUTCDate() !== Number(day) || twin.getUTCMonth() + 1 !== Number(month)) return undefined;
   const days = BigInt((twin.getTime() - Y2K) / DAY_MS + cycles * CYCLE_DAYS);
-  if (type.kind === "date") return clock ? undefined : days;
+  if (type.kind === "date") return clock && !text.endsWith("T00:00:00Z") ? undefined : days;
   const micros = parseClock(clock ?? "00:00");
   // Postgres ignores the zone for a column that has none.
   const zone = sign && type.name !== "timestamp" ? Number(`${sign}1`) * (Number(hours) * 60 + Number(minutes)) : 0;
