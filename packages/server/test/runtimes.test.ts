@@ -31,7 +31,7 @@ test.each<[string, object]>([
     const query = async (sent: { text: string }) => {
       if (sent.text === "FAIL")
         throw Object.assign(runInContext("new Error()", context), { code: "22012", severity: "ERROR" });
-      return { rows: [{ encoding: "UTF8" }] };
+      return { rows: String(sent).includes("levada.claim") ? [{ encoding: "UTF8", oldest: "3" }] : [] };
     };
     const handler = createMutatorHandler({
       schema: {},
