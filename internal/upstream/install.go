@@ -22,7 +22,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 22
+const installVersion = 23
 
 // upgradePatience is how long an upgrade waits to lock one of Levada's tables. Whoever reads that table waits behind it,
 // which is every client's write, and the app's own if its table has a generated column. A node tries again by itself.
