@@ -21,4 +21,4 @@ A database whose count of writes has gone back was cleared. It is not believed, 
 
 **The black-box check afterwards.** The scene `tabs` held at seeds 270921, 271021 and 271005, and at 270921 with `localStorage` taken away, where it had broken 104 times. At 270905 it reported `right-outcome` once:
 the first write of a client with SQLite, whose disk was full from its first moments, was `unknown`, and was applied once after a reload. [The client's page](../docs/client.md#when-storage-fails) says so of a failure before the first connection,
-but the scene allows `unknown` only on a device with several tabs. We have not changed the scene.
+but the scene allows `unknown` only on a device with several tabs. We have not changed the scene, and have since [mended the client](bug-H50-unknown-before-the-first-connection.md).

@@ -152,6 +152,7 @@ export class Group {
     this.#logouts?.close();
     this.#resign();
     await this.#loop;
+    await this.#left?.close();
     this.#tabs?.close();
     this.#device?.close();
     await this.screen.whenIdle(() => this.screen.end(reason, reason === loggedOut));
@@ -352,9 +353,11 @@ export class Group {
     this.#tabs!.mute();
     this.#left = new Leftovers(this.#device!, state, this.#last);
     if (!isFull(error)) await this.#left.dropRows();
-    if (!state.client || state.client !== this.#session?.client) return false;
+    const session = this.#session;
+    // With no stored id, the device's writes go under any, and their origins keep a later start from repeating them.
+    if (!session || (state.client ? state.client !== session.client : this.#config.driver!.sharedByTabs)) return false;
     this.#storage = new MemoryStorage(state);
-    this.#session.retire(this.#last);
+    session.retire(this.#last);
     return true;
   }
 

@@ -4,10 +4,23 @@ import type { StorageDriver, StorageTransaction, TransactionMode } from "./stora
 /** Runs one statement, always on the same connection, and gives its rows as objects. */
 export type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
 
+const JOURNAL_BYTES = 1 << 20;
+
 const setUp = [
-  "PRAGMA journal_mode = WAL",
+  "PRAGMA busy_timeout = 2000", // a program that only reads the file holds up a commit
+  // With a rollback journal, anything less can leave the file malformed after a power cut.
+  "PRAGMA synchronous = FULL",
+  `PRAGMA journal_size_limit = ${JOURNAL_BYTES}`,
   // `key` has no type, so that numbers sort as numbers and names stay names.
   "CREATE TABLE IF NOT EXISTS levada (name TEXT, store TEXT, key, value TEXT, PRIMARY KEY (name, store, key))",
+];
+
+/** Grows the journal to its full size by overwriting that many bytes. The row stays, empty, so that this happens once. */
+const growJournal = [
+  "CREATE TABLE IF NOT EXISTS levada_reserve (room)",
+  `INSERT INTO levada_reserve SELECT zeroblob(${JOURNAL_BYTES}) WHERE NOT EXISTS (SELECT 1 FROM levada_reserve)`,
+  `UPDATE levada_reserve SET room = randomblob(${JOURNAL_BYTES}) WHERE length(room) > 0`,
+  "UPDATE levada_reserve SET room = '' WHERE length(room) > 0",
 ];
 
 /**
@@ -30,6 +43,14 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     inTurn(async () => {
       for (const statement of statements) await execute(statement, []);
     });
+  /**
+   * A journal that keeps its room on the disk lets the database be read, and deleted from, when the disk is full. A
+   * write-ahead log needs new room for both. The client also works without it, as when the app keeps the file in WAL mode.
+   */
+  async function keepJournal() {
+    const [mode] = await inTurn(async () => execute("PRAGMA journal_mode = PERSIST", []));
+    if (Object.values(mode!).includes("persist")) await run(growJournal);
+  }
 
   return {
     sharedByTabs: false,
@@ -39,6 +60,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       get: (name, error) => (/disk image is malformed/.test(String(error)) ? false : queued.get(name)),
     },
     async open(name) {
+      await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
@@ -49,12 +71,16 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     },
     async wipe(name) {
       await run(setUp);
-      await inTurn(async () => {
-        await execute("PRAGMA synchronous = FULL", []);
-        await execute("DELETE FROM levada WHERE name = ?", [name]);
-      });
-      // Deleted rows would otherwise stay readable in free pages and in the write-ahead log.
-      await run(["VACUUM", "PRAGMA wal_checkpoint(TRUNCATE)"]);
+      await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
+      // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.
+      await run([
+        "DROP TABLE IF EXISTS levada_reserve",
+        "PRAGMA journal_size_limit = 0",
+        "VACUUM",
+        "PRAGMA wal_checkpoint(TRUNCATE)",
+        ...setUp,
+      ]);
+      await keepJournal().catch(() => {});
     },
   };
 }
@@ -74,7 +100,6 @@ async function transact<T>(
   }
   const inRange = "FROM levada WHERE name = ? AND store = ? AND key > ? AND key <= ?";
   try {
-    if (mode !== "read") void next(`PRAGMA synchronous = ${mode === "write" ? "NORMAL" : "FULL"}`);
     void next(mode === "read" ? "BEGIN" : "BEGIN IMMEDIATE");
     const value = await work({
       async get(store, key) {

@@ -1,5 +1,7 @@
 /** A client whose storage fills up sends all that it has queued, and a reload brings back nothing older. */
 import { DatabaseSync } from "@photostructure/sqlite";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
@@ -16,14 +18,21 @@ const first = queries(schema).reading.where("id", "=", 1).one();
 
 let rig: Rig;
 beforeAll(async () => {
-  const sql = "CREATE TABLE reading (id bigserial PRIMARY KEY, body text); INSERT INTO reading (body) VALUES ('old');";
+  const sql =
+    "CREATE TABLE reading (id bigserial PRIMARY KEY, body text CHECK (body <> 'bad'));" +
+    "INSERT INTO reading (body) VALUES ('old');";
   rig = await startRig({ sql, more: ["reading"] });
 });
 afterAll(() => rig.stop());
 
-function newDevice(user: number) {
-  const db = new DatabaseSync(":memory:");
-  const storage = sqliteStorage(async (sql, params) => db.prepare(sql).all(...params));
+/** The disk has no room for the statements that match `disk.refuses`. */
+function newDevice(user: number, file = ":memory:") {
+  const db = new DatabaseSync(file);
+  const disk = { refuses: /^$/ };
+  const storage = sqliteStorage(async (sql, params) => {
+    if (disk.refuses.test(sql)) throw new Error("database or disk is full");
+    return db.prepare(sql).all(...params);
+  });
   const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log() {} };
   function load(offline: boolean) {
     const client = createClient({ ...options, schema, storage });
@@ -36,7 +45,7 @@ function newDevice(user: number) {
     db.exec("PRAGMA max_page_count = 1"); // the file may not grow any more
     expect(await client.insert("reading", { body: "x".repeat(100_000) }).queued).toBe(false);
   }
-  return { load, fillUp };
+  return { load, fillUp, disk, db };
 }
 
 test("a queue whose results outgrow the ledger is saved, once", async () => {
@@ -78,4 +87,77 @@ test("the stored rows stay until later ones are shown, and then do not come back
   const after = load(true);
   await after.loaded;
   expect(after.watch(first).current.data?.body).not.toBe("old");
+});
+
+test.each(["before", "as"])("what could not be deleted goes once there is room, %s the client closes", async (when) => {
+  await rig.sql("UPDATE reading SET body = 'old' WHERE id = 1");
+  await rig.caughtUp();
+  const { load, disk, db } = newDevice(3);
+  const client = load(false);
+  await client.fetch(first);
+  client.setOffline(true);
+  const write = client.update("reading", { id: 1, body: "bad" });
+  expect(await write.queued).toBe(true);
+  disk.refuses = /^(REPLACE|DELETE)/;
+  await rig.sql("UPDATE reading SET body = 'new' WHERE id = 1");
+  client.setOffline(false);
+  expect(await write.outcome).toMatchObject({ status: "rejected" });
+  await expect.poll(() => client.watch(first).current.data?.body).toBe("new");
+  disk.refuses = /^$/;
+  if (when === "before")
+    await expect.poll(() => db.prepare("SELECT 1 FROM levada WHERE store <> 'meta'").all()).toEqual([]);
+  await client.close();
+
+  const after = load(true);
+  await after.loaded;
+  expect([after.watch(first).current.data?.body, after.status.current.pendingWrites]).toEqual([undefined, 0]);
+});
+
+test("SQLite needs no new room to open its file and to delete, and keeps nothing of a user who logs out", async () => {
+  const folder = mkdtempSync(`${tmpdir()}/levada-`);
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const sizes = () => readdirSync(folder).map((file) => [file, statSync(`${folder}/${file}`).size]);
+  async function open() {
+    const db = new DatabaseSync(`${folder}/db`);
+    const driver = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
+    return { db, driver, stored: await driver.open("user", () => {}) };
+  }
+  const before = await open();
+  for (let key = 1; key <= 200; key++)
+    await before.stored.transaction("write", (tx) => tx.put("log", key, "secret".repeat(200)));
+  before.db.close();
+  const room = sizes();
+
+  const { driver, stored } = await open();
+  await stored.transaction("durable write", (tx) => tx.delete("log", 0, 200));
+  expect(sizes()).toEqual(room);
+  expect(readdirSync(folder)).toEqual(["db", "db-journal"]);
+  await driver.wipe("user");
+  for (const file of readdirSync(folder)) expect(readFileSync(`${folder}/${file}`).includes("secret")).toBe(false);
+  expect(statSync(`${folder}/db-journal`).size).toBe(1 << 20);
+});
+
+test.each([
+  ["deleted", /^REPLACE/],
+  ["left on the device", /^(REPLACE|DELETE)/],
+])("writes that were queued before the first connection have their true outcomes, and are %s", async (how, refuses) => {
+  const { load, disk } = newDevice(4);
+  const client = load(true);
+  const writes = [how, "bad"].map((body) => client.insert("reading", { body }));
+  for (const write of writes) expect(await write.queued).toBe(true);
+  disk.refuses = refuses;
+  client.setOffline(false);
+  writes.push(client.insert("reading", { body: `${how} later` }));
+  const outcomes = await Promise.all(writes.map((write) => write.outcome));
+  expect(outcomes.map(({ status }) => status)).toEqual(["saved", "rejected", "saved"]);
+  await client.close();
+
+  disk.refuses = /^$/;
+  const after = load(false);
+  const failed: string[] = [];
+  after.onFailedWrite(({ status }) => failed.push(status));
+  await after.catchUp();
+  expect(failed).toEqual(how === "deleted" ? [] : ["unknown", "unknown"]);
+  const saved = await rig.saved(`SELECT body FROM reading WHERE body LIKE '${how}%' ORDER BY id`);
+  expect(saved).toEqual([how, `${how} later`]);
 });

@@ -106,23 +106,23 @@ export class DeviceStorage implements Storage {
   }
 
   /** Removes the rows, which are unreadable or out of date, so that the next load fetches them again. */
-  async dropRows(): Promise<void> {
-    await this.#tidy((tx) => tx.delete("log", 0, END));
+  dropRows(): Promise<boolean> {
+    return this.#tidy((tx) => tx.delete("log", 0, END));
   }
 
   /**
    * Removes the writes up to a number, which were settled after storage had failed in the state `failed`. Deleting often
    * works when nothing else does. If there is room then, the device also learns what the remaining writes need.
    */
-  async dropWrites(failed: GroupState, upTo: number, needed: Pick<GroupState, "sent" | "ids">): Promise<void> {
+  async dropWrites(failed: GroupState, upTo: number, needed: Pick<GroupState, "sent" | "ids">): Promise<boolean> {
     const drop = (note: boolean) => async (tx: StorageTransaction) => {
-      const stored = await tx.get("meta", "state");
+      const stored = (await tx.get("meta", "state")) ?? firstState;
       // The database may have been cleared, and have another group's writes by now. Another leader may have stored outcomes.
       if (!isState(stored) || stored.client !== failed.client) return;
       tx.delete("writes", stored.settled, upTo);
       if (note && stored.commits === failed.commits) putState(tx, { ...stored, ...needed });
     };
-    if (!(await this.#tidy(drop(true)))) await this.#tidy(drop(false));
+    return (await this.#tidy(drop(true))) || this.#tidy(drop(false));
   }
 
   /** Runs a transaction after a failure, on a new connection if the old one is lost. Returns whether it committed. */

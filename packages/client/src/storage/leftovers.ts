@@ -1,16 +1,22 @@
 /**
  * What a tab has left on the device when its storage failed. The tab goes on in memory, and takes off the device whatever
- * its news outdates, so that a reload cannot bring that back.
+ * its news outdates, so that a reload cannot bring that back. A deletion that fails is tried again until the tab closes.
  */
 import type { DeviceStorage } from "./device.ts";
 import type { GroupState } from "./storage.ts";
+
+const RETRY_MS = 1000;
 
 export class Leftovers {
   /** The number of the last write that the tab had read from the device. */
   readonly last: number;
   readonly #device: DeviceStorage;
   readonly #state: GroupState;
-  #hasRows = true;
+  #rowsOutdated = false;
+  /** The deletions that have yet to succeed. Each says whether it has. */
+  readonly #due = new Map<"rows" | "writes", () => Promise<boolean>>();
+  #deleting = Promise.resolve();
+  #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(device: DeviceStorage, state: GroupState, last: number) {
     this.#device = device;
@@ -19,19 +25,38 @@ export class Leftovers {
   }
 
   async dropRows(): Promise<void> {
-    if (!this.#hasRows) return;
-    this.#hasRows = false;
-    await this.#device.dropRows();
+    if (this.#rowsOutdated) return;
+    this.#rowsOutdated = true;
+    this.#due.set("rows", () => this.#device.dropRows());
+    await this.#delete();
   }
 
   /** Removes the writes that a state in memory has settled. */
   async dropWrites({ settled, sent, ids }: GroupState): Promise<void> {
-    sent = Math.max(Math.min(sent, this.last), this.#state.sent);
-    await this.#device.dropWrites(this.#state, Math.min(settled, this.last), { sent, ids });
+    const failed = this.#state;
+    // Without a stored id, a reload would give up the writes that are marked as sent. Their origins make it safe to send them.
+    sent = failed.client ? Math.max(Math.min(sent, this.last), failed.sent) : failed.sent;
+    this.#due.set("writes", () => this.#device.dropWrites(failed, Math.min(settled, this.last), { sent, ids }));
+    await this.#delete();
   }
 
   /** Whether other tabs have queued writes that this one has not read. `heard` is the last that any has told of. */
   async hasUnread(heard: number): Promise<boolean> {
     return (await this.#device.queuedAfter(this.#state.client, this.last)) ?? heard > this.last;
+  }
+
+  /** Tries what is due for the last time. */
+  async close(): Promise<void> {
+    await this.#delete();
+    clearTimeout(this.#timer);
+    this.#due.clear();
+  }
+
+  #delete(): Promise<void> {
+    return (this.#deleting = this.#deleting.then(async () => {
+      clearTimeout(this.#timer);
+      for (const [what, drop] of this.#due) if ((await drop()) && this.#due.get(what) === drop) this.#due.delete(what);
+      if (this.#due.size > 0) this.#timer = setTimeout(() => void this.#delete(), RETRY_MS);
+    }));
   }
 }
