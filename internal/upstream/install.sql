@@ -557,6 +557,22 @@ begin
                  and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
 end $$;
 
+-- The names of a table's key columns. Among mere unique indexes, the one that was the key in the table's last note comes
+-- first, so that a further index changes no key. Columns go by number, for a rename; in another relation, by name.
+create or replace function levada.key_of(root oid, of_name text) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  last jsonb := (select coalesce(nullif(note->'shape', '{}'), note->'known') from levada.synced where name = of_name);
+begin
+  return (
+    select names from levada.keys(root), lateral (
+      select jsonb_agg(attname order by i) as names, jsonb_agg(case when (last->>'oid')::oid = root
+        then jsonb_path_query_first(last, '$.columns[*] ? (@.number == $n).name', jsonb_build_object('n', attnum))
+        else to_jsonb(attname) end order by i) as last_names
+      from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]) columns
+    order by indisprimary desc, indisreplident desc, last_names = last->'key' desc, indnkeyatts, indkey::int2[] limit 1);
+end $$;
+
 -- All that syncing a table assumes about the catalog.
 create or replace function levada.table_shape(wanted jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -578,11 +594,7 @@ begin
           'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
           'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
-      'key', (
-        select (select jsonb_agg(attname order by i) from generate_series(0, indnkeyatts - 1) i
-                join pg_attribute on attrelid = c.oid and attnum = indkey[i])
-        from levada.keys(c.oid)
-        order by indisprimary desc, indisreplident desc, indnkeyatts, indkey::int2[] limit 1),
+      'key', levada.key_of(c.oid, wanted->>'name'),
       'indexes', levada.indexes(c.oid),
       'relations', levada.relations(c.oid),
       'ghosts', case when c.relkind = 'p' then levada.ghosts(array(

@@ -1,0 +1,40 @@
+package upstream
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func TestATableKeepsItsKeyForAsLongAsAnIndexBacksIt(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
+			t.Parallel()
+			f := followAs(t, pgtest.Database(t), triggered, `create table t (a int not null, b int not null, code int not null);
+				create unique index pair on t (a, b); insert into t values (1, 2, 3)`, tables("t"))
+			for _, step := range []struct{ migration, key string }{
+				{"create unique index on t (code)", "[a b]"},
+				{"reindex index concurrently pair", "[a b]"},
+				{"alter table t rename a to z", "[z b]"},
+				{"drop index pair", "[code]"},
+				{"alter table t add primary key (b)", "[b]"},
+			} {
+				f.exec(step.migration, "select levada.note()")
+				f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+				described, err := f.db.Describe(f.ctx)
+				f.must(err)
+				table, key := described.Schema.Table("t"), []string{}
+				for _, column := range table.Key {
+					key = append(key, table.Columns[column].Name)
+				}
+				noted := ask[[]string](f, "select note->'shape'->'key' from levada.synced where name = 't'")
+				if fmt.Sprint(key) != step.key || fmt.Sprint(noted) != step.key {
+					t.Fatalf("after %q the key is described as %v and noted as %v, want %s", step.migration, key, noted, step.key)
+				}
+			}
+			f.verify()
+		})
+	}
+}
