@@ -25,7 +25,7 @@ type ForeignKey struct {
 
 // Describe reads the catalog. It changes nothing, and needs neither replication nor an installation.
 func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
-	conn, err := db.connect(ctx, "control", settings{"standard_conforming_strings": "on"})
+	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}

@@ -418,7 +418,7 @@ end $$;
 create or replace function levada.in_utf8(arguments bytea) returns bytea
 language sql stable set search_path = pg_catalog, pg_temp
 return (
-  select string_agg(convert(decode(hex[1], 'hex'), getdatabaseencoding(), 'UTF8') || '\x00'::bytea, '' order by place)
+  select string_agg(convert(decode(hex[1], 'hex'), getdatabaseencoding(), 'UTF8') || decode('00', 'hex'), '' order by place)
   from regexp_matches(encode(arguments, 'hex'), '((?:[^0].|0[^0])*)00', 'g') with ordinality argument(hex, place));
 
 -- Whether the event triggers note each migration in its own transaction.

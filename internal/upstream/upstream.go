@@ -189,6 +189,7 @@ var sessionSettings = settings{
 	"datestyle":                           "ISO",
 	"intervalstyle":                       "postgres",
 	"extra_float_digits":                  "1",
+	"standard_conforming_strings":         "on",
 	"array_nulls":                         "on",
 	"bytea_output":                        "hex",
 	"timezone":                            "UTC",

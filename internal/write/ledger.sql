@@ -1,5 +1,6 @@
 -- Levada's sessions have only pg_catalog in their search path, and so do the functions that an app's backend calls. From
 -- levada.enter on, a write has the app's path. A function that is called then sets its own, or has a body that is bound here.
+-- A body is read in its caller's session, which may lack standard_conforming_strings, so a backslash needs an E'' string.
 
 -- A client id that was issued before the horizon may have had a row that was collected, so it may not start one. The
 -- horizon only moves forward, and before any row is deleted; so nodes need not agree on how long rows are kept.
@@ -443,7 +444,7 @@ DECLARE
 BEGIN
   IF NOT EXISTS (SELECT FROM levada.before_insert(target)) OR EXISTS (
     SELECT FROM levada.before_insert(target) t JOIN pg_proc p ON p.oid = t.tgfoid
-    WHERE p.prosrc ~* '(tg_|td\W+)(relid|relname|table_)' OR t.tgrelid <> target AND t.tgparentid = 0)
+    WHERE p.prosrc ~* E'(tg_|td\\W+)(relid|relname|table_)' OR t.tgrelid <> target AND t.tgparentid = 0)
   THEN
     RETURN;
   END IF;
@@ -541,7 +542,7 @@ END $$;
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(ticket, '^(?:[\d.]+@)?(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*)(?:/(\w+\.\d+))?:)?(.+)$');
+  parts CONSTANT text[] := regexp_match(ticket, E'^(?:[\\d.]+@)?(\\d+):(\\d+):(-?\\d+):(?:(\\d+)/(\\w*)(?:/(\\w+\\.\\d+))?:)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -568,8 +569,8 @@ DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
   -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
-  IF substring(ticket FROM '^(\d+)[.@]')::bigint <> {{history}}
-    OR substring(ticket FROM '^\d+\.(\d+)@')::bigint NOT IN (0, {{ledger}})
+  IF substring(ticket FROM E'^(\\d+)[.@]')::bigint <> {{history}}
+    OR substring(ticket FROM E'^\\d+\\.(\\d+)@')::bigint NOT IN (0, {{ledger}})
   THEN
     RETURN false;
   END IF;
