@@ -431,6 +431,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_partition_tree(target)))
 $$;
 
+-- before_update says whether a trigger may change an updated row of a table: BEFORE UPDATE FOR EACH ROW.
+CREATE OR REPLACE FUNCTION levada.before_update(target regclass) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT EXISTS (SELECT FROM pg_trigger WHERE tgtype & 19 = 19 AND tgenabled <> 'D'
+    AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_partition_tree(target))))
+$$;
+
 -- with_triggers returns the texts of the wanted columns as a table's defaults and BEFORE triggers make them of the given
 -- ones. Postgres does not show a row that it refuses, so this inserts it into a stand-in that has no constraints, and
 -- undoes all that. It returns no row if there is no trigger, if that fails, or if a trigger could tell the

@@ -22,8 +22,8 @@ const (
 	verdictRaced = "raced"
 	// A BEFORE trigger returned NULL, and left the row without the change.
 	verdictSkipped = "skipped"
-	// The rule needs a default or a generated value, so the row can be checked only after Postgres has accepted it. Until
-	// then the user may be anybody, and no error may say more than a failed rule would.
+	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
+	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
 	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
 	verdictRefusal = "refusal "
@@ -405,12 +405,24 @@ func (b *opBuilder) checkChange() {
 	if needs(after, b.regenerates) {
 		b.checkOnceMade(after, b.changed, func(column int) bool { return !b.regenerates(column) }, false)
 	} else if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
-		b.verdict(after, b.proposed(after, b.changed), sqlOK)
+		b.add("CASE")
+		b.whenGranted(after, b.proposed(after, b.changed), func() { b.add(sqlOK) })
+		b.leaveToTriggers()
+		b.add(" ELSE 'forbidden' END")
 	} else {
 		b.add(sqlOK)
 	}
 	if mayRefuse {
 		b.add(" END")
+	}
+}
+
+// leaveToTriggers adds the arm of a CASE for an update that fails its rule as proposed, if a BEFORE trigger may yet set a
+// column that the rule reads and the update does not give.
+func (b *opBuilder) leaveToTriggers() {
+	if b.changes() && needs(b.stored.After, func(column int) bool { return !slices.Contains(b.changed, column) }) {
+		b.add(" WHEN levada.before_update(", b.arg([]byte(b.name)), "::text::regclass) THEN CASE WHEN ",
+			noteRow(rowUnchecked), ne, "'' THEN '", verdictUnchecked, "' END")
 	}
 }
 
@@ -471,7 +483,12 @@ func (b *opBuilder) checkAfter() {
 func (b *opBuilder) numberArg() string { return b.arg(strconv.AppendInt(nil, int64(b.number), 10)) }
 
 func (b *opBuilder) returning(rule *query.Cond) {
-	b.add(" RETURNING levada.expect(")
+	b.add(" RETURNING ")
+	b.judgeWritten(rule)
+}
+
+func (b *opBuilder) judgeWritten(rule *query.Cond) {
+	b.add("levada.expect(")
 	b.verdict(rule, b.row, b.withinBounds())
 	b.add("), ", noteRow(rowWritten))
 	if b.verb != remove {
@@ -554,7 +571,10 @@ func (b *opBuilder) upsert() {
 	b.add(" WHERE (levada.expect(")
 	b.onceNoted(b.checkStored)
 	b.add(") IS NULL)", ne, strconv.FormatBool(b.changes()))
-	b.returning(b.fresh)
+	b.add(" RETURNING levada.expect(CASE WHEN ", notedRow, eq, "'' THEN ", sqlOK, " ELSE ") // it has met no stored row
+	b.verdict(b.stored.After, b.row, sqlOK)
+	b.add(" END), ")
+	b.judgeWritten(b.fresh)
 }
 
 // noteUpdated tells checkAfter, if there will be one, which of an upsert's two rules applies.

@@ -10,13 +10,15 @@ import (
 // A BEFORE trigger that returns NULL makes Postgres skip a row without an error, and no RETURNING is run for it. Such a
 // trigger may have refused the change, found it redundant, or done something in its place, as a soft delete does.
 // An operation's statements tell these apart by a setting, which says how far the operation has come: it is empty while
-// no row has been found, then has the place of the stored row, and at last is rowWritten.
+// no row has been found, then has the place of the stored row, and at last is rowWritten. It is rowUnchecked instead of
+// the place if only a trigger can make the row meet the rule. A trigger that skips such a row has not done so.
 const (
-	rowSetting = "'levada.row'"
-	rowWritten = "'written'"
-	notedRow   = "pg_catalog.current_setting(" + rowSetting + ")"
-	rowPlace   = "r.ctid::text"
-	sqlSkipped = "'" + verdictSkipped + "'"
+	rowSetting   = "'levada.row'"
+	rowWritten   = "'written'"
+	rowUnchecked = "'unchecked'"
+	notedRow     = "pg_catalog.current_setting(" + rowSetting + ")"
+	rowPlace     = "r.ctid::text"
+	sqlSkipped   = "'" + verdictSkipped + "'"
 
 	// rowTouched tests whether this transaction has written the row r since its place was noted.
 	rowTouched = rowPlace + ne + notedRow + " AND levada.own(r.xmin)"
@@ -48,6 +50,7 @@ func (b *opBuilder) noteStart() {
 // row in its place. The row must then pass the rule.
 func (b *opBuilder) checkSkipped() {
 	b.add("SELECT levada.expect(CASE WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
+	b.add(" WHEN ", notedRow, eq, rowUnchecked, " THEN 'forbidden'")
 	if b.verb == upsert {
 		b.add(" WHEN ", notedRow, eq, "'' THEN ")
 		b.judgeSkippedFresh()
