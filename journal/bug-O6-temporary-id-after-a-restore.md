@@ -11,6 +11,8 @@ The Go client puts real ids into its pending writes at once, so it now notes whi
 
 **Tests.** `TestAfterARestoreATemporaryIDStandsForNoRow`, and the last test of `packages/client/test/temporary.test.ts`.
 
+The black-box check now allows `missing_id` for a saved note once its device has been told `ledger_behind`, and does not compare that device's notes and pad while such a write is pending.
+
 **Cost.** The client is not told how far back Postgres went, so it also rejects a write that uses the temporary id of a row that survived. So does a device that was away until its id expired. To tell those apart, the error would have to carry the ledger's last id, and each remembered id its write's.
 
 **What is not covered.** A write that names a lost row by its real id is like any other write to that id. docs/postgres.md now says so, and that moving the sequences on prevents it.
