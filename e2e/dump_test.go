@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
@@ -108,4 +110,50 @@ func TestARestoreOfAnEarlierReleasesSchemaIsFollowed(t *testing.T) {
 	w.db.Reset()
 	u.save(client.Insert("note", note(1001, 1, "after")))
 	u.agree(notes, notesOfTeam, 1)
+}
+
+// replaceTable does to a table what the restore of a dump does in place.
+func replaceTable(name string) string {
+	return strings.ReplaceAll(`CREATE TABLE restored (LIKE @ INCLUDING ALL); INSERT INTO restored TABLE @;
+		ALTER TABLE @ DROP CONSTRAINT @_pkey; DROP TABLE @; ALTER TABLE restored RENAME TO @; `, "@", name)
+}
+
+// restoreInPlace loses a saved write, in a session of that program that is still connected.
+func (w *world) restoreInPlace(program string, tables ...string) *pgx.Conn {
+	w.Helper()
+	sql := "DELETE FROM note WHERE id = 1001; "
+	for _, name := range tables {
+		sql += replaceTable(name)
+	}
+	restorer := pgtest.Connect(w.T, w.Upstream+"&application_name="+program)
+	w.until("the tables are replaced", func() bool { // it may deadlock with the tailer
+		_, err := restorer.Exec(w.ctx(), sql)
+		return err == nil
+	})
+	return restorer
+}
+
+var bankTables = []string{"member", "account", "note", "tally", "sealed"}
+
+func TestPgRestoreInPlaceIsNotTakenForAMigration(t *testing.T) {
+	t.Parallel()
+	for name, tables := range map[string][]string{"of all tables": bankTables, "of one": {"note"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, devcluster.Options{})
+			u := w.connect(1, client.Options{})
+			notes := u.complete(teamNotes, u.team())
+			u.save(client.Insert("note", note(1001, 1, "lost")))
+			restorer := w.restoreInPlace("pg_restore", tables...)
+			if w.value("SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c')") != "false" {
+				t.Error("a write was let in")
+			}
+			w.must(restorer.Close(w.ctx()))
+			u.agree(notes, notesOfTeam, 1)
+			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != (len(tables) > 1) {
+				t.Fatalf("its sockets ended with %q", u.closed())
+			}
+			u.save(client.Insert("note", note(1002, 1, "after")))
+		})
+	}
 }

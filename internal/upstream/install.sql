@@ -20,6 +20,8 @@ create table if not exists levada.meta (
 alter table levada.meta add if not exists applied text not null default '';
 -- An epoch has been minted here after one of another database, of which this one is a copy.
 alter table levada.meta add if not exists copied boolean not null default false;
+-- From when pg_restore begins to replace synced tables until the next epoch, the tables as they were. Writes wait meanwhile.
+alter table levada.meta add if not exists restoring oid[];
 
 create table if not exists levada.ledger (
   client   text primary key,

@@ -15,6 +15,12 @@ import (
 
 var errRestoring = errors.New("a restore seems to be under way, and Levada waits for its end")
 
+// endRestoreSQL lets writes go on after pg_restore has replaced tables in place. If it has replaced them all, the ledger
+// has writes that they lack. A new secret then expires every client id, as a new installation's would.
+const endRestoreSQL = `update levada.meta set restoring = null, secret = case
+	when exists (select from pg_class where oid = any (restoring)) then secret
+	else sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid())) end where restoring is not null; `
+
 // provenance is where the schema levada has come from.
 type provenance int
 

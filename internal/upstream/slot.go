@@ -213,7 +213,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
 	const end = "update levada.meta set copied = true from levada.epoch where " + elsewhereSQL + "; " +
 		"delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
-	if _, err := c.conn.Exec(ctx, end); err != nil {
+	if _, err := c.conn.Exec(ctx, endRestoreSQL+end); err != nil {
 		return err
 	}
 	if err := dropSlot(ctx, c.conn); err != nil {

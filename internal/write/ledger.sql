@@ -139,6 +139,9 @@ DECLARE
   reached bigint;
   verdict text;
 BEGIN
+  IF (SELECT restoring IS NOT NULL FROM levada.meta) THEN
+    RETURN 'stale';
+  END IF;
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
