@@ -175,6 +175,11 @@ const superseded = new WeakMap<Snapshot, Set<string>>();
 /** The listeners of sources that still show a snapshot. They leave it before any other source tells of later rows. */
 const onSnapshots = new Set<() => void>();
 
+/** A node that is further behind Postgres than this says so with each heartbeat. */
+const REPORTED_LAG_MS = 2000;
+/** By then, a node that still lacks the snapshot's version has said that it is behind. */
+const LAG_KNOWN_MS = 6000;
+
 /**
  * Shows the snapshot's answer until the client has a better one, or is past it. Rows from the device are not better while the client is
  * still connecting: they are from an earlier visit, and the page would flicker back in time.
@@ -188,6 +193,8 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly #superseded: Set<string> | undefined;
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
+  #lagTimer: ReturnType<typeof setTimeout> | undefined;
+  #lagKnown = false;
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
     this.#client = client;
@@ -208,18 +215,26 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   get current(): T {
     const live = (this.#live ??= this.#open()).current;
     if (!this.#superseded || this.#superseded.has(this.#key)) return live;
-    const status = this.#client.status.current;
-    const wasOnline = status.connection === "online" || this.#superseded.size > 0;
-    const hasItsOwn =
-      status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
-    if (live.status === "partial" && status.connection !== "stopped" && !hasItsOwn) {
-      const { epoch, version } = this.#client.inspect().position;
-      // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-      const past = epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
-      if (!past) return this.rendered;
-    }
+    if (!this.#isBetter(live)) return this.rendered;
     this.#superseded.add(this.#key);
     return live;
+  }
+
+  #isBetter(live: T): boolean {
+    const status = this.#client.status.current;
+    const { epoch, version } = this.#client.inspect().position;
+    // A tab can hear that its leader is online before it has read any of the leader's rows.
+    const wasOnline = (status.connection === "online" && epoch !== "") || this.#superseded!.size > 0;
+    const hasItsOwn =
+      status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
+    if (status.connection === "stopped" || hasItsOwn) return true;
+    // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
+    if (epoch !== this.#position?.epoch) return live.status !== "partial" || wasOnline;
+    if (live.status === "partial") return version > this.#position.version;
+    if (live.status !== "complete" || version >= this.#position.version) return true;
+    // The node may be behind the one that the server asked. But it may also have no news, and then no later version comes.
+    this.#lagTimer ??= setTimeout(() => ((this.#lagKnown = true), callEach(onSnapshots, () => {})), LAG_KNOWN_MS);
+    return this.#lagKnown && status.behindMs <= REPORTED_LAG_MS;
   }
 
   readonly subscribe = (listener: (value: T) => void) => {

@@ -95,6 +95,8 @@ export class Session {
   #held: Held | undefined;
   /** Until the first patch, the verdicts of the session before still describe the rows. */
   #patched = false;
+  /** The commit that has the socket's first patch. The app is told `online` only once it has been shown that. */
+  #onlineFrom = 0;
 
   #welcome: Welcome | undefined;
   #beat: { behindMs: number; at: number } | undefined;
@@ -226,6 +228,7 @@ export class Session {
     this.#flush();
     this.#link.dial();
     if (this.#link.live && this.#outbox.waiting) this.#host.wake();
+    if (state.commits === this.#onlineFrom && !this.#stopped) this.#report();
   }
 
   #touch(): void {
@@ -238,7 +241,7 @@ export class Session {
       ? "stopped"
       : this.#offline
         ? "offline"
-        : this.#link.online
+        : this.#link.online && this.#stored.commits >= this.#onlineFrom
           ? "online"
           : "connecting";
     // A node that has caught up and is busy sends no beat to say so, so an old one no longer counts.
@@ -420,6 +423,7 @@ export class Session {
       state.logCost += bytes + LOG_ENTRY_COST;
     }
     if (patch.first) {
+      if (!this.#link.online) this.#onlineFrom = state.commits + 1;
       this.#link.markLive();
       this.#outbox.restart();
       this.#patched = true;
