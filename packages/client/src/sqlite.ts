@@ -23,6 +23,31 @@ const growJournal = [
   "UPDATE levada_reserve SET room = '' WHERE length(room) > 0",
 ];
 
+/** How long a statement waits for a lock that another connection holds. */
+const LOCK_WAIT_MS = 30_000;
+
+/**
+ * Runs a statement again while the file is locked. SQLite's own `busy_timeout` would stop the thread of a synchronous
+ * driver, and with it any other connection of this process, which may be the one that holds the lock.
+ */
+function waitingForLocks(execute: Execute): Execute {
+  return async (sql, params) => {
+    for (let waited = 0; ;) {
+      const patient = waited < LOCK_WAIT_MS;
+      try {
+        const rows = await execute(sql, params);
+        // A checkpoint tells of a lock in its row.
+        if (!patient || !(rows?.[0] as { busy?: unknown } | undefined)?.busy) return rows;
+      } catch (error) {
+        if (!patient || !/database is locked/.test(String(error))) throw error;
+      }
+      const pause = Math.min(1 + waited, 50);
+      await new Promise((resolve) => setTimeout(resolve, pause));
+      waited += pause;
+    }
+  };
+}
+
 /**
  * Keeps the data of all users in one table. Give it a connection that nothing else uses, since statements from elsewhere
  * would fall into its transactions, and open each user's data in one process at a time.
@@ -30,6 +55,7 @@ const growJournal = [
  *     const storage = sqliteStorage((sql, params) => db.getAllAsync(sql, params)); // expo-sqlite
  */
 export function sqliteStorage(execute: Execute): StorageDriver {
+  execute = waitingForLocks(execute);
   const open = new Set<string>();
   const queued = new Map<string, boolean>(); // for a second client in this process, which cannot open the database
   let turn: Promise<unknown> = Promise.resolve();

@@ -1,0 +1,56 @@
+/** Several connections share one SQLite file, so each finds it locked at times. */
+import { mkdtempSync, rmSync, statSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { DatabaseSync } from "@photostructure/sqlite";
+import { expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { createClient } from "../src/index.ts";
+import { sqliteStorage } from "../src/sqlite.ts";
+import { tokenFor } from "./rig.ts";
+import { schema } from "./tracker.ts";
+
+/** `other` is a second connection. It ends its transaction once the client's has run into it three times. */
+function shareFile() {
+  const directory = mkdtempSync(join(tmpdir(), "levada-"));
+  const file = join(directory, "levada.db");
+  const [db, other] = [new DatabaseSync(file), new DatabaseSync(file)];
+  let collisions = 0;
+  const collide = () => ++collisions % 3 === 0 && other.exec("COMMIT");
+  const storage = sqliteStorage((sql, params) => {
+    try {
+      const rows = db.prepare(sql).all(...params);
+      if (rows[0]?.busy) collide();
+      return rows;
+    } catch (error) {
+      collide();
+      throw error;
+    }
+  });
+  const options = { url: "127.0.0.1:1", schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true };
+  const client = createClient({ ...options, storage, log() {} });
+  client.setOffline(true);
+  onTestFinished(async () => {
+    await client.close();
+    db.close();
+    other.close();
+    rmSync(directory, { recursive: true });
+  });
+  return { client, other, file };
+}
+
+test.for(["as the client starts", "later"])("a write is kept on the device if the file is locked %s", async (when) => {
+  const { client, other } = shareFile();
+  if (when === "later") await client.insert("person", { id: 1, name: "a" }).queued;
+  await expect.poll(() => other.exec("BEGIN EXCLUSIVE")).toBeUndefined();
+  expect(await client.insert("person", { id: 2, name: "b" }).queued).toBe(true);
+  expect(client.status.current.storageError).toBeUndefined();
+});
+
+test("a logout empties the write-ahead log, though another connection was reading", async () => {
+  const { client, other, file } = shareFile();
+  await client.insert("person", { id: 1, name: "a" }).queued;
+  other.exec("BEGIN; SELECT * FROM levada");
+  await client.logout();
+  expect(statSync(`${file}-wal`).size).toBe(0);
+});
