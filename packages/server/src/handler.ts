@@ -206,6 +206,8 @@ async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Ca
 interface Claimed {
   /** The database's. */
   readonly encoding: string;
+  /** The connection's setting of that name, under which it may use the schema `levada`. */
+  readonly role: string;
   /** The id of the oldest transaction that the snapshot does not see. */
   readonly oldest: string;
 }
@@ -228,7 +230,8 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
   );
   const { rows } = await session
     .query(
-      `SELECT current_setting('server_encoding') AS encoding, set_config('lock_timeout', $2::text, true),
+      `SELECT current_setting('server_encoding') AS encoding, current_setting('role') AS role,
+         set_config('lock_timeout', $2::text, true),
          pg_snapshot_xmin(pg_current_snapshot())::xid::text AS oldest
        WHERE levada.claim($1::text)`,
       [call.ticket, String(lockTimeout)],
@@ -243,12 +246,20 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
 const inAscii = (json: string) =>
   json.replace(/[\x80-\uffff]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
+/** A mutator may have taken a role that cannot call `levada.report`. It gets that role back, for its deferred triggers. */
+async function reportResult(session: Session, role: string, ticket: string, result: string): Promise<void> {
+  const setRole = "SELECT current_setting('role') AS before, set_config('role', $1::text, true)";
+  const { before } = (await session.query(setRole, [role])).rows[0]!;
+  await session.query("SELECT levada.report($1::text, $2::text)", [ticket, result]);
+  if (before !== role) await session.query(setRole, [before]);
+}
+
 /** Ends the transaction and gives a verdict, or throws if the write must be tried again. */
 async function attempt<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
-  { encoding, oldest }: Claimed,
+  { encoding, role, oldest }: Claimed,
   rewrites: Rewrites,
 ): Promise<Verdict> {
   let committing = false;
@@ -257,10 +268,7 @@ async function attempt<S extends Schema>(
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
-    if (result) {
-      const text = encoding === "UTF8" ? result : inAscii(result);
-      await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, text]);
-    }
+    if (result) await reportResult(session, role, call.ticket, encoding === "UTF8" ? result : inAscii(result));
     await rewrites.checkBeforeCommit();
     committing = true;
     await session.query("COMMIT");
