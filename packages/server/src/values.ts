@@ -52,7 +52,7 @@ const pad = (digits: number | string, width: number) => String(digits).padStart(
 
 /** RFC 3339, and what Postgres's JSON adds to it: seconds in an offset, and an era. */
 const moment =
-  /^([+-]?\d{4,6})(-\d\d-\d\d)(?:[Tt ](\d\d:\d\d:\d\d)(?:\.(\d{1,6}))?(?:[Zz]|([+-])([\d:]{5,8}))?)?( BC)?$/;
+  /^([+-]?\d{4,7})(-\d\d-\d\d)(?:[Tt ](\d\d:\d\d:\d\d)(?:\.(\d{1,6}))?(?:[Zz]|([+-])([\d:]{5,8}))?)?( BC)?$/;
 
 /** Returns the year, counted as ISO 8601 does, and all that follows it in UTC. */
 function inUTC(type: ColumnType, text: string): [year: number, rest: string] | undefined {
