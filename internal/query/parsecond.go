@@ -146,11 +146,16 @@ func tiedOn(parts []any) (column string) {
 	return column
 }
 
-// areBrokenBy reports whether a test is that of a text key at the end of a page. As in a cursor, any order will do.
+// areBrokenBy reports whether a test is that of a key at the end of a page, whose order may not be Postgres's.
+// As in a cursor, any order will do.
 func (s ties) areBrokenBy(t *row.Table, test string, column any) bool {
 	name, _ := column.(string)
 	place := slices.IndexFunc(s.order, func(by row.Sort) bool { return by.Column == t.Column(name) })
-	return test == "<=" && place > 0 && s.order[place-1].Column == t.Column(s.on) && t.Type(t.Column(name)).Kind == row.Text
+	if test != "<=" || place <= 0 || s.order[place-1].Column != t.Column(s.on) {
+		return false
+	}
+	kind := t.Type(t.Column(name)).Kind
+	return kind == row.Text || kind == row.Other
 }
 
 func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, error) {

@@ -90,6 +90,16 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
   return all.filter(([column], i) => all.findIndex(([other]) => other === column) === i);
 }
 
+/** The column, if it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
+export function tiedOn(condition: ConditionAst): unknown {
+  const parts = typeof condition === "object" && "or" in condition ? condition.or : [];
+  return parts.length === 2 && Array.isArray(parts[0]) && parts[0][1] === "is not" ? parts[0][0] : undefined;
+}
+
+/** Whether a test is that of `through` on the column which follows `tied` in the order. */
+export const breaksTies = (order: readonly string[], tied: unknown, subject: unknown, test: Test): boolean =>
+  test === "<=" && tied !== undefined && order[order.indexOf(subject as string) - 1] === tied;
+
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify(query);
 

@@ -1,6 +1,7 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
 import {
   average,
+  breaksTies,
   checkJoin,
   checkSearch,
   checkTest,
@@ -11,6 +12,7 @@ import {
   nullsFirst,
   reference,
   takesElements,
+  tiedOn,
   totalOrder,
   words,
 } from "@levada/client/internal";
@@ -228,9 +230,11 @@ class Compiler {
     const [subject, test, operand] = condition;
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
-    const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
-    const breaksTies = ofCursor || (test === "<=" && tied && order[order.indexOf(column) - 1] === tied);
-    if (!breaksTies && /[<>]/.test(test) && column === subject) checkOrder(column, checked);
+    const anyOrder = ofCursor || breaksTies(order, tied, subject, test);
+    const checked = ofCursor
+      ? rows.type(column)
+      : checkTest(subject, rows.type(column), anyOrder ? "=" : test, operand);
+    if (!anyOrder && /[<>]/.test(test) && column === subject) checkOrder(column, checked);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
     const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
     if (takesElements(test) && literal !== null && !Array.isArray(literal)) throw new TypeError(`${test} needs a list`);
@@ -351,12 +355,6 @@ class Compiler {
         throw new TypeError(`there is no test called ${String(test)}`);
     }
   }
-}
-
-/** The column, if it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
-function tiedOn(condition: ConditionAst): unknown {
-  const parts = typeof condition === "object" && "or" in condition ? condition.or : [];
-  return parts.length === 2 && Array.isArray(parts[0]) && parts[0][1] === "is not" ? parts[0][0] : undefined;
 }
 
 /** Throws unless the column has an order, and that order is Postgres's or the one that the configuration asks for. */

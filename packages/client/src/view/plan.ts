@@ -1,5 +1,5 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { breaksTies, nullsFirst, own, tiedOn, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
 import { fromText } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
@@ -121,15 +121,24 @@ export class Plan {
     return column;
   }
 
-  #condition(condition: ConditionAst, negated: boolean): Predicate {
+  /** `tied` is a column on which the rows tie that the condition matters for. */
+  #condition(condition: ConditionAst, negated: boolean, tied?: unknown): Predicate {
+    const compile = (part: ConditionAst) => this.#condition(part, negated, tiedOn(condition) ?? tied);
     if (typeof condition === "boolean") return () => condition !== negated;
     if ("not" in condition) return this.#condition(condition.not, !negated);
-    if ("and" in condition) return (negated ? any : all)(condition.and.map((part) => this.#condition(part, negated)));
-    if ("or" in condition) return (negated ? all : any)(condition.or.map((part) => this.#condition(part, negated)));
+    if ("and" in condition) return (negated ? any : all)(condition.and.map(compile));
+    if ("or" in condition) return (negated ? all : any)(condition.or.map(compile));
     if (!("exists" in condition)) {
       // The subject of a search is its columns. Any other is a column, perhaps with a path.
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
-      return compileTest(this.table, condition, negated, this.#claims);
+      const order = this.#order.map(({ column }) => this.table.layout.columns[column]!.name);
+      return compileTest(
+        this.table,
+        condition,
+        negated,
+        this.#claims,
+        breaksTies(order, tied, condition[0], condition[1]),
+      );
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");
