@@ -8,6 +8,7 @@
 
 **Fix.** `sqliteStorage` runs a statement again, for up to 30 s, while the file is locked. That is safe because every transaction that writes begins with `BEGIN IMMEDIATE`. It also repeats a logout's checkpoint, which reports another connection's read
 in its row and not as an error, and so used to leave the user's data in the write-ahead log. SQLite's `busy_timeout` was not used: with a synchronous driver it stops the thread, and another connection of the same process could then never let go.
+Only the attempt to take a file out of WAL mode does not wait, since any open connection prevents that.
 
 **Tests.** packages/client/test/shared-file.test.ts.
 

@@ -55,6 +55,7 @@ function waitingForLocks(execute: Execute): Execute {
  *     const storage = sqliteStorage((sql, params) => db.getAllAsync(sql, params)); // expo-sqlite
  */
 export function sqliteStorage(execute: Execute): StorageDriver {
+  const withoutWaiting = execute;
   execute = waitingForLocks(execute);
   const open = new Set<string>();
   const queued = new Map<string, boolean>(); // for a second client in this process, which cannot open the database
@@ -74,7 +75,10 @@ export function sqliteStorage(execute: Execute): StorageDriver {
    * write-ahead log needs new room for both. The client also works without it, as when the app keeps the file in WAL mode.
    */
   async function keepJournal() {
-    const [mode] = await inTurn(async () => execute("PRAGMA journal_mode = PERSIST", []));
+    const [before] = await inTurn(async () => execute("PRAGMA journal_mode", []));
+    // A file cannot leave WAL mode for as long as another connection is open.
+    const change = Object.values(before!).includes("wal") ? withoutWaiting : execute;
+    const [mode] = await inTurn(async () => change("PRAGMA journal_mode = PERSIST", []));
     if (Object.values(mode!).includes("persist")) await run(growJournal);
   }
 

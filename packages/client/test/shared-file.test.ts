@@ -11,10 +11,11 @@ import { tokenFor } from "./rig.ts";
 import { schema } from "./tracker.ts";
 
 /** `other` is a second connection. It ends its transaction once the client's has run into it three times. */
-function shareFile() {
+function shareFile(journalMode = "delete") {
   const directory = mkdtempSync(join(tmpdir(), "levada-"));
   const file = join(directory, "levada.db");
   const [db, other] = [new DatabaseSync(file), new DatabaseSync(file)];
+  other.exec(`PRAGMA journal_mode = ${journalMode}; SELECT * FROM sqlite_master`);
   let collisions = 0;
   const collide = () => ++collisions % 3 === 0 && other.exec("COMMIT");
   const storage = sqliteStorage((sql, params) => {
@@ -48,7 +49,7 @@ test.for(["as the client starts", "later"])("a write is kept on the device if th
 });
 
 test("a logout empties the write-ahead log, though another connection was reading", async () => {
-  const { client, other, file } = shareFile();
+  const { client, other, file } = shareFile("wal");
   await client.insert("person", { id: 1, name: "a" }).queued;
   other.exec("BEGIN; SELECT * FROM levada");
   await client.logout();
