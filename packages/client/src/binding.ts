@@ -193,8 +193,8 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly #superseded: Set<string> | undefined;
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
-  #lagTimer: ReturnType<typeof setTimeout> | undefined;
-  #lagKnown = false;
+  /** Whether the node has had the time to say that it is behind, since it gave an answer older than the snapshot. */
+  #lag: "unasked" | "awaited" | "known" = "unasked";
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
     this.#client = client;
@@ -233,8 +233,11 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     if (live.status === "partial") return version > this.#position.version;
     if (live.status !== "complete" || version >= this.#position.version) return true;
     // The node may be behind the one that the server asked. But it may also have no news, and then no later version comes.
-    this.#lagTimer ??= setTimeout(() => ((this.#lagKnown = true), callEach(onSnapshots, () => {})), LAG_KNOWN_MS);
-    return this.#lagKnown && status.behindMs <= REPORTED_LAG_MS;
+    if (this.#lag === "unasked") {
+      this.#lag = "awaited";
+      setTimeout(() => ((this.#lag = "known"), callEach(onSnapshots, () => {})), LAG_KNOWN_MS);
+    }
+    return this.#lag === "known" && status.behindMs <= REPORTED_LAG_MS;
   }
 
   readonly subscribe = (listener: (value: T) => void) => {
