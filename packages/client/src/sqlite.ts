@@ -7,7 +7,6 @@ export type Execute = (sql: string, params: (string | number)[]) => readonly unk
 const JOURNAL_BYTES = 1 << 20;
 
 const setUp = [
-  "PRAGMA busy_timeout = 2000", // a program that only reads the file holds up a commit
   // With a rollback journal, anything less can leave the file malformed after a power cut.
   "PRAGMA synchronous = FULL",
   `PRAGMA journal_size_limit = ${JOURNAL_BYTES}`,
@@ -32,8 +31,9 @@ const LOCK_WAIT_MS = 30_000;
  */
 function waitingForLocks(execute: Execute): Execute {
   return async (sql, params) => {
-    for (let waited = 0; ;) {
-      const patient = waited < LOCK_WAIT_MS;
+    const began = performance.now();
+    for (let pause = 1; ; pause = Math.min(2 * pause, 50)) {
+      const patient = performance.now() - began < LOCK_WAIT_MS;
       try {
         const rows = await execute(sql, params);
         // A checkpoint tells of a lock in its row.
@@ -41,9 +41,7 @@ function waitingForLocks(execute: Execute): Execute {
       } catch (error) {
         if (!patient || !/database is locked/.test(String(error))) throw error;
       }
-      const pause = Math.min(1 + waited, 50);
       await new Promise((resolve) => setTimeout(resolve, pause));
-      waited += pause;
     }
   };
 }
