@@ -112,6 +112,15 @@ END $$;
 -- last that was settled of each run.
 CREATE TABLE IF NOT EXISTS levada.origin (owner text, run text COLLATE "C", last bigint NOT NULL, PRIMARY KEY (owner, run));
 
+-- An earlier build had two more columns. Only that table is altered, since the lock would wait behind a pg_dump.
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'levada.origin'::regclass AND attname = 'first') THEN
+    SET LOCAL lock_timeout = '200ms';
+    ALTER TABLE levada.origin DROP first, DROP began, ALTER run TYPE text COLLATE "C";
+  END IF;
+END $$;
+
 -- The greatest name among the runs of a user whose rows were deleted. A run up to it that has no row may have had one, so
 -- all its writes count as settled. Names begin with the device's time, which only decides whose rows go first.
 CREATE TABLE IF NOT EXISTS levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);

@@ -86,3 +86,14 @@ func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {
 	f.want("SELECT count(*) FROM event", "1")
 	f.want("SELECT string_agg(coalesce(rejected->0->>'code', 'saved'), ' ' ORDER BY client) FROM levada.ledger", "saved restored")
 }
+
+func TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE levada.origin (owner text, run text, last bigint NOT NULL, first boolean NOT NULL,
+		began timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (owner, run));
+		INSERT INTO levada.origin VALUES ('`+ownerOf("1")+`', 'old', 1, true)`)
+	for origin, want := range map[string]string{"old.1": "false", "new.1": "true"} {
+		from := ticket{client: origin, issued: time.Now(), id: 1, owner: ownerOf("1"), mostRows: 100, origin: origin}
+		f.want(fmt.Sprintf("SELECT levada.claim('%s')", from), want)
+	}
+	f.want("SELECT pg_collation_for(run) FROM levada.origin LIMIT 1", `"C"`)
+}
