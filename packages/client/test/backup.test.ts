@@ -46,7 +46,7 @@ test("a backup from before the first connection repeats no write, and holds up n
   const saved = await rig.saved("SELECT body FROM note WHERE body NOT LIKE 'once%' ORDER BY id");
   expect(saved).toEqual(["old, changed", "new 0", "new 1"]);
   // A write that is sent at once needs no origin.
-  expect(await rig.saved("SELECT last FROM levada.origin ORDER BY last DESC")).toEqual(["2", "1", "1"]);
+  expect(await rig.saved("SELECT last FROM levada.origin ORDER BY xmin::text::int8")).toEqual(["2", "1", "1"]);
 });
 
 test("an app that seeds Math.random alike in each run has no write taken for a restored one", async () => {
