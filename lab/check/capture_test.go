@@ -67,6 +67,23 @@ func TestAKeyWithPaddingNamesTheSameRowEverywhere(t *testing.T) {
 	}
 }
 
+func TestOnlyACharWithALengthIsPadded(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Database(t, `CREATE DOMAIN free AS bpchar; CREATE DOMAIN fixed AS char(3); CREATE DOMAIN fixeds AS char(3)[];
+		CREATE DOMAIN again AS fixed;
+		CREATE TABLE t (free1 bpchar PRIMARY KEY, free2 bpchar[], free3 free, free4 free[],
+			padded1 char(3), padded2 char(3)[], padded3 fixed, padded4 fixed[], padded5 fixeds, padded6 again)`)
+	tables, err := loadCatalog(t.Context(), pgtest.Connect(t, url))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range tables[0].Columns {
+		if padded := c.Type.Padded || c.Type.Elem != nil && c.Type.Elem.Padded; padded != (c.Name[0] == 'p') {
+			t.Errorf("%s is taken for padded: %v", c.Name, padded)
+		}
+	}
+}
+
 // These bytes were worked out by hand from docs/protocol.md; the other tests only go there and back.
 func TestCellsAreAsDocumented(t *testing.T) {
 	for _, test := range []struct{ kind, literal, cell, text string }{

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -87,7 +86,7 @@ SELECT n.nspname, c.relname, a.attname, a.attnum, a.atttypid, format_type(a.attt
              ELSE l.collprovider::text || coalesce(l.collcollate, '') END !~* '^(b|c(C|POSIX)([.]|$))'),
        coalesce(nullif(a.attcollation, 0)::regcollation::text, ''),
        coalesce(array_position(k.conkey, a.attnum), 0), cardinality(k.conkey),
-       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3)
+       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3), a.atttypmod
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
@@ -107,13 +106,14 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 		collation          string
 		c                  column
 		oid                uint32
+		modifier           int32
 		keyPlace, keyLen   int
 		rewrites, collated bool
 	)
 	rows, _ := conn.Query(ctx, columnsSQL)
 	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &c.Number, &oid, &c.Declared, &c.NotNull,
 		&c.Generated, &c.Identity, &c.DefaultCollation, &collated, &collation,
-		&keyPlace, &keyLen, &rewrites}, func() error {
+		&keyPlace, &keyLen, &rewrites, &modifier}, func() error {
 		quoted := pgx.Identifier{schema, name}.Sanitize()
 		if len(tables) == 0 || tables[len(tables)-1].SQL != quoted {
 			if schema != "public" {
@@ -126,10 +126,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 		if keyPlace > 0 {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
-		added.Type = types.resolve(oid)
-		if c.Declared == "bpchar" || c.Declared == "bpchar[]" {
-			cmp.Or(added.Type.Elem, added.Type).Padded = false
-		}
+		added.Type = types.resolve(oid, modifier)
 		added.Type.Collated, added.Type.Collation = collated, collation
 		t.Columns = append(t.Columns, &added)
 		return nil
@@ -141,6 +138,7 @@ type pgType struct {
 	name, sql  string
 	enum       bool
 	base, elem uint32
+	modifier   int32 // of a domain's base type
 }
 
 type pgTypes map[uint32]pgType
@@ -150,8 +148,8 @@ func loadTypes(ctx context.Context, conn *pgx.Conn) (pgTypes, error) {
 	var oid uint32
 	var t pgType
 	rows, _ := conn.Query(ctx, `SELECT oid, typname, format_type(oid, -1), typtype = 'e', typbasetype,
-		CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END FROM pg_type`)
-	_, err := pgx.ForEachRow(rows, []any{&oid, &t.name, &t.sql, &t.enum, &t.base, &t.elem}, func() error {
+		CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END, typtypmod FROM pg_type`)
+	_, err := pgx.ForEachRow(rows, []any{&oid, &t.name, &t.sql, &t.enum, &t.base, &t.elem, &t.modifier}, func() error {
 		types[oid] = t
 		return nil
 	})
@@ -165,14 +163,14 @@ var kinds = map[string]string{
 	"text": "text", "varchar": "text", "bpchar": "text", "name": "text", "citext": "text",
 }
 
-func (types pgTypes) resolve(oid uint32) *valueType {
+func (types pgTypes) resolve(oid uint32, modifier int32) *valueType {
 	t := types[oid]
-	resolved := &valueType{Kind: kinds[t.name], Name: t.name, SQL: t.sql, Padded: t.name == "bpchar"}
+	resolved := &valueType{Kind: kinds[t.name], Name: t.name, SQL: t.sql, Padded: t.name == "bpchar" && modifier >= 0}
 	switch {
 	case t.base != 0:
-		return types.resolve(t.base)
+		return types.resolve(t.base, t.modifier)
 	case t.elem != 0:
-		resolved.Kind, resolved.Elem = "array", types.resolve(t.elem)
+		resolved.Kind, resolved.Elem = "array", types.resolve(t.elem, modifier)
 	case t.enum:
 		resolved.Kind = "enum"
 	case resolved.Kind == "":
