@@ -50,6 +50,9 @@ const (
 	logBurstBytes     = 64 << 20
 	// leastLogBytes of rows in one write are free. The limit on writes a second bounds those.
 	leastLogBytes = 8 << 10
+	// standInBytes is what a run that may make a temporary table counts as. It logs about 10 KB, and leaves 5 KB of dead
+	// rows in the catalog. The burst is enough for a client whose protocol.MaxPendingWrites all need such a run.
+	standInBytes = 128 << 10
 )
 
 // logQuotas has a token bucket for each user that has lately put much in the log. Any goroutine may use it.
@@ -104,6 +107,9 @@ func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 	a.admit = func() error {
 		if w.logQuotas.charge(t.owner, 0) > 0 {
 			return errOverQuota
+		}
+		if a.wears {
+			w.logQuotas.charge(t.owner, standInBytes)
 		}
 		return nil
 	}

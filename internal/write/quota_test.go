@@ -80,3 +80,20 @@ func TestShortUpdatesOfLongRowsArePaced(t *testing.T) {
 		t.Error("another user's write was not saved at once")
 	}
 }
+
+// The rule reads a column that the insert leaves out, so the write runs again with a stand-in for the table and its trigger.
+func TestRunsWithAStandInArePaced(t *testing.T) {
+	f := newFixture(t)
+	w, owner := f.node(Config{}), ownerOf("1")
+	began := time.Now()
+	for id := uint64(1); w.paced.Load() == 0; id++ {
+		if most := (logBurstBytes+uint64(time.Since(began).Seconds()*logBytesPerSecond))/standInBytes + 2; id > most {
+			t.Fatalf("%d inserts were rejected at once, and the quota allows %d", id, most)
+		}
+		w.settle(f.Context(), ticket{client: "c", issued: began, id: id, settled: id - 1, owner: owner},
+			pending{write: ops(id, `{"insert": "doc", "row": {"id": 3, "title": "x"}}`), claims: personOne, schema: ruled})
+	}
+	if rejected := w.rejected.Load(); rejected <= protocol.MaxPendingWrites {
+		t.Errorf("a user was slowed after %d rejections", rejected)
+	}
+}
