@@ -127,3 +127,50 @@ func TestABanStopsAWriteWhoseDeferredTriggersAreLeftToTheCommit(t *testing.T) {
 		t.Errorf("%s rows have outlived their transactions", left)
 	}
 }
+
+// The trigger's lock would keep a witness out, and others commit during every run.
+func TestAWriteWhoseTriggerLocksTheBansIsSavedOnABusyDatabase(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	w.exec(`CREATE FUNCTION kept_out() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO later SELECT 0 FROM pg_locks
+			WHERE pid = pg_backend_pid() AND relation = 'all_bans'::regclass AND mode = 'ShareRowExclusiveLock';
+			RETURN NEW; END $$;
+		CREATE TRIGGER kept_out BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION kept_out();
+		CREATE TRIGGER gate AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION gate()`)
+	for id, effect := range []string{"LOCK ban; DELETE FROM ban", "TRUNCATE all_bans"} {
+		w.exec(`INSERT INTO ban VALUES (2); DELETE FROM later;
+			CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + effect + `; RETURN NULL; END $$;
+			CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lift()`)
+		for banAt := 1; banAt <= 2; banAt++ {
+			if _, err := w.disturbed(u, banAt, client.Insert("post", client.Values{"id": id})); codeOf(err) != protocol.Forbidden {
+				t.Errorf("with %s, a write that met a ban in run %d gave %v", effect, banAt, err)
+			}
+			w.exec("DELETE FROM ban WHERE person = 1")
+		}
+		runs, err := w.disturbed(u, 0, client.Insert("post", client.Values{"id": id}))
+		if locks := w.value("SELECT count(*) FROM later"); err != nil || runs > 9 || locks != "1" {
+			t.Errorf("with %s, a write gave %v after %d runs; the last began with %s locks on the bans", effect, err, runs, locks)
+		}
+		w.exec("DROP FUNCTION lift CASCADE")
+	}
+}
+
+// Others commit during the deferred triggers of every run.
+func TestAWriteThatChangesTheBansInItsCommitIsSavedOnABusyDatabase(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate();
+		CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION lift()`)
+	for _, table := range []string{"post", "reply"} {
+		w.exec("CREATE CONSTRAINT TRIGGER book AFTER INSERT ON " + table + " INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book()")
+		w.wantEachRunStopped(u, table, "in "+table)
+		w.exec("DELETE FROM ban; INSERT INTO ban VALUES (2)")
+		if runs, err := w.disturbed(u, 0, client.Insert(table, client.Values{"id": 2})); err != nil || runs > 9 {
+			t.Errorf("a %s gave %v after %d runs", table, err, runs)
+		}
+	}
+}

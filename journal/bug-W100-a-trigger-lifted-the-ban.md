@@ -21,7 +21,7 @@ This closes two more holes that we saw on the way. A firm run passed over a new 
 **Cost.** A write under a `not exists` has two more small statements, in the same round trip. On a busy database, one that also updates or deletes rows of that table runs twice, as when a post may be edited only while it has no replies.
 The second run holds its locks for two more round trips. A node has one connection for witnesses, beyond those for writes, so they take turns. Postgres ends a run whose node leaves it waiting for 5 s.
 In one run on a busy machine, twelve users whose trigger counted each post in such a table saved 3,900 writes in 5 s in place of 4,200.
-A trigger that truncates the table keeps the witness out, so its write is saved only at a moment when nobody else commits.
+A trigger that truncates the table keeps the witness out, so its write was saved only at a moment when nobody else committed, until [G23](bug-G23-writes-waited-for-a-quiet-moment.md).
 With `track_counts` off, every write under a `not exists` is treated as one that has changed the table.
 
 **What was rejected.** A lock on the table of bans for the second run would stop the app's own writers, and wait behind any vacuum there. Under `REPEATABLE READ` the trigger cannot see the new ban, but neither can the last judgement.

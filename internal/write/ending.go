@@ -27,45 +27,49 @@ func (g *grants) appendEnd(statements []statement, w *witness) []statement {
 		return statements
 	}
 	bans := g.bans()
-	witnessed := g.witnessed || g.firm && bans.nested
-	revokes := strconv.FormatBool(g.revokes)
-	if !g.atCommit {
-		statements = append(statements, statement{sql: "SELECT" + mark + "levada.finish(" + revokes + ")", early: true})
-	}
+	var last []statement
+	turnFirst := true
 	switch {
-	case witnessed && g.atCommit: // the witness answers for the time until now, but not for the deferred triggers
-		statements = append(append(statements, bans.noteStart()), w.statements(g)...)
-	case witnessed:
-		statements, bans = append(statements, w.statements(g)...), banTables{}
-	case bans.names != nil || slices.ContainsFunc(g.relied, g.doubtsOwn):
-		statements = slices.Insert(statements, 1, bans.noteStart()) // after the claim
+	case g.locksBans && bans.names != nil:
+		statements = slices.Insert(statements, 1, bans.lock()) // after the claim
+	case g.witnessed || g.firm && bans.nested:
+		// All nodes share the turn, so a write waits for its witness before that, if the last look will see any later ban.
+		last, turnFirst = w.statements(g, bans), bans.joined
+	case bans.names != nil:
+		last = []statement{bans.expectUnlifted(sqlBuilder{inline: g.atCommit})}
+		fallthrough
+	case slices.ContainsFunc(g.relied, g.doubtsOwn):
+		statements = slices.Insert(statements, 1, bans.noteStart())
 	}
-	last := g.lastLook(bans)
-	if g.atCommit {
-		return append(statements, leaveToCommit(slices.Insert(last, 0, statement{sql: "SELECT levada.take_turn(" + revokes + ")"})))
-	}
-	return append(statements, last...)
-}
-
-func (g *grants) lastLook(bans banTables) (statements []statement) {
-	if bans.names != nil {
-		statements = append(statements, bans.expectUnlifted(sqlBuilder{inline: g.atCommit}))
+	if !turnFirst {
+		last = append(last, takeTurn(g.revokes))
 	}
 	for place := range g.relied {
-		statements = append(statements, g.judge(place))
+		last = append(last, g.judge(place))
 	}
-	return statements
+	if g.atCommit {
+		return append(statements, leaveToCommit(slices.Insert(last, 0, takeTurn(g.revokes && turnFirst))))
+	}
+	finish := statement{sql: "SELECT" + mark + "levada.finish(" + strconv.FormatBool(g.revokes && turnFirst) + ")", early: true}
+	return append(append(statements, finish), last...)
+}
+
+func takeTurn(revokes bool) statement {
+	return statement{sql: "SELECT" + mark + "levada.take_turn(" + strconv.FormatBool(revokes) + ")"}
 }
 
 // leaveToCommit returns a statement that has the commit run others, which have no arguments, as the last of its work.
 func leaveToCommit(statements []statement) statement {
 	var texts []row.Cell
+	all := statement{sql: "SELECT" + mark + "levada.finish_at_commit($1)"}
 	for _, s := range statements {
 		texts = append(texts, row.Cell(s.sql))
+		if s.answer != nil {
+			all.answer = s.answer
+		}
 	}
-	return statement{
-		sql: "SELECT" + mark + "levada.finish_at_commit($1)", args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)},
-	}
+	all.args = [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}
+	return all
 }
 
 // judge returns the statement that tests a rule again for each row that was noted.

@@ -25,6 +25,7 @@ type manner struct {
 	firm      bool // a rule did not hold to its end
 	atCommit  bool // its deferred triggers failed when they were run early; see ending.go
 	witnessed bool // it may have lifted a ban that came meanwhile; see witness.go
+	locksBans bool // its own lock has kept its witness out
 	failedOp  int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 }
 

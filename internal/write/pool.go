@@ -22,6 +22,7 @@ import (
 
 const (
 	applicationName = "levada-write"
+	answerKey       = "answer" // in a connection's custom data
 
 	attemptTimeout = 20 * time.Second
 	connectTimeout = 3 * time.Second
@@ -58,6 +59,8 @@ type statement struct {
 	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
 	// The transaction must have had its BEGIN, and the pool adds the COMMIT.
 	decide func(verdict string) []byte
+	// If answer is set, the commit may ask a question by a notice, and wait for what answer does on another connection.
+	answer func(question, detail string)
 }
 
 // attempt is one transaction.
@@ -142,6 +145,11 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
+	config.OnNotice = func(c *pgconn.PgConn, n *pgconn.Notice) {
+		if answer, ok := c.CustomData()[answerKey].(func(*pgconn.Notice)); ok && n.Code == verdictState {
+			answer(n)
+		}
+	}
 	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size), beside: make(semaphore, 1)}
 	p.history = func() uint64 { return 0 }
 	p.watchdog = newWatchdog(p)
@@ -277,6 +285,13 @@ func (p *pool) give(c *conn) {
 
 // exec runs a transaction, in one round trip unless a statement has to wait for a verdict.
 func (p *pool) exec(f *flight, statements []statement) result {
+	if i := slices.IndexFunc(statements, func(s statement) bool { return s.answer != nil }); i >= 0 {
+		f.conn.CustomData()[answerKey] = func(n *pgconn.Notice) {
+			statements[i].answer(n.Message, n.Detail)
+			p.watchdog.heard(f)
+		}
+		defer delete(f.conn.CustomData(), answerKey)
+	}
 	pause := slices.IndexFunc(statements, func(s statement) bool { return s.decide != nil })
 	if pause < 0 {
 		return p.send(f, statements)

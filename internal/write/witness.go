@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -12,9 +13,16 @@ import (
 //
 // So a write that has changed a table of bans while others have committed runs again, firmly and witnessed: before its
 // last look it waits, and a second connection looks for its bans among the committed rows.
+// If the write's own lock keeps that witness out, it runs once more, and locks its tables of bans before it tests a rule.
 
 // verdictLifted says that the write may have lifted a ban which committed after its rule was tested.
 const verdictLifted = "lifted"
+
+// verdictUnreadable says that the write has locked a table of bans against all readers.
+const verdictUnreadable = "unreadable"
+
+// witnessPatience is how long Postgres lets a write wait for its witness, in case its node has fallen silent.
+const witnessPatience = "'5s'"
 
 const changesSetting = "'levada.changes'"
 
@@ -22,6 +30,7 @@ const changesSetting = "'levada.changes'"
 type banTables struct {
 	names  []row.Cell
 	nested bool // there is a not exists under another, so a new row may lift a ban too
+	joined bool // there is any subquery under a not exists, so the write's changes can hide a ban that comes after them
 }
 
 func (g *grants) bans() (bans banTables) {
@@ -39,15 +48,27 @@ func (bans *banTables) add(c *query.Cond, negated bool) {
 		return
 	}
 	bans.nested = bans.nested || negated && c.Op == query.NotExists
+	bans.joined = bans.joined || negated
 	if negated = negated || c.Op == query.NotExists; negated {
 		bans.names = append(bans.names, row.Cell(tableName(c.Query.Table)))
 	}
 	bans.add(c.Query.Where, negated)
 }
 
+func (bans banTables) array(b *sqlBuilder) string {
+	return b.arg(arrayText(&row.Type{Kind: row.Text}, bans.names))
+}
+
+// lock returns the statement that keeps new bans out until the write has ended.
+func (bans banTables) lock() statement {
+	var b sqlBuilder
+	b.add("SELECT", mark, "levada.lock_bans(", bans.array(&b), ")")
+	return statement{sql: string(b.text), args: b.args}
+}
+
 // changes returns the SQL of a text that changes when this transaction may have lifted a ban.
 func (bans banTables) changes(b *sqlBuilder) string {
-	return "levada.changes(" + b.arg(arrayText(&row.Type{Kind: row.Text}, bans.names)) + ", " + strconv.FormatBool(bans.nested) + ")"
+	return "levada.changes(" + bans.array(b) + ", " + strconv.FormatBool(bans.nested) + ")"
 }
 
 // noteStart returns the statement that notes the snapshot and that text, with which the last look compares its own.
@@ -77,22 +98,38 @@ type witness struct {
 	err   error  // why it could not look
 }
 
-// statements returns those with which a firm write waits for the witness. Postgres ends the write if its node falls
-// silent meanwhile.
-func (w *witness) statements(g *grants) []statement {
-	notes := "SELECT" + mark + "pg_catalog.jsonb_build_array(pg_catalog.current_setting('search_path'), pg_catalog.to_jsonb(ARRAY["
+// statements returns those with which a firm write waits for the witness.
+func (w *witness) statements(g *grants, bans banTables) []statement {
+	b := sqlBuilder{inline: g.atCommit}
+	b.add("SELECT", mark, "levada.expect_readable(", bans.array(&b), ")")
+	readable := statement{sql: string(b.text), args: b.args}
+
+	notes := "pg_catalog.jsonb_build_array(pg_catalog.current_setting('search_path'), pg_catalog.to_jsonb(ARRAY["
 	for place := range g.relied {
 		if place > 0 {
 			notes += ", "
 		}
 		notes += "(SELECT coalesce(pg_catalog.jsonb_agg(packed), '[]') FROM levada.relied('" + strconv.Itoa(place) + "') packed)"
 	}
-	notes += "]::jsonb[])), pg_catalog.set_config('idle_in_transaction_session_timeout', '5s', true)"
+	notes += "]::jsonb[]))"
+	if g.atCommit {
+		return []statement{readable, {
+			sql:    "SELECT" + mark + "levada.await_witness(" + notes + ", " + witnessPatience + ")",
+			answer: func(question, notes string) { w.testify(question, w.verdict(g, notes)) },
+		}}
+	}
 	return []statement{
+		readable,
 		{sql: "BEGIN" + mark},
-		{sql: notes},
+		{sql: "SELECT" + mark + notes + ", pg_catalog.set_config('idle_in_transaction_session_timeout', " + witnessPatience + ", true)"},
 		{sql: "SELECT" + mark + "levada.expect($1)", decide: func(notes string) []byte { return []byte(w.verdict(g, notes)) }},
 	}
+}
+
+// testify gives a verdict to the commit that waits for it.
+func (w *witness) testify(question, verdict string) {
+	r := w.ask([]statement{{sql: "SELECT levada.testify($1, $2)", args: [][]byte{[]byte(question), []byte(verdict)}}})
+	w.err = cmp.Or(w.err, r.err)
 }
 
 func (w *witness) verdict(g *grants, notes string) string {

@@ -246,6 +246,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		case o.retry == errLifted && !t.witnessed:
 			t.firm, t.witnessed = true, true
 		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
+		case o.retry == errUnreadable && !t.locksBans:
+			t.locksBans = true
 		case failed.upserts && collides(r.err) && collisions[failed.op] < mostCollisions:
 			collisions[failed.op]++
 		case failed.early:
