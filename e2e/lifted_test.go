@@ -174,3 +174,14 @@ func TestAWriteThatChangesTheBansInItsCommitIsSavedOnABusyDatabase(t *testing.T)
 		}
 	}
 }
+
+// The trigger tidy makes the write run firmly, and a firm write's last look cannot judge the rule of reply.
+func TestABanWithoutAPardonStopsAFirmWriteDuringItsCommit(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec(`CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 2; RETURN NULL; END $$;
+		CREATE TRIGGER tidy AFTER INSERT ON reply FOR EACH ROW EXECUTE FUNCTION tidy();
+		CREATE CONSTRAINT TRIGGER book AFTER INSERT ON reply INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book();
+		CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate()`)
+	w.wantEachRunStopped(w.connect(1, client.Options{}), "reply", "with its triggers left to the commit")
+}

@@ -14,7 +14,7 @@
 1. The commit now waits for the witness in another way. Its last trigger sends the node a notice, and looks in `levada.testimony` each millisecond, for up to 5 s. The witness's connection puts the verdict there.
 2. A write looks at its own locks before it calls the witness. If one would keep the witness out, the write runs once more, and locks its tables of bans against writers before it tests its rules. It then needs no witness.
 
-The first also closes a hole. A firm run under a `not exists` within another had its witness before the commit, and its last look cannot judge such a rule. So it missed a ban that came during its deferred triggers.
+The first also closes a hole. A firm run under a `not exists` within another had its witness before the commit, and its last look cannot judge such a rule. So it missed a ban that came during its deferred triggers. `TestABanWithoutAPardonStopsAFirmWriteDuringItsCommit` shows that.
 
 **Tests.** `TestAWriteThatChangesTheBansInItsCommitIsSavedOnABusyDatabase` and `TestAWriteWhoseTriggerLocksTheBansIsSavedOnABusyDatabase` commit something during every run.
 In the tester's scene, with Postgres 3 ms away, each write but the first now takes under 55 ms.
