@@ -3,11 +3,21 @@ package upstream
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
+
+// lostStream says whether a Tail failed because one end took the other for silent: the tailer, or Postgres, which hangs up.
+func lostStream(err error) bool {
+	causes := []error{errSilent, os.ErrDeadlineExceeded, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	return !errors.Is(err, ErrEpochEnded) && slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
 
 // The commit is read once as text and once in binary, as two tailers might, and must be the same version for both.
 func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
@@ -24,11 +34,10 @@ func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
 	firstCommit := func(next func() (row.Transaction, error)) string {
 		for {
 			tx, err := next()
-			if errors.Is(err, ErrEpochEnded) || f.ctx.Err() != nil {
-				t.Fatal(err)
-			} else if err != nil {
+			if lostStream(err) && f.ctx.Err() == nil {
+				t.Log(err)
 				f.retail(TailOptions{})
-			} else if len(tx.Ops) > 0 {
+			} else if f.must(err); len(tx.Ops) > 0 {
 				return fmt.Sprint(tx.Version, tx.Ops)
 			}
 		}
