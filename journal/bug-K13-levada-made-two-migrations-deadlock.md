@@ -20,3 +20,5 @@ From Postgres 17 that migration also needs a late note, so all deliveries wait u
 **What lost.** A `lock_timeout` below `deadlock_timeout` is not enough: the app's own wait may have begun earlier, and its check then finds the cycle.
 Giving up only when `pg_blocking_pids` shows a cycle would miss two triggers that poll for each other, and one script that drives both connections.
 Making the note at the commit would put it after the transaction's own writes, which need it.
+
+**Since.** Giving up after 5 s in every case caused [O21](bug-O21-an-unnoted-migration-could-not-swap-a-key.md) and [O22](bug-O22-two-migrations-stopped-all-sync.md). The trigger now looks for a cycle, and the costs above no longer hold.

@@ -72,3 +72,19 @@ func TestAPartitionThatALookSawBeingAttachedIsNoticedWhenItHasGone(t *testing.T)
 	f.goOn(attacher, "commit")
 	f.wantHiddenWhileAttached()
 }
+
+func TestAnalyzingATableThatHasLostAPartitionIsNoMigration(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, partitioned, partitionedColumns)
+	f.open("set transaction isolation level repeatable read; select 1") // which keeps the trace
+	f.tail.Close()
+	f.exec(attachRow)
+	f.wantHiddenWhileAttached()
+	birth, analyzer := f.schema.Table("t").Birth, f.open("analyze t")
+	f.catchUp()
+	f.goOn(analyzer, "commit")
+	f.verify()
+	if f.schema.Table("t").Birth != birth {
+		t.Fatal("the table was backfilled")
+	}
+}

@@ -135,6 +135,8 @@ create table if not exists levada.unnoted (
   id   uuid primary key default gen_random_uuid(),
   name text not null
 );
+-- The table's shape after that migration, or null if a migration that no trigger saw may have come before it.
+alter table levada.unnoted add if not exists shape jsonb;
 
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
@@ -494,7 +496,8 @@ end $$;
 -- The only trace of a partition that has come and gone is a dead row in pg_inherits, which the slot keeps until a tailer
 -- is past it. No query can read that row, but Postgres counts the entries of an index that a scan passes. This returns a
 -- text for each such row under these tables. An open ATTACH has one too, and may yet commit and be undone without
--- adding another, so the texts also change with the transactions that may be attaching.
+-- adding another, so the texts also change with the transactions that may be attaching: those that have locked the table
+-- for a migration, and another relation exclusively.
 create or replace function levada.ghosts(relations oid[]) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
   set enable_seqscan = off set enable_bitmapscan = off as $$
@@ -513,9 +516,11 @@ begin
     continue when unseen <= 0;
     ghosts := ghosts || (
       select jsonb_agg(concat_ws(' ', parent, n, lockers) order by n) from generate_series(1, unseen) n, (
-        select string_agg(distinct virtualtransaction, ' ') from pg_locks
-        where relation = parent and database = (select oid from pg_database where datname = current_database())
-          and granted and pid is distinct from pg_backend_pid() and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
+        select string_agg(virtualtransaction, ' ' order by virtualtransaction) from (
+          select virtualtransaction from pg_locks
+          where database = (select oid from pg_database where datname = current_database())
+            and granted and pid is distinct from pg_backend_pid() and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
+          group by 1 having bool_or(relation = parent) and bool_or(relation <> parent and mode = 'AccessExclusiveLock')) attaching
       ) l(lockers));
   end loop;
   return ghosts;
@@ -776,14 +781,17 @@ declare
   t record;
 begin
   for t in
-    select name, levada.migrated(note->'shape', now) from levada.synced, levada.table_shape(note->'wanted') now
+    select name, levada.migrated(note->'shape', now) and not exists (
+      select from levada.unnoted u where u.name = s.name and not levada.migrated(u.shape, now) and u.shape is not null) urgent
+    from levada.synced s, levada.table_shape(note->'wanted') now
     where now <> note->'shape'
     order by name
   loop
-    -- Every delivery would wait with us for an open migration, whose own note will take in a lesser change.
+    -- Every delivery would wait with us for an open migration, so we wait only if the table is served with rows that
+    -- may be wrong: not for a lesser change, nor for a migration that has hidden its table from its own commit.
     perform levada.lock_vouched() from levada.epoch e where levada.polled(e);
     perform from levada.synced where name = t.name for no key update skip locked;
-    perform levada.renote(t.name, '{}', false) where found or t.migrated;
+    perform levada.renote(t.name, '{}', false) where found or t.urgent;
   end loop;
 end $$;
 

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -119,4 +120,128 @@ func TestAHiddenMigrationInsideAnOpenOneIsToldApart(t *testing.T) {
 
 func relabel(from, to string) string {
 	return "alter type mood rename value '" + from + "' to '" + to + "'"
+}
+
+// followMigrated follows the table m on a major version of Postgres, or on the "default" one.
+func followMigrated(t *testing.T, major string) *fixture {
+	if major == "default" {
+		return followOwnServer(t, true, migrated, tables("m"))
+	}
+	return follow(t, onPostgres(t, major, migrated), tables("m"))
+}
+
+const addLabel = "alter type mood add value 'calm'"
+
+func TestAMigrationOutwaitsAnotherThatDoesNotWaitForIt(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"default", "17"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			f := followMigrated(t, major)
+			birth, first := f.schema.Table("m").Birth, f.open(addLabel)
+			finish := f.meanwhile(pgtest.Connect(t, f.url), "alter table m add added int")
+			f.awaitSQL(`not exists (select from pg_stat_activity
+				where query like 'alter table m%' and state = 'active' and query_start > now() - interval '6 s')`)
+			f.catchUp()
+			if f.schema.Table("m") == nil {
+				t.Fatal("the table is hidden")
+			}
+			f.goOn(first, "commit")
+			finish()
+			f.verify()
+			if f.schema.Table("m").Birth != birth {
+				t.Fatal("the table was backfilled")
+			}
+		})
+	}
+}
+
+// The second migration gives up its wait, since the first waits for it, and stays open.
+func TestAMigrationThatGoesOnUnnotedCanSwapAKeyAndHoldsUpNoDelivery(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ major, end string }{{"default", "commit"}, {"17", "commit"}, {"17", "rollback"}} {
+		t.Run(c.major+" "+c.end, func(t *testing.T) {
+			t.Parallel()
+			f := followMigrated(t, c.major)
+			first, second := f.open(addLabel), f.open("lock other")
+			finish := f.meanwhile(first, "lock other")
+			f.goOn(second, "alter table m drop constraint m_pkey; update m set n = id + 100; alter table m add primary key (n); commit")
+			finish()
+			f.catchUp()
+			if f.schema.Table("m") != nil {
+				t.Fatal("the table is served with its old key")
+			}
+			f.goOn(first, c.end)
+			f.await("it has been backfilled", func() bool { f.catchUp(); return f.schema.Table("m") != nil })
+			f.verify()
+			f.wantSameEpoch()
+		})
+	}
+}
+
+// Each holds the note that the other polls for, which Postgres cannot see.
+func TestTwoTriggersThatPollForEachOtherDoNotWaitOutTheirMinute(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, migrated, migratedTables)
+	first, second := f.open("create index on m (n, v)"), f.open("create index on t (v, part)")
+	finish := f.meanwhile(first, "create index on t (part, v); commit")
+	f.goOn(second, "create index on m (v, n)")
+	var waitedOut bool
+	f.must(second.QueryRow(f.ctx, "select clock_timestamp() > now() + '55 s'").Scan(&waitedOut))
+	f.goOn(second, "commit")
+	if finish(); waitedOut {
+		t.Fatal("the cycle was not found")
+	}
+	f.verify()
+}
+
+// No tailer looks between the hidden migration and the commit that hides the table.
+func TestAnUnnotedMigrationDoesNotCoverUpAHiddenOne(t *testing.T) {
+	t.Parallel()
+	for _, order := range []string{"before", "inside"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, onPostgres(t, "17", migrated, "create type size as enum ('s'); alter table m add size size"), tables("m"))
+			f.tail.Close()
+			first, second := f.open("alter type size add value 'l'"), f.open("lock other")
+			finish := f.meanwhile(first, "lock other")
+			steps := []func(){
+				func() { f.exec("set local event_triggers = off; " + relabel("sad", "blue")) },
+				func() { f.goOn(second, "alter table m add added int") },
+			}
+			if order == "inside" {
+				slices.Reverse(steps)
+			}
+			steps[0]()
+			steps[1]()
+			between := f.heartbeat()
+			f.goOn(second, "commit")
+			finish()
+			f.retail(TailOptions{})
+			f.awaitSQL("exists (select from pg_stat_activity where wait_event_type = 'Lock' and query like '%levada.vouch(%')")
+			f.goOn(first, "rollback")
+			for f.version < between {
+				_, err := f.step()
+				f.must(err)
+			}
+			if m := f.schema.Table("m"); m != nil && m.Column("mood") >= 0 {
+				t.Fatal("a version between the two has the old label")
+			}
+		})
+	}
+}
+
+// The tailer needs the note that the open migration holds, so it cannot make the look that the trigger would wait for.
+func TestATriggerDoesNotWaitForATailerThatWaitsForIt(t *testing.T) {
+	t.Parallel()
+	f := followMigrated(t, "17")
+	open := f.open("create index on m (n, v)")
+	f.exec("set local event_triggers = off; " + relabel("sad", "blue"))
+	f.awaitSQL("exists (select from pg_stat_activity where wait_event_type = 'Lock' and query like '%levada.vouch(%')")
+	const deadlockDetected = "40P01"
+	if _, err := open.Exec(f.ctx, "select levada.stays_unseen(now() + '30 s')"); sqlState(err) != deadlockDetected {
+		t.Fatalf("it waited until its deadline: %v", err)
+	}
+	f.goOn(open, "rollback")
+	f.verify()
 }

@@ -38,7 +38,7 @@ func (d *decoder) settle() error {
 	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.Text()})
 }
 
-// ownChange reads a change of one of our tables. Those that are read have two columns.
+// ownChange reads a change of one of our tables. Only its first two columns are read.
 func (d *decoder) ownChange(table string, kind byte) error {
 	switch values := d.new.values; {
 	case table == "fill":
@@ -50,7 +50,7 @@ func (d *decoder) ownChange(table string, kind byte) error {
 			e.Unnoted = slices.DeleteFunc(e.Unnoted, func(id string) bool { return id == d.old.leadingUUID() })
 		}
 	case kind == 'D':
-	case len(values) != 2 || len(values[1]) == 0:
+	case len(values) < 2 || len(values[1]) == 0:
 		return errMalformed
 	case table == "ended" && kind == 'I':
 		return ended("%s", values[1])

@@ -10,7 +10,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   root regclass;
 begin
-  select (shape->>'oid')::oid into root from levada.synced, jsonb_extract_path(note, 'shape') shape
+  select (shape->>'oid')::oid into root from levada.synced, levada.table_shape(note->'wanted') shape
   where name = of_name and name <> 'levada.ledger' and shape->'published' <> 'null'
     and (shape->'leaves' @> '[{"full": false, "identity": null}]' or shape->'leaves' @> '[{"barred": true}]');
   if found then
@@ -62,24 +62,52 @@ exception when invalid_parameter_value then
   return true; -- an xmax was no transaction's, but a set of lockers
 end $$;
 
+-- Postgres does not know what a trigger polls for, so migrations tell each other by shared advisory locks: each of
+-- the notes that it 'holds', and each for which it 'polls'.
+create or replace function levada.announce(verb text, of_name text) returns boolean
+language sql set search_path = pg_catalog, pg_temp
+return pg_try_advisory_xact_lock_shared(hashtext('levada ' || verb), hashtext(of_name));
+
+create or replace function levada.announced(verb text) returns table (pid int, name_hash oid)
+language sql set search_path = pg_catalog, pg_temp as $$
+  select pid, objid from pg_locks where (locktype, classid, objsubid) = ('advisory', hashtext('levada ' || verb)::oid, 2)
+    and database = (select oid from pg_database where datname = current_database())
+$$;
+
+-- Whether one of these processes waits for this one, through any chain of locks and notes. It is null if there are none.
+create or replace function levada.awaited_by(pids int[]) returns boolean
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  with recursive polls as materialized (
+    select p.pid, h.pid holder from levada.announced('polls') p join levada.announced('holds') h using (name_hash)),
+  chain(pid) as (
+    select unnest(pids)
+    union select unnest(pg_blocking_pids(pid) || array(select holder from polls where polls.pid = chain.pid)) from chain)
+  select bool_or(pid = pg_backend_pid()) from chain
+$$;
+
 -- Whether a table may still have such a migration. If this transaction makes its note, every delivery must wait for its
 -- commit. So a tailer, which looks four times a second, is given a moment to make it, or to find no need.
 create or replace function levada.stays_unseen(deadline timestamptz) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   began numeric := pg_current_wal_insert_lsn() - '0/0';
+  next_check timestamptz := clock_timestamp();
+  stuck int := 0; -- for how many checks levada.lock_vouched has been ours, or its holder has waited for us
 begin
-  if exists ( -- we have called levada.lock_vouched already, so no tailer can look
-    select from pg_locks where (pid, locktype, objid) = (pg_backend_pid(), 'advisory', x'64610004'::int::oid))
-  then
-    return true;
-  end if;
   while (select last_value > began from levada.vouched) is not true loop
-    if clock_timestamp() > deadline
+    if clock_timestamp() >= next_check then
+      next_check := clock_timestamp() + '100 ms';
+      stuck := case when levada.awaited_by(array(
+        select pid from pg_locks where (locktype, objid) = ('advisory', x'64610004'::int::oid) and granted
+          and database = (select oid from pg_database where datname = current_database()))) then stuck + 1 else 0 end;
+    end if;
+    if stuck > 0 or clock_timestamp() > deadline
       or not exists (select from levada.epoch join pg_replication_slots on slot_name = slot where active)
     then
       if pg_try_advisory_xact_lock(x'6c65766164610004'::bigint) then -- levada.lock_vouched would wait for other migrations
         return true;
+      elsif stuck > 1 then -- the reconciler's wait would have ended by itself
+        raise deadlock_detected;
       elsif clock_timestamp() > deadline then
         raise lock_not_available;
       end if;
@@ -91,22 +119,25 @@ end $$;
 
 -- Notes a migration of one table in its own transaction, or else leaves the table unnoted. It polls for the locks that
 -- it needs, and never queues: whoever has them may be waiting for this transaction, and Postgres would end one of the two.
+-- It outwaits another migration of the table unless that waits for this one, or for a minute, since one script may drive both.
 -- The note is exact unless it may cover up another migration, as was found while these were the relations' writers.
 create or replace function levada.note_migration(of_name text, relations oid[], writers oid[], covers boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  deadline timestamptz := least(clock_timestamp() + '5 s', -- the migration must not time out for our sake
+  latest timestamptz := least(clock_timestamp() + '1 min', -- the migration must not time out for our sake
     statement_timestamp() + nullif(current_setting('statement_timeout'), '0')::interval / 2,
     transaction_timestamp() + nullif(current_setting('transaction_timeout', true), '0')::interval / 2);
+  deadline timestamptz := least(clock_timestamp() + '5 s', latest); -- for a tailer
   present oid[];
   late boolean;
+  cycle boolean; -- null unless another migration holds the note
 begin
   loop
     begin
       late := case when covers then levada.stays_unseen(deadline) else false end;
       covers := late;
       perform from levada.synced where name = of_name for no key update nowait;
-      perform levada.renote(of_name, '{}', not late);
+      perform levada.announce('holds', of_name), levada.renote(of_name, '{}', not late);
       present := levada.writers(relations);
       if not late and present <> writers then
         select present, true into writers, covers;
@@ -117,10 +148,20 @@ begin
     exception when serialization_failure or deadlock_detected or lock_not_available then
       exit when sqlstate <> '55P03' or clock_timestamp() > deadline;
     end;
-    perform pg_sleep(0.005);
+    perform levada.announce('polls', of_name);
+    cycle := levada.awaited_by(array(
+      select pid from levada.announced('holds') where name_hash = hashtext(of_name)::oid and pid <> pg_backend_pid()));
+    exit when cycle or not cycle and exists (select from levada.unnoted where name = of_name); -- it is hidden already
+    if not cycle then
+      deadline := least(clock_timestamp() + '5 s', latest);
+    end if;
+    perform pg_sleep(0.025);
   end loop;
-  insert into levada.unnoted (name) select name from levada.synced -- a lesser change, such as an index, can wait for a tailer
-  where name = of_name and levada.migrated(note->'shape', levada.table_shape(note->'wanted'));
+  insert into levada.unnoted (name, shape)
+  select name, case when not covers and levada.writers(relations) = writers then now end
+  from levada.synced, levada.table_shape(note->'wanted') now
+  where name = of_name and levada.migrated(note->'shape', now); -- a lesser change, such as an index, can wait for a tailer
+  perform levada.unpublish_keyless(of_name);
 end $$;
 
 -- Those of these tables whose catalog is no longer as their notes have it. It is volatile, so it has a new snapshot.
