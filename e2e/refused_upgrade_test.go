@@ -12,17 +12,23 @@ import (
 // The running node stands for one of an earlier release, which could sync nothing after an upgrade.
 func TestACommandThatIsRefusedUpgradesNothing(t *testing.T) {
 	t.Parallel()
+	const serve = "levada serve --listen 127.0.0.1:0 --admin '' --any-query --allow-weak-secrets"
 	misspelt := app{config: `{"tables": {"itme": {}}, "rules": {}}`}
 	for _, c := range []struct {
 		name, command, says string
 		file                app
+		stopped             bool // the earlier release's node
 	}{
-		{"apply", "levada apply", "itme", misspelt},
-		{"serve", "levada serve --listen 127.0.0.1:0 --admin '' --any-query --allow-weak-secrets", "another process is serving", openItems},
+		{"apply", "levada apply", "itme", misspelt, false},
+		{"serve", serve, "another process is serving", openItems, false},
+		{"serve alone", serve, "itme", misspelt, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, app{"CREATE TABLE item (id int PRIMARY KEY)", openItems.config}, devcluster.Options{})
+			if c.stopped {
+				w.Nodes[0].Interrupt()
+			}
 			const installed = "SELECT version || ' ' || (SELECT id FROM levada.epoch) FROM levada.meta"
 			pgtest.Exec(t, w.Upstream, "UPDATE levada.meta SET version = version - 1")
 			before := w.value(installed)

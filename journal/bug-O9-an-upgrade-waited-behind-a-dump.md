@@ -9,3 +9,5 @@
 **Fix.** The upgrade waits for a lock for 200 ms, and otherwise rolls back and says why. A node tries again each second. `TestAnUpgradeMakesNobodyWaitForADump` shows it.
 
 **Cost.** Until the dump ends, a write can wait 200 ms about once a second. `levada apply` from a newer build fails during a dump, where it used to wait.
+
+**Since.** 200 ms was too little for slow mutators: see [O23](bug-O23-an-upgrade-starved.md), which replaced this fix and its cost.

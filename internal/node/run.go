@@ -174,11 +174,10 @@ func (s Shared) install(
 				return identity, err
 			}
 		}
-		install := func() (err error) { identity, err = db.Install(ctx); return err }
-		if outdated != "" && s.Log == "" { // an upgrade would stop whoever else is serving
-			err = alone(ctx, db, install)
+		if outdated != "" && s.Log == "" {
+			identity, err = s.upgradeAlone(ctx, db)
 		} else if err == nil {
-			err = install()
+			identity, err = db.Install(ctx)
 		}
 		if err == nil && check != nil {
 			if err := check(ctx, identity.Database); err != nil {
@@ -222,25 +221,38 @@ func alone(ctx context.Context, db *upstream.DB, change func() error) error {
 	return err
 }
 
+// upgradeAlone is Install for a node with its own log. The earlier release can sync nothing after an upgrade, so that
+// must not still be serving, and this node must not then exit over a mistake in its file.
+func (s Shared) upgradeAlone(ctx context.Context, db *upstream.DB) (identity upstream.Identity, _ error) {
+	err := alone(ctx, db, func() (err error) {
+		if err = db.CheckBeforeUpgrade(ctx, s.checkRules); err == nil {
+			identity, err = db.Install(ctx)
+		}
+		return err
+	})
+	return identity, err
+}
+
 // rulesError is a mistake in the configuration's rules.
 type rulesError struct{ error }
+
+func (s Shared) checkRules(schema *row.Schema) error {
+	if err := s.Config.CheckRules(schema); err != nil {
+		return rulesError{err}
+	}
+	return nil
+}
 
 // configure settles whose tables and rules hold. A node with its own log must be the only process, and then its file is
 // the truth. In a cluster the stored ones stay, or nodes with old and new files would take turns.
 func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
-	check := func(schema *row.Schema) error {
-		if err := s.Config.CheckRules(schema); err != nil {
-			return rulesError{err}
-		}
-		return nil
-	}
 	switch {
 	case identity.Schema != nil:
-		return check(identity.Schema)
+		return s.checkRules(identity.Schema)
 	case !identity.Differs:
 	case s.Log == "":
 		return alone(ctx, db, func() error {
-			changed, err := db.Apply(ctx, check)
+			changed, err := db.Apply(ctx, s.checkRules)
 			if err == nil {
 				s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
 			}

@@ -2,9 +2,12 @@ package upstream
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,4 +76,35 @@ func TestAnUpgradeMakesNobodyWaitForADump(t *testing.T) {
 	if f.must(err); ask[int](f, "select version from levada.meta") != installVersion {
 		t.Fatal("the upgrade did not happen after the dump")
 	}
+}
+
+func TestAnUpgradeGetsPastSlowWritesThatOverlap(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.tail.Close()
+	f.exec("update levada.meta set version = version - 1")
+	var stop atomic.Bool
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop.Store(true)
+	for i := range 4 {
+		conn := pgtest.Connect(t, f.url)
+		writers.Go(func() {
+			for pause := 0.25 * float64(i); !stop.Load(); pause = 1 {
+				_, err := conn.Exec(f.ctx, fmt.Sprintf("select from levada.ledger; select pg_sleep(%g)", pause))
+				if err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	f.awaitSQL("count(*) = 4 from pg_stat_activity where state = 'active' and query like '%pg_sleep(1)'")
+	f.await("the schema has been upgraded", func() bool { // as a node does
+		_, err := f.db.Install(f.ctx)
+		if sqlState(err) != lockNotAvailable {
+			f.must(err)
+		}
+		return err == nil
+	})
 }

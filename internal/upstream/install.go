@@ -24,9 +24,37 @@ var (
 // installVersion rises with each release that changes installSQL.
 const installVersion = 23
 
-// upgradePatience is how long an upgrade waits to lock one of Levada's tables. Whoever reads that table waits behind it,
-// which is every client's write, and the app's own if its table has a generated column. A node tries again by itself.
-const upgradePatience = "200ms"
+// lockForUpgradeSQL locks levada.meta and the ledger, in the order in which a node's writes do. Every client's write
+// waits behind an upgrade that queues for those, and so does the app's own if its table has a generated column.
+//
+// So the upgrade first watches, holding up nobody, whether the transactions that use its tables end within 3 s, as
+// mutators do and a dump does not. Only then does it queue, for at most as long. Any further lock should then be free.
+const lockForUpgradeSQL = `
+	do $$
+	declare
+		deadline timestamptz := clock_timestamp() + '3 s';
+		users text[];
+		name text;
+	begin
+		loop
+			users := array(select virtualtransaction from pg_locks
+				where relation in (to_regclass('levada.meta'), to_regclass('levada.ledger'), to_regclass('levada.epoch'))
+					and database = (select oid from pg_database where datname = current_database())
+					and pid is distinct from pg_backend_pid() and (users is null or virtualtransaction = any (users)));
+			exit when users = '{}';
+			if clock_timestamp() > deadline then
+				raise lock_not_available;
+			end if;
+			perform pg_sleep(0.02);
+		end loop;
+		deadline := clock_timestamp() + '3 s';
+		foreach name in array array['levada.meta', 'levada.ledger'] loop
+			continue when to_regclass(name) is null;
+			perform set_config('lock_timeout', greatest(1, extract(epoch from deadline - clock_timestamp()) * 1000)::int::text, true);
+			execute 'lock ' || name;
+		end loop;
+	end $$;
+	set local lock_timeout = '200ms';`
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -59,10 +87,9 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 		return Identity{}, err
 	}
 	var stored, triggered bool
-	err = conn.QueryRow(ctx, `select count(*) > 0, (levada.footing()->'triggered')::bool,
-		count(*) > 0 and jsonb_object_agg(name, note->'wanted') <>
-			(select jsonb_object_agg(t->>'name', t) from jsonb_array_elements($1) t)
-		from levada.synced where note->'wanted' <> 'null'`, db.sources).Scan(&stored, &triggered, &identity.Differs)
+	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
+		err = conn.QueryRow(ctx, "select (levada.footing()->'triggered')::bool").Scan(&triggered)
+	}
 	if err != nil {
 		return Identity{}, err
 	}
@@ -79,6 +106,36 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	}
 	identity.Schema = described.schema
 	return identity, nil
+}
+
+// compareStored says whether Postgres has a configuration, and whether that is another than this process's.
+func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, err error) {
+	err = conn.QueryRow(ctx, `select count(*) > 0,
+		count(*) > 0 and jsonb_object_agg(name, note->'wanted') <>
+			(select jsonb_object_agg(t->>'name', t) from jsonb_array_elements($1) t)
+		from levada.synced where note->'wanted' <> 'null'`, db.sources).Scan(&stored, &differs)
+	return stored, differs, err
+}
+
+// CheckBeforeUpgrade fails if Apply would refuse this process's tables and rules, unless they are the stored ones, which
+// need no Apply. It changes nothing.
+func (db *DB) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) error) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := installForNow(ctx, conn); err != nil {
+		return err
+	}
+	if stored, differs, err := db.compareStored(ctx, conn); err != nil || stored && !differs {
+		return err
+	}
+	described, err := db.describe(ctx, conn)
+	if err != nil {
+		return err
+	}
+	return check(described.schema)
 }
 
 // Apply stores this process's tables and rules in Postgres, if they fit the catalog and check accepts their schema.
@@ -166,9 +223,10 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) 
 
 // runInstallSQL needs a transaction.
 func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "set local lock_timeout = '"+upgradePatience+"';"+installSQL)
+	_, err := conn.Exec(ctx, lockForUpgradeSQL+installSQL)
 	if sqlState(err) == lockNotAvailable {
-		return fmt.Errorf("the schema levada cannot be upgraded until a transaction that uses it, such as pg_dump's, has ended: %w", err)
+		return fmt.Errorf("the schema levada cannot be upgraded while a transaction uses it for over 3 s, "+
+			"as pg_dump's or a slow mutator's does: %w", err)
 	}
 	return explainOwnership(err)
 }
