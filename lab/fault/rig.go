@@ -67,7 +67,9 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	r.alone = !s.laps
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
 	r.firstOnly, plan.Drills = plan.FirstShare > 0, true
-	plan.LeanOnRecords = r.needs&recordUsers != 0
+	if r.needs&recordUsers != 0 {
+		plan.RelyOnRecords()
+	}
 	if r.needs&apart != 0 && o.LogServers == 0 {
 		return errors.New("this fault needs the log, the tailer and the records apart: leave out --embedded")
 	}

@@ -75,6 +75,12 @@ func NewPlan(w *workload.Workload, shape Shape) (*Plan, error) {
 	return p, p.overrideRates(w)
 }
 
+// RelyOnRecords sets LeanOnRecords. Only a thin client can be made to, so a small run has fewer full ones.
+func (p *Plan) RelyOnRecords() {
+	const leastThin = 20
+	p.LeanOnRecords, p.FullClients = true, min(p.FullClients, p.Clients-min(leastThin, p.Clients/2))
+}
+
 // shareRates keeps the commit rate whatever share of the clients is present: direct writes make up for the rest.
 func (p *Plan) shareRates(w *workload.Workload, present float64) {
 	var direct, byClients float64

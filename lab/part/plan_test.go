@@ -46,3 +46,12 @@ func TestRates(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatReliesOnRecordsHasThinClients(t *testing.T) {
+	for _, c := range []struct{ clients, full, want int }{{10, 10, 5}, {40, 40, 20}, {55, 50, 35}, {25, 6, 6}, {400, 100, 100}} {
+		p := &Plan{Shape: Shape{Clients: c.clients, FullClients: c.full}}
+		if p.RelyOnRecords(); !p.LeanOnRecords || p.FullClients != c.want {
+			t.Errorf("%d of %d clients are full ones, want %d", p.FullClients, c.clients, c.want)
+		}
+	}
+}
