@@ -344,10 +344,13 @@ func TestWhereEveryUserIsInDebtForOpeningCommitsStillArriveAtOnce(t *testing.T) 
 
 func TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks(t *testing.T) {
 	const views = 6
-	n := noticeBoard(t)
+	n := noticeBoard(t, func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = 2<<20, 64<<20 })
 	// coresFor hands out slices as to any number of workers, once each of a user's views is part way through.
-	coresFor := func(person, memory int) int {
-		d, begun := n.scan(person, views), map[sched.Job]bool{}
+	coresFor := func(person, memory int, query string) int {
+		d, begun := n.connect(person), map[sched.Job]bool{}
+		for i := range views {
+			d.open(query, -1000*person-i)
+		}
 		d.group.user.Memory += memory
 		t.Cleanup(func() { d.group.user.Memory -= memory })
 		before := len(n.parked)
@@ -361,9 +364,9 @@ func TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks(t *testing.T) {
 		}
 		return len(n.parked) - before
 	}
-	n.expect("cores for a user who holds much", coresFor(1, n.config.Limits.UserBytes), 2)
+	n.expect("cores for a user who holds much", coresFor(1, n.config.Limits.UserBytes, firstNotices), 2)
 	n.expect("the work that more workers are woken for", n.Queue().Backlog(), time.Duration(0))
-	n.expect("cores for another user meanwhile", coresFor(2, 0), views)
+	n.expect("cores for another user meanwhile", coresFor(2, 0, firstNotices), views)
 	n.unstick()
 	n.wait(time.Second)
 	n.expect("queries that still wait", int(n.Stats.Waiting), 0)
