@@ -14,3 +14,7 @@ A node that has a crowd waiting is not better off for a client, which would only
 F11's test had an idle peer, and so demanded this bug. Its peer now has a crowd, as a survivor has, and its times are the same.
 
 **Cost.** A node that would have caught up within 10 s now loses clients, whose views another node must open. They go five times as fast, so fewer are left when it recovers. We did not repeat F11's run at its full size.
+
+**The attack on the fix.** A tester saw a hand-over begin 5.4 s after the node was first unfit. The node had come just under 2 s behind for a while, had taken clients again for 0.4 s, and had then been given its 2 s anew.
+Now a node that is unfit again within 5 s goes on counting from the first time, though only beside a calm node: F11's 10 s still start anew. The first test also left out the 2 s of asking, and that peers answer only every 0.6 s.
+`TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp` has all three. We did not repeat the tester's run. A hand-over still pauses while the other node has a crowd, even one that the hand-over itself has brought, since that node is then no better off.

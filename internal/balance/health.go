@@ -19,6 +19,8 @@ const (
 	// A node that is behind only because it is busy first just takes no new clients. If it has not caught up after
 	// briefPatience, it hands its clients to a node that has time to spare.
 	briefPatience = 2 * time.Second
+	// A node that is unfit again within relapseWithin has not really caught up, and is not given briefPatience anew.
+	relapseWithin = 5 * time.Second
 	// busyPatience is how long it keeps them if the fresh nodes are busy too, as they are after the death of a machine.
 	// Each client that it sent away would only join their lines. One that has not caught up by then has more clients than
 	// it can serve.
@@ -63,6 +65,7 @@ type Fitness struct {
 
 	verdict       Verdict
 	first, judged time.Time // when the node was first and last found to be unfit, without a break
+	troubled      time.Time // like first, but over any breaks of less than relapseWithin
 }
 
 // Observe takes the node's vitals. It should be called several times in freshWithin.
@@ -119,25 +122,25 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 	case f.mine.unwritable() && other.WritableFor >= settledAfter:
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
 	case f.mine.stale():
-		hopeless := f.verdict.Reason != "" && now.Sub(f.first) >= f.patience(now)
-		f.judge(now, hopeless, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
+		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
+		f.verdict.HandOver = f.outOfPatience(now)
 	default:
 		return false
 	}
 	return true
 }
 
-// patience goes by all recent answers, so that a busy node's does not undo the verdict that a calm node's has led to.
-func (f *Fitness) patience(now time.Time) time.Duration {
-	if now.Sub(f.calmPeerAt) <= verdictLasts {
-		return briefPatience
-	}
-	return busyPatience
+// outOfPatience goes by all recent answers, so that a busy node's does not undo the verdict that a calm node's has led to.
+func (f *Fitness) outOfPatience(now time.Time) bool {
+	return now.Sub(f.calmPeerAt) <= verdictLasts && now.Sub(f.troubled) >= briefPatience || now.Sub(f.first) >= busyPatience
 }
 
 func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
 	if f.verdict.Reason == "" {
 		f.first = now
+	}
+	if now.Sub(f.judged) >= relapseWithin {
+		f.troubled = now
 	}
 	f.verdict, f.judged = Verdict{reason, handOver}, now
 }

@@ -172,3 +172,30 @@ func TestABusyPeerDoesNotStopAHandOverToACalmOne(t *testing.T) {
 		}
 	}
 }
+
+// The 5 s of the promise include the 2 s in which the gateway asks the clients, and a node hears its peers only now and then.
+func TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp(t *testing.T) {
+	const tick, answerGap, asking = 100 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second
+	// handOverAt returns when a node that is behind from the start, except for a while, begins to hand its clients over.
+	handOverAt := func(from, to, behindMeanwhile time.Duration) (elapsed time.Duration) {
+		var node Fitness
+		for ; elapsed < time.Minute && !node.Verdict().HandOver; elapsed += tick {
+			now, behind := time.Unix(1000, 0).Add(elapsed), 3*time.Second
+			if elapsed >= from && elapsed < to {
+				behind = behindMeanwhile
+			}
+			if node.Observe(Vitals{Serving: true, Behind: behind, Busy: true}, now); elapsed%answerGap == 0 {
+				node.Compare(Health{FreshFor: time.Hour, CalmFor: time.Hour}, now)
+			}
+		}
+		return elapsed
+	}
+	for _, behind := range []time.Duration{0, 1500 * time.Millisecond, 3 * time.Second} {
+		if at := handOverAt(tick, 2200*time.Millisecond, behind); at+asking > 5*time.Second {
+			t.Errorf("a node that was %v behind for a while had asked its last client after %v", behind, at+asking)
+		}
+	}
+	if at := handOverAt(tick, 30*time.Second, 0); at < 30*time.Second+briefPatience {
+		t.Errorf("a node that had been well for long began to hand over at %v", at)
+	}
+}
