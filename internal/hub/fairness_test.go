@@ -367,6 +367,7 @@ func TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks(t *testing.T) {
 	n.expect("cores for a user who holds much", coresFor(1, n.config.Limits.UserBytes, firstNotices), 2)
 	n.expect("the work that more workers are woken for", n.Queue().Backlog(), time.Duration(0))
 	n.expect("cores for another user meanwhile", coresFor(2, 0, firstNotices), views)
+	n.expect("cores for tasks that take no memory", coresFor(3, n.config.Limits.UserBytes, scanAll), views)
 	n.unstick()
 	n.wait(time.Second)
 	n.expect("queries that still wait", int(n.Stats.Waiting), 0)

@@ -109,7 +109,10 @@ func (s *stage) count(t *total, cells row.Row, in bool) bool {
 		s.checkBudget(t.filling, t.fillingBytes)
 	}
 	t.touch(g)
+	before := g.size()
 	s.Work += g.add(q, cells, in, t.extremes)
+	t.groupBytes += g.size() - before
+	s.totals.resize(t)
 	return true
 }
 
@@ -136,10 +139,9 @@ func (s *stage) settleTotal(place int) {
 		s.readTotal(w, t)
 	}
 	s.showTotal(w, t)
-	size := t.size()
-	s.totals.bytes, t.bytes = s.totals.bytes+size-t.bytes, size
+	s.totals.resize(t)
 	if w.parents == 0 {
-		s.totals.bytes -= size
+		s.totals.bytes -= t.bytes
 		delete(s.totals.byWindow, w.id)
 		s.windows = closeGap(s.windows, place, place+1)
 	}
@@ -193,6 +195,7 @@ func (s *stage) showTotal(w *window, t *total) {
 			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(row.Cell(of)), q)
 		} else if g != &t.whole {
 			delete(t.groups, g.key)
+			t.groupBytes -= g.size()
 		}
 		if s.Spend(1); slices.Equal(cells, g.shown.Cells()) {
 			continue
@@ -202,6 +205,7 @@ func (s *stage) showTotal(w *window, t *total) {
 		}
 		if g.shown = nil; cells != nil {
 			g.shown = s.env.Cache.Row(row.Aggregates, cells, unknownVersion)
+			s.copied += len(cells) + rowOverhead
 			s.deltas = append(s.deltas, s.member(g.shown, 1))
 		}
 	}

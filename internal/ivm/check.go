@@ -51,10 +51,14 @@ func (r *run) checkTotals(l *list, shows func(*rows.Row)) {
 		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
 			panic(fmt.Sprintf("ivm: an aggregate's window is not settled: %+v", w))
 		}
+		groupBytes := 0
 		for _, g := range t.all() {
-			if g.rows > 0 {
+			if groupBytes += g.size(); g.rows > 0 {
 				shows(g.shown)
 			}
+		}
+		if groupBytes != t.groupBytes {
+			panic(fmt.Sprintf("ivm: an aggregate's groups take %d bytes, but are counted as %d", groupBytes, t.groupBytes))
 		}
 	}
 	if len(l.windows) != len(l.totals.byWindow) {

@@ -3,7 +3,6 @@ package ivm
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -418,11 +417,13 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		sortAt = mostGathered + 1
 	}
 	outcome := s.Each(q, func(found store.Stored) bool {
+		copied := s.copied
 		v, size := s.judge(n, found.Row), 0
 		if v.matters() {
 			kept := s.entryOf(found)
 			s.read, size = append(s.read, candidate{kept, v}), len(kept.Cells())
-			s.pending += size + int(unsafe.Sizeof(candidate{}))
+		} else {
+			s.copied = copied // its witnesses are garbage
 		}
 		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
 			s.failing++

@@ -17,6 +17,12 @@ type totals struct {
 	bytes    int               // the sum of their sizes
 }
 
+// resize brings the sum up to date with one of the totals.
+func (ts *totals) resize(t *total) {
+	size := t.size()
+	ts.bytes, t.bytes = ts.bytes+size-t.bytes, size
+}
+
 // total is what an aggregate keeps for one window.
 //
 // Invariant: between runs, its groups add up exactly the window's rows that pass the node's condition, unless atLeast is
@@ -33,7 +39,8 @@ type total struct {
 	touched  []*group // by this run
 	// The groups that this run has begun for the aggregate, and the bytes of their keys. They count towards the budget.
 	filling, fillingBytes int
-	bytes                 int // its size when it was last settled
+	bytes                 int // its size, as totals.bytes has it
+	groupBytes            int // the sum of its groups' sizes
 }
 
 // A min or a max keeps only the values nearest to its answer, and its window is read again when all of those have gone.
@@ -49,11 +56,12 @@ type group struct {
 	rows, values int    // see row.AggregateRows and row.AggregateValues
 	sum          *row.Sum
 	// extremes has the best values, in the order of query.Aggregate.Rank. No value that it lacks ranks before its last.
-	extremes []extreme
-	clipped  bool // it may lack some
+	extremes     []extreme
+	extremeBytes int  // of their values
+	clipped      bool // it may lack some
 
-	shown   *rows.Row
 	touched bool
+	shown   *rows.Row
 }
 
 type extreme struct {
@@ -69,6 +77,7 @@ func (t *total) group(key []byte) *group {
 		}
 		g = &group{key: string(key)}
 		t.groups[g.key] = g
+		t.groupBytes += g.size()
 		t.filling, t.fillingBytes = t.filling+1, t.fillingBytes+len(key)
 	}
 	return g
@@ -101,7 +110,9 @@ func (t *total) rows() (n int) {
 func (t *total) empty() {
 	for _, g := range t.all() {
 		t.touch(g)
+		t.groupBytes -= g.size()
 		*g = group{key: g.key, shown: g.shown, touched: true}
+		t.groupBytes += g.size()
 	}
 	if t.keys != nil {
 		t.keys = new(keySet)
@@ -116,13 +127,21 @@ func (t *total) isShort(q *query.Query) bool {
 
 // size estimates the total's memory, apart from the rows that it shows.
 func (t *total) size() int {
-	const perKey, perExtreme = 48, 48
-	groups := 1 + len(t.groups)
-	size := int(unsafe.Sizeof(*t)) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole)))
+	const perKey = 48
+	size := int(unsafe.Sizeof(*t)) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole))) + t.groupBytes + bytesOf(t.touched)
 	if t.keys != nil {
 		size += t.keys.size()
 	}
-	return size + perExtreme*max(len(t.whole.extremes), min(t.extremes, groups-1)*4)
+	return size
+}
+
+// size estimates the memory that the group points to, apart from the row that it shows.
+func (g *group) size() int {
+	size := len(g.key) + bytesOf(g.extremes) + g.extremeBytes
+	if g.sum != nil {
+		size += int(unsafe.Sizeof(*g.sum)) + g.sum.Digits()
+	}
+	return size
 }
 
 // add puts a row in the group, or takes it out. It returns the work beyond that of reading the row.
@@ -155,7 +174,7 @@ const digitsPerWork = 32
 func (g *group) addExtreme(q *query.Query, value row.Cell, sign, most int) {
 	rank := func(e extreme, value row.Cell) int { return q.Aggregate.Rank(q.Table, e.value, value) }
 	if g.values == 0 {
-		g.extremes, g.clipped = nil, false
+		g.extremes, g.extremeBytes, g.clipped = nil, 0, false
 		return
 	}
 	if n := len(g.extremes); (g.clipped || n >= most) && (n == 0 || rank(g.extremes[n-1], value) < 0) {
@@ -165,12 +184,21 @@ func (g *group) addExtreme(q *query.Query, value row.Cell, sign, most int) {
 	i, found := slices.BinarySearchFunc(g.extremes, value, rank)
 	if !found {
 		g.extremes = slices.Insert(g.extremes, i, extreme{value: bytes.Clone(value)})
+		g.extremeBytes += len(value)
 	}
 	if g.extremes[i].rows += sign; g.extremes[i].rows == 0 {
-		g.extremes = slices.Delete(g.extremes, i, i+1)
+		g.dropExtremes(i, i+1)
 	} else if len(g.extremes) > most {
-		g.extremes, g.clipped = slices.Delete(g.extremes, most, len(g.extremes)), true
+		g.dropExtremes(most, len(g.extremes))
+		g.clipped = true
 	}
+}
+
+func (g *group) dropExtremes(from, to int) {
+	for _, e := range g.extremes[from:to] {
+		g.extremeBytes -= len(e.value)
+	}
+	g.extremes = slices.Delete(g.extremes, from, to)
 }
 
 // appendCells adds the cells that follow row.AggregateOf to the group's row.

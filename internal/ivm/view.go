@@ -51,15 +51,15 @@ var ErrAbandoned = errors.New("the run was abandoned")
 // View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
 // After a run that ends in an error, it can only be hydrated again.
 type View struct {
-	plan    *Plan
-	args    row.Row
-	lists   []list // by Node.number
-	result  Result
-	feeds   []*rows.Set // of a personal part: the exports of its shared part, as of its last run
-	own     *ownJoins   // of a personal part whose parents have changed
-	routes  routeState
-	block   rows.Block // has the rows of its hydration that no other view had asked for
-	pending int        // while a run is under way: about the bytes of the rows that it has read for its lists
+	plan   *Plan
+	args   row.Row
+	lists  []list // by Node.number
+	result Result
+	feeds  []*rows.Set // of a personal part: the exports of its shared part, as of its last run
+	own    *ownJoins   // of a personal part whose parents have changed
+	routes routeState
+	block  rows.Block // has the rows of its hydration that no other view had asked for
+	active *run       // the run that is under way, if any
 }
 
 // Result is what a view has found at one tick. Nothing in it ever changes.
@@ -100,11 +100,12 @@ func (v *View) Reset(plan *Plan, args row.Row) {
 }
 
 // Size estimates the memory that the view holds, in bytes, as if it shared no row with another view. It may be
-// called while a run is paused.
+// called while a run is paused, and then includes all that the run holds. It counts hidden rows, so it must never decide
+// that a query is over budget.
 func (v *View) Size() int {
-	const perRow, perRoute = 44, 12
-	size := len(v.args) + v.pending + v.own.size() + perRoute*int(v.routes.registered) +
-		max(v.result.Rows.Bytes()+perRow*v.result.Rows.Len(), len(v.block))
+	const perRoute = 12
+	size := len(v.args) + v.active.size() + v.own.size() + perRoute*int(v.routes.registered) +
+		max(v.result.Rows.Bytes()+rowOverhead*v.result.Rows.Len(), len(v.block))
 	for i := range v.lists {
 		l := &v.lists[i]
 		size += int(unsafe.Sizeof(*l)) + len(l.entries)*int(unsafe.Sizeof(entry{})) +
@@ -132,6 +133,7 @@ type run struct {
 	fresh               bool      // the view is being hydrated
 	stage               stage
 	packer              rows.Packer
+	copied              int // the bytes of the rows that it has made for the view
 	out                 Output
 	newKeys, windowKeys []route.Key
 
@@ -152,6 +154,27 @@ var runs = sync.Pool{New: func() any {
 	return r
 }}
 
+// size estimates what a run holds that is not yet part of its view, or never will be. Every buffer that can grow with
+// the data must be in it. It goes by lengths, since capacities depend on which runs have used the buffers before.
+func (r *run) size() int {
+	if r == nil {
+		return 0
+	}
+	const perVerdict = 96
+	size := r.copied + r.Reader.Held() + perVerdict*len(r.verdicts) + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
+		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.evidence) + bytesOf(r.mentions) +
+		bytesOf(r.newKeys) + bytesOf(r.windowKeys)
+	for _, exported := range r.exports {
+		size += bytesOf(exported)
+	}
+	for _, demands := range r.demands {
+		size += bytesOf(demands)
+	}
+	return size
+}
+
+func bytesOf[T any](list []T) int { return len(list) * int(unsafe.Sizeof(list[0])) }
+
 // abort unwinds a run, from however deep in its lookups.
 type abort struct{ err error }
 
@@ -171,7 +194,9 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
+	v.active, r.copied = r, 0
 	defer func() {
+		v.active = nil
 		switch cause := recover().(type) {
 		case nil:
 			r.recycle()
@@ -186,7 +211,6 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	}()
 	body(r)
 	r.publish()
-	v.pending = 0
 	if invariants.Enabled {
 		r.check()
 	}
@@ -224,7 +248,7 @@ func (r *run) hydrate() {
 	routes := routeState{wasted: r.routes.wasted, narrowedAt: r.routes.narrowedAt}
 	r.View.Reset(r.plan, r.args)
 	r.lists, r.feeds, r.routes = slices.Grow(r.lists, len(r.plan.Lists))[:len(r.plan.Lists)], feeds, routes
-	r.fresh, r.in.Feeds, r.in.Changes = true, nil, nil
+	r.active, r.fresh, r.in.Feeds, r.in.Changes = r, true, nil, nil
 	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true
 	r.runLists()
 	r.block = r.packer.Finish(r.eachRow)
@@ -232,12 +256,15 @@ func (r *run) hydrate() {
 
 // copyOf returns a copy of a stored row that the view can keep.
 func (r *run) copyOf(of *row.Table, found store.Stored) *rows.Row {
-	r.Work += len(found.Row) / bytesPerWork
+	r.Work, r.copied = r.Work+len(found.Row)/bytesPerWork, r.copied+len(found.Row)+rowOverhead
 	if r.fresh {
 		return r.env.Cache.PackedRow(&r.packer, of, found.Row, found.Version)
 	}
 	return r.env.Cache.Row(of, found.Row, found.Version)
 }
+
+// rowOverhead is about what a row takes besides its cells.
+const rowOverhead = 44
 
 // bytesPerWork is how many bytes are copied in the time that reading a small row takes.
 const bytesPerWork = 512

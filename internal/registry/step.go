@@ -194,11 +194,13 @@ func (s *step) Run(run *sched.Run) {
 	run.Spent(s.price(s.out.Work))
 }
 
-// SliceEnded follows each slice of the view's task. If that is now paused, the rows that it has read so far count as memory,
-// since every user may have several such tasks.
+// SliceEnded follows each slice of the view's task. If that is now paused, all that it holds counts as its user's
+// memory, since every user may have several such tasks.
 func (v *View) SliceEnded() {
 	if v.task.Begun() && v.state != ended && v.body.running != nil {
-		v.setSize(max(v.size, v.body.running.Size()+viewSize))
+		size := v.body.running.Size()
+		v.task.Holds(size)
+		v.setSize(max(v.size, size+viewSize))
 	}
 }
 

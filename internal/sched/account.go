@@ -21,7 +21,7 @@ type Account struct {
 
 	clients       smallHeap[*Client] // that have a task waiting, by when their next is due
 	tasks, paused int32              // of all its clients: those that wait, and those of them that are part way through
-	resumed       int32              // its tasks that have paused before, and now have a core
+	resumed       int32              // its large tasks that now have a core
 	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting, or is held back
 	counted       bool               // in Queue.backlogged
 

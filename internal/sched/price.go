@@ -58,8 +58,9 @@ const (
 	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
 	// Beyond it, each of the user's clients may have one.
 	mostPaused = 8
-	// fewCores is how many cores work at once on the long tasks of an account whose user holds over Queue.MuchMemory.
-	fewCores = 2
+	// fewCores is how many cores work at once on the large tasks of an account whose user holds over Queue.MuchMemory.
+	// A task is large once it holds over one part in largeShare of that.
+	fewCores, largeShare = 2, 512
 	// One commit can give a few milliseconds of work to each of a thousand users. In equal turns, all of those tasks would be
 	// part way through at once, each with its memory. So the slices of bulk work are longer by one SliceTime for every
 	// pausedPerSlice tasks that are paused, up to longestSlice. They never are for a user who is deep in debt.

@@ -74,6 +74,9 @@ func (t *Task) Class() Class { return t.class }
 // Begun reports whether the task is between its Start and its Finish.
 func (t *Task) Begun() bool { return t.state == running || t.state == paused }
 
+// Holds says how many bytes a paused task holds. One that holds little is never a reason to hold its user back.
+func (t *Task) Holds(bytes int) { t.run.memory = bytes }
+
 // Ran returns for how long the task has had a core since it began, or 0 if it has not begun.
 func (t *Task) Ran() time.Duration {
 	if !t.Begun() {
@@ -90,8 +93,8 @@ type Queue struct {
 	Recover bool
 	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
 	Deadline time.Duration
-	// MuchMemory, if set, is the memory beyond which a user's long tasks have only fewCores at a time. Such a task takes
-	// memory as it goes, so what one user holds, and the garbage that it makes, would otherwise grow with the node's cores.
+	// MuchMemory, if set, is the memory beyond which a user's large tasks (see Task.Holds) have only fewCores at a time.
+	// What one user holds, and the garbage that it makes, would otherwise grow with the node's cores.
 	MuchMemory int
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
@@ -208,13 +211,13 @@ func (q *Queue) Next() *Run {
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
 		t := q.accounts[0].value.clients.heap[0].value.next()
 		q.noteWait(t)
-		if leader := q.leaders.turn(t, q.Now, q.Deadline); leader != t {
+		if leader := q.turnOf(t); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
 			q.reorder(t.payer)
 			t = leader
 		}
 		t.payer.charge(q.Now, TaskPrice, false, q.backlogged)
-		if t.run != nil {
+		if q.isLarge(t) {
 			t.run.resumedFor = t.payer
 			t.payer.resumed++
 		}
@@ -231,6 +234,28 @@ func (q *Queue) Next() *Run {
 		q.release(t.run)
 	}
 	return nil
+}
+
+// turnOf returns the task that runs in the turn of another, which is mostly that one itself. The large tasks of a user who
+// holds much end one after another, whichever clients they are for. In equal turns, all would reach their full size at once.
+func (q *Queue) turnOf(t *Task) *Task {
+	if !q.isLarge(t) || !q.holdsMuch(t.payer.Account) {
+		return q.leaders.turn(t, q.Now, q.Deadline)
+	}
+	for _, c := range t.payer.clients.heap {
+		for _, other := range c.value.paused {
+			if q.isLarge(other) && other.run.began < t.run.began {
+				t = other
+			}
+		}
+	}
+	return t
+}
+
+func (q *Queue) isLarge(t *Task) bool { return t.run != nil && t.run.memory > q.MuchMemory/largeShare }
+
+func (q *Queue) holdsMuch(a *Account) bool {
+	return q.MuchMemory > 0 && cmp.Or(a.Main, a).Memory > q.MuchMemory
 }
 
 // sliceFor returns how long a task may run before it pauses.
@@ -348,9 +373,7 @@ func (q *Queue) reorder(c *Client) {
 }
 
 // holdsBack reports whether an account's tasks must wait for one of its running slices to end.
-func (q *Queue) holdsBack(a *Account) bool {
-	return a.resumed >= fewCores && q.MuchMemory > 0 && cmp.Or(a.Main, a).Memory > q.MuchMemory
-}
+func (q *Queue) holdsBack(a *Account) bool { return a.resumed >= fewCores && q.holdsMuch(a) }
 
 // Idle reports whether there is no task for another core to take.
 func (q *Queue) Idle() bool { return len(q.accounts) == 0 }

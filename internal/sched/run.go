@@ -38,6 +38,7 @@ type Run struct {
 	slice    time.Duration // the cost at which it pauses
 	err      error
 
+	memory     int     // as Task.Holds last gave it
 	resumedFor *Client // among whose account's resumed tasks the present slice counts, even if the payer changes meanwhile
 
 	leadsUntil time.Duration // it is among the leaders until ran reaches this

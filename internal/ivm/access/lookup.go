@@ -26,11 +26,11 @@ type lookup struct {
 const leastPatience = 4
 
 func (r *Reader) begin(q Request) *lookup {
-	if len(r.spares) == 0 {
-		r.spares = append(r.spares, new(lookup))
+	if r.depth == len(r.lookups) {
+		r.lookups = append(r.lookups, new(lookup))
 	}
-	l := r.spares[len(r.spares)-1]
-	r.spares = r.spares[:len(r.spares)-1]
+	l := r.lookups[r.depth]
+	r.depth++
 	l.Reader, l.Request, l.began, l.forDriver, l.tally = r, q, r.Work, false, Tally{}
 	l.planner.reset(r, q.Source, q.Parent, q.After)
 	m := &l.merger
@@ -64,7 +64,7 @@ func (l *lookup) release() {
 	clear(l.path)
 	l.merger.sieve = nil
 	l.path, l.Request, l.merger.parent, l.merger.after = l.path[:0], Request{}, nil, nil
-	l.spares = append(l.spares, l)
+	l.depth--
 }
 
 func (l *lookup) spent() int { return l.Work - l.began }

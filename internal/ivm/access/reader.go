@@ -1,6 +1,8 @@
 package access
 
 import (
+	"unsafe"
+
 	"math"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -55,7 +57,24 @@ type Reader struct {
 	drivers drivers
 	meter   query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
 	split   row.Split
-	spares  []*lookup
+	// Lookups nest, so those that are under way are a stack: the first depth of these. The rest are kept for reuse.
+	lookups []*lookup
+	depth   int
+}
+
+// Held estimates the bytes that the reader's lookups and drivers hold. It may be called during a Pause.
+func (r *Reader) Held() (bytes int) {
+	const perRow, perKeys = int(unsafe.Sizeof(store.Stored{})), 32
+	for _, l := range r.lookups[:r.depth] {
+		bytes += len(l.builder.ranges) * (int(unsafe.Sizeof(keyRange{})) + perKeys)
+		for i := range l.merger.streams {
+			bytes += int(unsafe.Sizeof(stream{})) + len(l.merger.streams[i].rows)*perRow
+		}
+	}
+	for _, d := range r.drivers {
+		bytes += len(d.rows)*perRow + len(d.byJoin)*int(unsafe.Sizeof(joined{}))
+	}
+	return bytes
 }
 
 // Spend counts work.
