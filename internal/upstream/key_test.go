@@ -38,3 +38,29 @@ func TestATableKeepsItsKeyForAsLongAsAnIndexBacksIt(t *testing.T) {
 		})
 	}
 }
+
+func TestATableGetsItsKeyBackWhenItsIndexIsRebuilt(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
+			t.Parallel()
+			f := followAs(t, pgtest.Database(t), triggered, `create table t (a int not null, b int not null, code int not null);
+				create unique index pair on t (a, b); create unique index one on t (code); insert into t values (1, 2, 3)`, tables("t"))
+			for _, step := range []struct{ migration, key string }{
+				{"drop index one; create unique index one on t (code) include (a)", "[code]"},
+				{"drop index one", "[a b]"},
+				{"alter table t rename code to z", "[a b]"},
+				{"create unique index one on t (z)", "[z]"},
+				{"alter table t add primary key (a, b)", "[a b]"},
+				{"alter table t drop constraint t_pkey", "[a b]"},
+			} {
+				f.exec(step.migration, "select levada.note()")
+				f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+				if key := ask[[]string](f, "select note->'shape'->'key' from levada.synced where name = 't'"); fmt.Sprint(key) != step.key {
+					t.Fatalf("after %q the key is %v, want %s", step.migration, key, step.key)
+				}
+			}
+			f.verify()
+		})
+	}
+}
