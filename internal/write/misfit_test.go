@@ -58,3 +58,33 @@ func TestAWriteWhoseTriggerUpdatesATableThatNeverHasAKeyIsGivenUp(t *testing.T) 
 	q.Submit(ops(2, `{"insert": "event", "row": {"n": 0}}`), personOne)
 	f.wantGivenUp("c", "SQLSTATE 55000")
 }
+
+func TestAnUpsertWaitsForItsKeyAlsoIfPostgresLogsParameters(t *testing.T) {
+	f := newFixture(t, "ALTER TABLE event DROP CONSTRAINT event_pkey")
+	f.exec("ALTER DATABASE " + f.value("quote_ident(current_database())") + " SET log_parameter_max_length_on_error = 200")
+	w := f.node(Config{})
+	q, _ := f.open(w, "c")
+	q.Submit(ops(1, `{"upsert": "event", "row": {"id": 1, "n": 1}}`), personOne)
+	f.until("it has failed", func() bool { return w.retried.Load() > 0 || w.rejected.Load() > 0 })
+	f.exec("ALTER TABLE event ADD PRIMARY KEY (id)")
+	f.untilLast("c", "1")
+	f.want("SELECT rejected FROM levada.ledger", "[]")
+}
+
+func TestAStrangersInsertWaitsForTheLogWhetherOrNotItsTriggerFindsARow(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION inherit() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN SELECT author INTO STRICT NEW.n FROM notice WHERE id = NEW.id; RETURN NEW; END';
+		CREATE TRIGGER inherit BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION inherit()`)
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("event", 1, "id int8", "n int8")})
+	schema.Rules = []byte(`{"event": {"insert": {"after": ["n", "=", {"auth": "sub"}], "columns": ["id"]}}}`)
+	var asked atomic.Bool
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { asked.Store(true) })})
+	waits := func(id uint64, notice string) bool {
+		f.send(w, schema, ops(id, `{"insert": "event", "row": {"id": `+notice+`}}`))
+		return asked.Swap(false)
+	}
+	if hidden, missing := waits(1, "1"), waits(2, "2"); hidden != missing {
+		t.Errorf("it waited for a hidden row: %v; for a missing one: %v", hidden, missing)
+	}
+	f.want("SELECT jsonb_path_query_array(rejected, '$[*].code') FROM levada.ledger", `["forbidden", "forbidden"]`)
+}

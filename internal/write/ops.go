@@ -212,7 +212,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: o.verb == upsert})
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts})
 	}
 	return statements
 }
@@ -225,6 +225,7 @@ type opBuilder struct {
 	row      subject
 	given    []string // by column, the expression for its value, once it has been used
 	refusals []*protocol.Error
+	upserts  bool // as in statement
 }
 
 func (o *operation) newBuilder() *opBuilder {
@@ -305,6 +306,7 @@ func (b *opBuilder) refusal(why *protocol.Error) string {
 func (b *opBuilder) check() {
 	b.checking = true
 	b.add("SELECT levada.expect(CASE")
+	b.refuseTemporalKey()
 	b.lockRowFirst()
 	b.add(" WHEN ")
 	b.noteStart()
@@ -540,10 +542,10 @@ func (b *opBuilder) remove() {
 // not locked by it, so both ways to a stored row test the rule again. A row that appears during this very statement is
 // returned as an inserted one is, and so must pass the rule for inserts as well.
 func (b *opBuilder) upsert() {
+	b.upserts = true
 	b.add("WITH found AS (SELECT levada.expect(")
-	b.onceNoted(b.checkStored)
+	b.onceNoted(b.checkFound)
 	b.add(")")
-	b.noteUpdated()
 	b.fromRow()
 	b.add(" FOR NO KEY UPDATE)")
 	if b.changes() {
@@ -554,7 +556,7 @@ func (b *opBuilder) upsert() {
 		b.returning(b.stored.After)
 		b.add(")")
 	}
-	if b.unwanted != nil || b.fresh.Op == query.False { // so the check has found the row, and locked it
+	if !b.mayInsert() { // so the check has found the row, and locked it
 		b.add(" SELECT NULL FROM found")
 		return
 	}
@@ -569,7 +571,7 @@ func (b *opBuilder) upsert() {
 		b.add(" SET ", b.columnName(b.table.Key[0]), " = DEFAULT")
 	}
 	b.add(" WHERE (levada.expect(")
-	b.onceNoted(b.checkStored)
+	b.onceNoted(b.checkFound)
 	b.add(") IS NULL)", ne, strconv.FormatBool(b.changes()))
 	b.add(" RETURNING levada.expect(CASE WHEN ", notedRow, eq, "'' THEN ", sqlOK, " ELSE ") // it has met no stored row
 	b.verdict(b.stored.After, b.row, sqlOK)
@@ -577,9 +579,31 @@ func (b *opBuilder) upsert() {
 	b.judgeWritten(b.fresh)
 }
 
-// noteUpdated tells checkAfter, if there will be one, which of an upsert's two rules applies.
-func (b *opBuilder) noteUpdated() {
-	if b.readsOwnTable() {
-		b.add(", pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
+// checkFound is checkStored for an upsert's change. It tells checkAfter, if there will be one, that the rule for updates applies.
+func (b *opBuilder) checkFound() {
+	if !b.readsOwnTable() {
+		b.checkStored()
+		return
 	}
+	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "'' THEN ")
+	b.checkStored()
+	b.add(" END")
 }
+
+// refuseTemporalKey adds the arm of a CASE for an upsert into a table whose key is WITHOUT OVERLAPS, which ON CONFLICT
+// cannot use. Its first attempt fails as if a migration were replacing that key, so only later ones ask the catalog.
+func (b *opBuilder) refuseTemporalKey() {
+	if b.verb != upsert || !b.grants.patient || !b.mayInsert() {
+		return
+	}
+	b.add(" WHEN (SELECT pg_catalog.bool_and(indisexclusion) FROM pg_catalog.pg_index WHERE indisunique AND indrelid", eq,
+		b.arg([]byte(b.name)), "::text::regclass::oid AND indnkeyatts", eq, b.arg([]byte(strconv.Itoa(len(b.table.Key)))))
+	for _, column := range b.table.Key {
+		b.add(" AND (SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid", eq, "indrelid AND attname", eq,
+			b.arg([]byte(b.table.Columns[column].Name)), ")", eq, "ANY(indkey)")
+	}
+	b.add(") THEN ", b.refusal(rejectOp(b.number, protocol.BadWrite, "a key that is WITHOUT OVERLAPS allows no upsert: insert or update the row")))
+}
+
+// mayInsert reports whether an upsert could insert its row. If not, it passes its check only by a row that exists.
+func (o *operation) mayInsert() bool { return o.unwanted == nil && o.fresh.Op != query.False }

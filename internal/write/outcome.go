@@ -127,10 +127,11 @@ func misfits(err error) bool {
 	return ok && failure.Code != verdictState && class(failure) != "23" && !raised(failure)
 }
 
-// collides reports whether a row was refused for another that has its unique values.
+// collides reports whether an upsert that passed its check may have failed for a row that came meanwhile. That row can
+// have its unique values, or be judged in a snapshot which lacks the rows that were committed with it.
 func collides(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (failure.Code == "23505" || failure.Code == "23P01")
+	return ok && (failure.Code == "23505" || failure.Code == "23P01" || failure.Code == verdictState)
 }
 
 func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(failure.Code))] }

@@ -45,6 +45,8 @@ var sessionSettings = map[string]string{
 	"tcp_keepalives_idle":           "10",
 	"tcp_keepalives_interval":       "2",
 	"tcp_keepalives_count":          "3",
+
+	"log_parameter_max_length_on_error": "0", // any other gives every error a context, which would make it look nested
 }
 
 // statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
@@ -55,7 +57,7 @@ type statement struct {
 
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
-	upserts  bool              // it belongs to an upsert
+	upserts  bool              // it is an upsert's change
 	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
 	// The transaction must have had its BEGIN, and the pool adds the COMMIT.
 	decide func(verdict string) []byte

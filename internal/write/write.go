@@ -28,7 +28,7 @@ const (
 	slowestRetry       = 2 * time.Second
 	warnEvery          = 10 * time.Second
 
-	// An upsert that loses a race to insert its row can fail on another unique index than the key's. The winner has
+	// An upsert that loses a race to insert its row can fail on another unique index, or on its rule. The winner has
 	// committed by then, so the next run finds the row, unless that has been deleted and is raced for again.
 	mostCollisions = 2
 )
@@ -222,6 +222,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 	t.witness = &witness{ask: func(statements []statement) result {
 		return w.pool.runBeside(ctx, attempt{statements: statements, schema: policy.of})
 	}}
+	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
 	for t.patient = patient; ; {
 		statements, rejection := policy.compile(t, p.write, p.claims)
@@ -248,14 +249,14 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
 		case o.retry == errUnreadable && !t.locksBans:
 			t.locksBans = true
-		case failed.upserts && collides(r.err) && collisions[failed.op] < mostCollisions:
+		case failed.upserts && r.verdict != verdictUnchecked && collides(r.err) && collisions[failed.op] < mostCollisions:
 			collisions[failed.op]++
 		case failed.early:
 			t.atCommit = true
 		case failed.op > 0 && r.verdict == verdictUnchecked && t.failedOp == 0:
 			t.failedOp = failed.op
 		default:
-			return o, o.rejection != nil && misfits(r.err)
+			return o, o.rejection != nil && (t.failedOp > 0 || misfits(r.err))
 		}
 	}
 }
