@@ -12,9 +12,6 @@ export class TookTooLong extends RetryLater {}
 /** The mutator may have seen a table as empty that was not. See rewrites.ts. */
 export class TableRewritten extends RetryLater {}
 
-/** A read has asked for a column that Postgres does not have, and that the mutator may not need. See missing.ts. */
-export class ColumnMissing extends RetryLater {}
-
 interface PostgresError extends Error {
   readonly code: string;
   readonly severity: string;
@@ -28,11 +25,9 @@ function isPostgresError(error: unknown): error is PostgresError {
 
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
-  if (error instanceof TableRewritten || error instanceof ColumnMissing) return true;
+  if (error instanceof TableRewritten) return true;
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
-
-export const isUndefinedColumn = (error: unknown) => isPostgresError(error) && error.code === "42703";
 
 export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 

@@ -21,57 +21,34 @@ import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
-/** By table, the columns of the backend's schema that Postgres does not have, as after a migration that dropped them. */
-export type Missing = ReadonlyMap<string, readonly string[]>;
-
-export interface Select extends Statement {
-  readonly sources: readonly Source[];
-  readonly styled: boolean;
-}
-
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
-export function select(schema: Schema, query: QueryAst, claims: Claims, missing?: Missing): Select {
-  const compiler = new Compiler(schema, claims, missing);
+export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
+  const compiler = new Compiler(schema, claims);
   const text = `SELECT ${compiler.answer(query)}::text AS answer`;
-  const { parameters, sources } = compiler;
-  return { text, values: parameters.values, sources, styled: sources.some((source) => source.styled) };
+  return { text, values: compiler.parameters.values, styled: compiler.sources.some((source) => source.styled) };
 }
 
-/** The columns that a query's rows have, in the schema's order. A missing one is left out, unless the query names it. */
-function shownColumns(schema: Schema, { from, select, order }: QueryAst, missing?: Missing): string[] {
+/** The columns that a query's rows have, in the schema's order. */
+function shownColumns(schema: Schema, { from, select, order }: QueryAst): string[] {
   const { columns, key } = schema[from]!;
   const ordered = totalOrder(order, key).map(([name]) => name);
-  const wanted = (name: string) => (select ? select.includes(name) : !missing?.get(from)?.includes(name));
-  return Object.keys(columns).filter((name) => wanted(name) || ordered.includes(name));
-}
-
-/** Makes the use of a missing column an error. As `undefined`, a `locked` that was renamed would read as "not locked". */
-function guardMissing(row: object, table: string, columns: readonly string[] = []): object {
-  for (const column of columns) {
-    if (Object.hasOwn(row, column)) continue; // a relation has that name
-    const get = () => {
-      throw new TypeError(`Postgres has no column ${table}.${column}: run levada generate, and release the backend`);
-    };
-    Object.defineProperty(row, column, { get });
-  }
-  return row;
+  return Object.keys(columns).filter((name) => !select || select.includes(name) || ordered.includes(name));
 }
 
 /** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
-export function readAnswer(schema: Schema, query: QueryAst, answer: Json, missing?: Missing): unknown {
+export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
   if (query.aggregate) return readAggregate(schema, query, answer as Json[][]);
-  const columns = shownColumns(schema, query, missing);
+  const columns = shownColumns(schema, query);
   const related = Object.entries(query.related ?? {});
-  const rows = (answer as Json[][]).map((cells) => {
-    const row = Object.fromEntries([
+  const rows = (answer as Json[][]).map((cells) =>
+    Object.fromEntries([
       ...columns.flatMap((name, i) => {
         const type = schema[query.from]!.columns[name]!;
         return fieldsOf(name, type, ...readCell(type, cells[i]!));
       }),
-      ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!, missing)]),
-    ]);
-    return guardMissing(row, query.from, missing?.get(query.from));
-  });
+      ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
+    ]),
+  );
   return query.one ? rows[0] : rows;
 }
 
@@ -104,10 +81,8 @@ class Compiler {
   readonly sources: Source[] = [];
   readonly #schema: Schema;
   readonly #claims: Claims;
-  readonly #missing: Missing | undefined;
 
-  constructor(schema: Schema, claims: Claims, missing: Missing | undefined) {
-    this.#missing = missing;
+  constructor(schema: Schema, claims: Claims) {
     this.#schema = schema;
     this.#claims = claims;
   }
@@ -117,7 +92,7 @@ class Compiler {
     if (query.aggregate ?? query.group) return this.#aggregate(query, rows, parent);
     query.select?.forEach((name) => rows.type(name)); // which throws if there is no such column
     const cells = [
-      ...shownColumns(this.#schema, query, this.#missing).map((name) => readable(rows, name)),
+      ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
     for (const [column] of query.order ?? []) checkOrder(column, rows.type(column));

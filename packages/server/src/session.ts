@@ -38,8 +38,6 @@ export class Session {
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
   claimed = false;
-  /** An earlier run of this write has found the backend's schema out of date, so reads ask which columns there are. */
-  lacksColumns = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   readonly #began = Date.now();

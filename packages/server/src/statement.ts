@@ -33,14 +33,9 @@ export class Source {
   }
 
   toString(): string {
-    return `${this.relation} AS ${this.alias}`;
-  }
-
-  /** The table's name in SQL. */
-  get relation(): string {
     const name = this.table.sqlName ?? this.name;
     const dot = name.indexOf(".");
-    return `${dot < 0 ? "public" : quote(name.slice(0, dot))}.${quote(name.slice(dot + 1))}`;
+    return `${dot < 0 ? "public" : quote(name.slice(0, dot))}.${quote(name.slice(dot + 1))} AS ${this.alias}`;
   }
 
   type(column: string): ColumnSchema {

@@ -3,7 +3,6 @@ import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction }
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import { Helpers, now, pause } from "./helpers.ts";
-import { failRead, findMissing } from "./missing.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
@@ -85,14 +84,12 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    const whole = select(this.#schema, ast, this.claims);
+    const { text, values, styled } = select(this.#schema, ast, this.claims);
     return this.#start(async () => {
-      const missing = this.#session.lacksColumns ? await findMissing(this.#session, whole.sources) : undefined;
-      const { text, values, styled } = missing ? select(this.#schema, ast, this.claims, missing) : whole;
       const before = styled && (await this.#setStyles(nodeStyles));
-      const { rows } = await this.#session.query(text, values).catch((error) => failRead(this.#session, error));
+      const { rows } = await this.#session.query(text, values);
       if (before) await this.#setStyles(before);
-      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string), missing) as Data;
+      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
     });
   }
 
