@@ -18,7 +18,7 @@ test("long numbers in claims are compared as the numbers that they are", async (
     org: (tx) => tx.claims.org,
   });
   const part = (json: string) => Buffer.from(json).toString("base64url");
-  const claims = `{"sub":${long},"exp":4000000000,"org":${long},"orgs":[${long}],"fine":${fine},"fake":{"$number":"${long}"}}`;
+  const claims = `{"sub":${long},"exp":4000000000,"org":${long},"orgs":[${long}],"fine":${fine},"whole":${long}.0,"fake":{"$number":"${long}"}}`;
   const signed = `${part('{"alg":"HS256"}')}.${part(claims)}`;
   const options = { user: long, token: `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}` };
   const client = connect(options);
@@ -35,6 +35,8 @@ test("long numbers in claims are compared as the numbers that they are", async (
     ["names", "contains", "orgs", []],
     ["big", "=", "org", [1]],
     ["big", "=", "sub", [1]],
+    ["big", "=", "whole", [1]],
+    ["id", "!=", "whole", [1, 2, 3]],
     ["exact", "=", "fine", [1]],
     ["id", "!=", "sub", [1, 2, 3]],
   ] as const) {

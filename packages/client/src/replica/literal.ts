@@ -150,7 +150,8 @@ export function claimLiterals(type: ColumnType, claims: Json, name: string, list
     const literal = digits && /int|float|numeric/.test(type.kind) ? digits : given;
     const bytes = literal === null ? undefined : literalBytes(type, literal);
     if (bytes === undefined) return null;
-    if (name !== "sub") return literal;
+    const spelledInteger = type.kind === "int" && typeof literal === "string"; // Postgres takes no "5.0" for one
+    if (name !== "sub") return spelledInteger ? plainDecimal(literal)!.split(".")[0]! : literal;
     const spelling = String(
       type.kind === "bytes" ? literal : appValue(type.kind === "int" ? { ...type, name: "int8" } : type, bytes),
     );
