@@ -17,4 +17,4 @@ F11's test had an idle peer, and so demanded this bug. Its peer now has a crowd,
 
 **The attack on the fix.** A tester saw a hand-over begin 5.4 s after the node was first unfit. The node had come just under 2 s behind for a while, had taken clients again for 0.4 s, and had then been given its 2 s anew.
 Now a node that is unfit again within 5 s goes on counting from the first time, though only beside a calm node: F11's 10 s still start anew. The first test also left out the 2 s of asking, and that peers answer only every 0.6 s.
-`TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp` has all three. We did not repeat the tester's run. A hand-over still pauses while the other node has a crowd, even one that the hand-over itself has brought, since that node is then no better off.
+`TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp` has all three. We repeated the tester's run once, on cores too few for its load, and the hand-over began after 2.4 s. In two later spells of 5 and 6 s, when the other node had most of the clients, none began; we did not confirm that it was busy then. A hand-over still pauses while the other node has a crowd, even one that the hand-over itself has brought, since that node is then no better off.
