@@ -77,27 +77,6 @@ func (w *world) wantEachRunStopped(u *user, table, why string) {
 	}
 }
 
-func TestABanStopsAWriteWhoseTriggerLiftsIt(t *testing.T) {
-	t.Parallel()
-	w := start(t, appeals, devcluster.Options{})
-	u := w.connect(1, client.Options{})
-	for _, c := range []struct{ table, effect string }{
-		{"post", "DELETE FROM ban"},
-		{"post", "UPDATE ban SET active = false"},
-		{"post", "INSERT INTO ban VALUES (1) ON CONFLICT (person) DO UPDATE SET seen = 1"},
-		{"reply", "INSERT INTO pardon VALUES (1)"},
-		{"reply", "DELETE FROM ban WHERE person = 2"},
-	} {
-		for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
-			on := " AFTER INSERT ON " + c.table + " INITIALLY " + when + " FOR EACH ROW EXECUTE FUNCTION "
-			w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + c.effect + `; RETURN NULL; END $$;
-				CREATE CONSTRAINT TRIGGER gate` + on + `gate(); CREATE CONSTRAINT TRIGGER lift` + on + `lift()`)
-			w.wantEachRunStopped(u, c.table, "with the "+when+" trigger "+c.effect)
-			w.exec("DROP FUNCTION lift CASCADE; DROP TRIGGER gate ON " + c.table)
-		}
-	}
-}
-
 func TestAWriteMayLiftAnOldBanAndRelyOnThat(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})
@@ -116,72 +95,86 @@ func TestABanStopsAWriteWhoseDeferredTriggersAreLeftToTheCommit(t *testing.T) {
 	u := w.connect(1, client.Options{})
 	w.wantEachRunStopped(u, "post", "with its triggers left to the commit")
 
-	w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 1; RETURN NULL; END $$;
-		CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION lift()`)
-	w.wantEachRunStopped(u, "post", "with a trigger that lifts the ban in the commit")
-
-	w.exec(`CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 2; RETURN NULL; END $$;
-		CREATE TRIGGER tidy AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION tidy()`)
-	w.wantEachRunStopped(u, "post", "with a witness before that commit")
+	w.exec(tidyBans + "CREATE TRIGGER tidy AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION tidy()")
+	w.wantEachRunStopped(u, "post", "with a trigger that lifts another's ban before that commit")
 	if left := w.value("SELECT count(*) FROM levada.finishing"); left != "0" {
 		t.Errorf("%s rows have outlived their transactions", left)
 	}
 }
 
-// The trigger's lock would keep a witness out, and others commit during every run.
+// Others commit during every run, and the write's trigger empties the table of bans under a lock.
 func TestAWriteWhoseTriggerLocksTheBansIsSavedOnABusyDatabase(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})
 	u := w.connect(1, client.Options{})
-	w.exec(`CREATE FUNCTION kept_out() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			INSERT INTO later SELECT 0 FROM pg_locks
-			WHERE pid = pg_backend_pid() AND relation = 'all_bans'::regclass AND mode = 'ShareRowExclusiveLock';
-			RETURN NEW; END $$;
-		CREATE TRIGGER kept_out BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION kept_out();
-		CREATE TRIGGER gate AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION gate()`)
+	w.exec("CREATE TRIGGER gate AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION gate()")
 	for id, effect := range []string{"LOCK ban; DELETE FROM ban", "TRUNCATE all_bans"} {
-		w.exec(`INSERT INTO ban VALUES (2); DELETE FROM later;
+		w.exec(`INSERT INTO ban VALUES (2);
 			CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + effect + `; RETURN NULL; END $$;
 			CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lift()`)
-		for banAt := 1; banAt <= 2; banAt++ {
-			if _, err := w.disturbed(u, banAt, client.Insert("post", client.Values{"id": id})); codeOf(err) != protocol.Forbidden {
-				t.Errorf("with %s, a write that met a ban in run %d gave %v", effect, banAt, err)
-			}
-			w.exec("DELETE FROM ban WHERE person = 1")
-		}
-		runs, err := w.disturbed(u, 0, client.Insert("post", client.Values{"id": id}))
-		if locks := w.value("SELECT count(*) FROM later"); err != nil || runs > 9 || locks != "1" {
-			t.Errorf("with %s, a write gave %v after %d runs; the last began with %s locks on the bans", effect, err, runs, locks)
+		if runs, err := w.disturbed(u, 0, client.Insert("post", client.Values{"id": id})); err != nil || runs > 9 {
+			t.Errorf("with %s, a write gave %v after %d runs", effect, err, runs)
 		}
 		w.exec("DROP FUNCTION lift CASCADE")
 	}
 }
+
+// liftInCommit makes each insert of a post or a reply pass the gate and delete all bans, in triggers that only its commit can run.
+const liftInCommit = `CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban; RETURN NULL; END $$;
+	CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate();
+	CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION lift();
+	CREATE CONSTRAINT TRIGGER book AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book();
+	CREATE CONSTRAINT TRIGGER book AFTER INSERT ON reply INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book()`
 
 // Others commit during the deferred triggers of every run.
 func TestAWriteThatChangesTheBansInItsCommitIsSavedOnABusyDatabase(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})
 	u := w.connect(1, client.Options{})
-	w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban; RETURN NULL; END $$;
-		CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate();
-		CREATE CONSTRAINT TRIGGER lift AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION lift()`)
-	for _, table := range []string{"post", "reply"} {
-		w.exec("CREATE CONSTRAINT TRIGGER book AFTER INSERT ON " + table + " INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book()")
-		w.wantEachRunStopped(u, table, "in "+table)
+	w.exec(liftInCommit)
+	for id, table := range []string{"post", "reply"} {
 		w.exec("DELETE FROM ban; INSERT INTO ban VALUES (2)")
-		if runs, err := w.disturbed(u, 0, client.Insert(table, client.Values{"id": 2})); err != nil || runs > 9 {
+		if runs, err := w.disturbed(u, 0, client.Insert(table, client.Values{"id": id})); err != nil || runs > 9 {
 			t.Errorf("a %s gave %v after %d runs", table, err, runs)
 		}
 	}
 }
 
-// The trigger tidy makes the write run firmly, and a firm write's last look cannot judge the rule of reply.
-func TestABanWithoutAPardonStopsAFirmWriteDuringItsCommit(t *testing.T) {
+// tidyBans makes each insert of a reply delete another person's ban.
+const tidyBans = `CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 2; RETURN NULL; END $$;
+	CREATE TRIGGER tidy AFTER INSERT ON reply FOR EACH ROW EXECUTE FUNCTION tidy();`
+
+func TestABanStopsAWriteWhoseTriggerLiftsAnothers(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})
-	w.exec(`CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM ban WHERE person = 2; RETURN NULL; END $$;
-		CREATE TRIGGER tidy AFTER INSERT ON reply FOR EACH ROW EXECUTE FUNCTION tidy();
-		CREATE CONSTRAINT TRIGGER book AFTER INSERT ON reply INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book();
+	u := w.connect(1, client.Options{})
+	w.exec(tidyBans + "DROP TRIGGER tidy ON reply")
+	for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
+		on := " AFTER INSERT ON reply INITIALLY " + when + " FOR EACH ROW EXECUTE FUNCTION "
+		w.exec("CREATE CONSTRAINT TRIGGER gate" + on + "gate(); CREATE CONSTRAINT TRIGGER tidy" + on + "tidy()")
+		w.wantEachRunStopped(u, "reply", "with "+when+" triggers")
+		w.exec("DROP TRIGGER gate ON reply; DROP TRIGGER tidy ON reply")
+	}
+}
+
+func TestABanWithoutAPardonStopsAWriteDuringItsCommit(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec(tidyBans + `CREATE CONSTRAINT TRIGGER book AFTER INSERT ON reply INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book();
 		CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.id = 0) EXECUTE FUNCTION gate()`)
 	w.wantEachRunStopped(w.connect(1, client.Options{}), "reply", "with its triggers left to the commit")
+}
+
+// A transaction that waited for its node would miss the bans of that time, and keep a migration and all readers behind it waiting.
+func TestAWriteThatChangesTheBansCommitsWithoutItsNode(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec(tidyBans + `CREATE TRIGGER gate AFTER INSERT ON reply FOR EACH ROW EXECUTE FUNCTION gate(); INSERT INTO ban VALUES (2)`)
+	u := w.connect(1, client.Options{})
+	w.atGate("1", func() { u.write(client.Insert("reply", client.Values{"id": 1})) }, func() {
+		w.exec("SELECT pg_current_xact_id()")
+		w.Nodes[0].Pause()
+	})
+	defer w.Nodes[0].Resume()
+	w.until("the reply commits while its node is paused", func() bool { return w.value("SELECT count(*) FROM reply") == "1" })
 }

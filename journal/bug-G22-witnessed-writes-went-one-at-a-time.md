@@ -1,5 +1,7 @@
 # G22. Writes that needed a witness went one at a time across the cluster
 
+This ended when the fix of [W100](bug-W100-a-trigger-lifted-the-ban.md), which caused it, was undone. The witness that is described below no longer exists, nor do the tests that needed it.
+
 **How it showed.** Under the rule "a post may be edited while it has no reply", 24 users saved about 400 edits in 6 s with Postgres 3 ms away, where they had saved 6,300 before the fix of [W100](bug-W100-a-trigger-lifted-the-ban.md).
 A node that was paused at the wrong moment would have held up such writes on all nodes for 5 s.
 

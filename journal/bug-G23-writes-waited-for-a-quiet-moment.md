@@ -1,5 +1,7 @@
 # G23. Two kinds of write waited for a moment when nobody else committed
 
+This ended when the fix of [W100](bug-W100-a-trigger-lifted-the-ban.md), which caused it, was undone. The witness that is described below no longer exists, nor do the tests that needed it.
+
 **How it showed.** On a database with 1,000 commits a second, a write took seconds, or over 30 s, if its trigger updated a table that its rule reads under a `not exists`, and
 
 1. the trigger was deferred and [had to be left to the commit](bug-W101-triggers-ran-after-the-last-look.md), or

@@ -11,7 +11,7 @@ A frozen row keeps its `xmin`, so after a wraparound that can be an id which Pos
 **Fix.** `levada.in_progress` takes that error for "no". A comparison would not do: a snapshot's `xmax` can be below the ids of the write's own subtransactions, and SQL cannot ask for the next id.
 
 **Other uses of transaction ids,** which we read for the same fault. `levada.changed_here` and `levada.may_cover_up` already caught the error, and freezing clears the `xmax` that they read.
-The witness and the notes of the catalog compare ids only for equality. `levada.unseen` no longer exists.
+The notes of the catalog compare ids only for equality. `levada.unseen` no longer exists.
 
 **What is left** is open as [G80](bug-G80-a-frozen-row-with-the-writes-own-id.md). A frozen row still passes for the write's own while its `xmin` is exactly the id of the write, or of a later transaction that is under way. SQL cannot see that a row is frozen.
 That lasts for one transaction in 2^32. The write then runs again firmly, under a new id. By reading, it could miss a ban only if that ban commits during this same write and counts only together with that row.

@@ -1,6 +1,6 @@
 # G60. A write under a ban that joins tables holds the turn while it waits for its witness
 
-This is open. It is what remains of [G22](bug-G22-witnessed-writes-went-one-at-a-time.md).
+This ended when the fix of [W100](bug-W100-a-trigger-lifted-the-ban.md), which caused it, was undone. The witness that is described below no longer exists, nor do the tests that needed it. It was what remained of [G22](bug-G22-witnessed-writes-went-one-at-a-time.md).
 
 **How it shows.** A rule has a subquery under a `not exists`, and a write's operation changes one of those tables. On a busy database such writes run one at a time across all nodes, for two round trips each.
 If their node is paused then, every write that could take away another's right waits for up to 5 s.

@@ -1,27 +1,39 @@
 # W100. A write's own trigger could lift the ban that should have stopped it
 
-**How it showed.** A trigger deletes a user's ban whenever that user posts. A post passed its rule, a ban committed, and the trigger deleted the ban. The write's last judgement found nothing, and the post was saved.
+This is open. We built a fix, and undid it because the bugs that it caused were worse.
+
+**How it shows.** A trigger deletes a user's ban whenever that user posts. A post passed its rule, a ban committed, and the trigger deleted the ban. The write's last judgement found nothing, and the post was saved.
 
 **Found by.** The developer who fixed [W90](bug-W90-a-trigger-grants-the-right-again.md).
 
 **Cause.** There was no row to lock when the rule was tested, and a transaction cannot see a row that it has deleted. No snapshot shows others' commits without the transaction's own changes.
 
-**Fix** (internal/write/witness.go). Another transaction does have that view.
+Two more cases have the same cause. A write that takes away its own right, or changes a row that grants it while others commit, runs a second time, firmly, and its last judgement then passes over its own rows.
+So that run misses a new ban which the write has merely updated. It also cannot judge a `not exists` inside another, as in "no ban that has no pardon", and misses any ban under such a rule. That last case needs no trigger.
 
-1. A write compares Postgres's count of the rows that it has updated or deleted, at its start and at its end, in the tables that its rules read under a `not exists`. Under a second `not exists`, inserts count too. A `TRUNCATE` shows by the table's new file.
-2. If the count has grown and somebody has committed meanwhile, the write runs again, firmly. A ban that stopped the first run now fails the check.
-3. That run waits before its last judgement, while a second connection, the witness, looks for its bans among the committed rows. Whatever the write has lifted had committed by then, and the last judgement sees any later ban.
+**Tests.** The three in e2e/known_w100_test.go commit a ban during each run of a write in turn, and are expected to fail.
 
-A write may also lift an old ban on purpose, and then post. The witness finds that ban too, so the write runs a third time. If the witness then finds the same versions of the same rows, they were there before that run's check, and it commits.
+**What we built** (3aa084c1, 273f8338, 2ef91726 and 20767053). Another transaction does have the missing view.
 
-This closes two more holes that we saw on the way. A firm run passed over a new ban that its trigger had merely updated, as if it were its own. And it could not judge a `not exists` under another, so such a run now always has a witness.
+1. A write compared Postgres's count of the rows that it had changed, at its start and at its end, in the tables that its rules read under a `not exists`.
+2. If the count had grown and somebody had committed meanwhile, the write ran again, firmly.
+3. That run waited before its last judgement, while a second connection, the witness, looked for its bans among the committed rows.
+4. If the write's own lock kept the witness out, it ran once more, and first locked all those tables against writers.
 
-**Tests.** `TestABanStopsAWriteWhoseTriggerLiftsIt` commits a ban during each run in turn, for five triggers, immediate and deferred. `TestAWriteMayLiftAnOldBanAndRelyOnThat`.
+The tests above passed with that.
 
-**Cost.** A write under a `not exists` has two more small statements, in the same round trip. On a busy database, one that also updates or deletes rows of that table runs twice, as when a post may be edited only while it has no replies.
-The second run holds its locks for two more round trips. A node has one connection for witnesses, beyond those for writes, so they take turns. Postgres ends a run whose node leaves it waiting for 5 s.
-In one run on a busy machine, twelve users whose trigger counted each post in such a table saved 3,900 writes in 5 s in place of 4,200.
-A trigger that truncates the table keeps the witness out, so its write was saved only at a moment when nobody else committed, until [G23](bug-G23-writes-waited-for-a-quiet-moment.md).
-With `track_counts` off, every write under a `not exists` is treated as one that has changed the table.
+**What it broke.** G60 was found by the developer who fixed G22. All the others were found by testers of that fix, in two rounds.
 
-**What was rejected.** A lock on the table of bans for the second run would stop the app's own writers, and wait behind any vacuum there. Under `REPEATABLE READ` the trigger cannot see the new ban, but neither can the last judgement.
+- [G22](bug-G22-witnessed-writes-went-one-at-a-time.md). Under "a post may be edited while it has no reply", edits went one at a time across the cluster, 15 to 20 times slower. Its repair brought back a third of the rate, and left [G60](bug-G60-a-joined-ban-holds-the-turn.md).
+- [G23](bug-G23-writes-waited-for-a-quiet-moment.md). Two kinds of write waited for a moment when nobody else committed. Step 4 was part of its repair.
+- G24. A banned user's write was saved over a second after the ban, if its node was paused after the witness had looked and the `not exists` had a subquery of its own. No trigger had lifted that ban.
+- G25. An instant `ALTER TABLE` froze its table for 3 s, also for the app's own readers. The write waited for its witness, the witness for the migration, and the migration for the write, which Postgres cannot see as a deadlock. That took no trigger and no fault.
+- G26. The app's own transactions failed with `deadlock detected`, when a trigger strengthened the lock of step 4.
+- G27. That lock waited behind any vacuum or open transaction on another table of the rule, so the write stalled, and each attempt held up the app's writers for 500 ms.
+- G28. Two more kinds of write waited for a quiet moment: one whose trigger locks the written table, and one whose role may not take the lock of step 4.
+
+**Why it was undone.** Those bugs hit ordinary rules and the app's own transactions, and each repair had brought new ones. This bug needs an unusual trigger or rule, and a ban that commits during the write.
+The witness is gone, and with it G22 to G28 and G60. An upgrade drops its table and functions. A write is one round trip again, and never waits for its node in mid-transaction, which `TestAWriteThatChangesTheBansCommitsWithoutItsNode` guards.
+The fixes of [W101](bug-W101-triggers-ran-after-the-last-look.md) and [W102](bug-W102-a-row-that-could-not-be-locked.md) stay.
+
+**What was rejected.** A lock on the table of bans for every second run would stop the app's own writers, and wait behind any vacuum there, as G27 showed. Under `REPEATABLE READ` the trigger cannot see the new ban, but neither can the last judgement.

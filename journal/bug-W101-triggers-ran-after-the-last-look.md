@@ -14,7 +14,6 @@ The app's triggers can queue more triggers behind that one. Only a command that 
 
 **Cost.** Such a write runs twice as a whole, where only its deferred triggers did. So does one that really breaks a deferred constraint. The judgement is planned each time, since a trigger cannot run the node's prepared statements, which is why other writes keep the early run.
 
-A commit cannot wait for the witness of [W100](bug-W100-a-trigger-lifted-the-ban.md). So if triggers that are left to the commit also change a table of bans, the write commits only if nobody else has committed while they ran.
-Otherwise it is tried again, and the operator is told why. On a busy database, an app with both kinds of trigger saw such writes wait, until [G23](bug-G23-writes-waited-for-a-quiet-moment.md) let the commit wait for the witness.
+A ban that those triggers themselves lift still does not stop the write. That is [W100](bug-W100-a-trigger-lifted-the-ban.md).
 
 **What was rejected.** Making only the app's constraint triggers immediate would spare foreign keys. It still fails when the constraint that is broken for a moment is a trigger too, such as one that checks a balance.

@@ -22,54 +22,34 @@ const (
 // The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
 // nothing is left that takes time, and a last look sees the revocations that no lock keeps out. The triggers are run
 // early for that, unless they have failed so. The last look is then left to the commit, which costs planning it each time.
-func (g *grants) appendEnd(statements []statement, w *witness) []statement {
+func (g *grants) appendEnd(statements []statement) []statement {
 	if len(g.relied) == 0 {
 		return statements
 	}
-	bans := g.bans()
+	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
+		note := statement{sql: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
+		statements = slices.Insert(statements, 1, note) // after the claim
+	}
 	var last []statement
-	turnFirst := true
-	switch {
-	case g.locksBans && bans.names != nil:
-		statements = slices.Insert(statements, 1, bans.lock()) // after the claim
-	case g.witnessed || g.firm && bans.nested:
-		// All nodes share the turn, so a write waits for its witness before that, if the last look will see any later ban.
-		last, turnFirst = w.statements(g, bans), bans.joined
-	case bans.names != nil:
-		last = []statement{bans.expectUnlifted(sqlBuilder{inline: g.atCommit})}
-		fallthrough
-	case slices.ContainsFunc(g.relied, g.doubtsOwn):
-		statements = slices.Insert(statements, 1, bans.noteStart())
-	}
-	if !turnFirst {
-		last = append(last, takeTurn(g.revokes))
-	}
 	for place := range g.relied {
 		last = append(last, g.judge(place))
 	}
+	revokes := strconv.FormatBool(g.revokes)
 	if g.atCommit {
-		return append(statements, leaveToCommit(slices.Insert(last, 0, takeTurn(g.revokes && turnFirst))))
+		turn := statement{sql: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
+		return append(statements, leaveToCommit(slices.Insert(last, 0, turn)))
 	}
-	finish := statement{sql: "SELECT" + mark + "levada.finish(" + strconv.FormatBool(g.revokes && turnFirst) + ")", early: true}
+	finish := statement{sql: "SELECT" + mark + "levada.finish(" + revokes + ")", early: true}
 	return append(append(statements, finish), last...)
-}
-
-func takeTurn(revokes bool) statement {
-	return statement{sql: "SELECT" + mark + "levada.take_turn(" + strconv.FormatBool(revokes) + ")"}
 }
 
 // leaveToCommit returns a statement that has the commit run others, which have no arguments, as the last of its work.
 func leaveToCommit(statements []statement) statement {
 	var texts []row.Cell
-	all := statement{sql: "SELECT" + mark + "levada.finish_at_commit($1)"}
 	for _, s := range statements {
 		texts = append(texts, row.Cell(s.sql))
-		if s.answer != nil {
-			all.answer = s.answer
-		}
 	}
-	all.args = [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}
-	return all
+	return statement{sql: "SELECT" + mark + "levada.finish_at_commit($1)", args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}}
 }
 
 // judge returns the statement that tests a rule again for each row that was noted.

@@ -9,19 +9,13 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-var (
-	errLapsed     = errors.New("another commit took away its right while it was under way")
-	errUnreadable = errors.New("it locks a table in which its rule looks for a ban, which Levada's role may not lock beforehand")
-	errLifted     = errors.New("it changed a table in which its rule looks for a ban, while another commit may have added one")
-)
+var errLapsed = errors.New("another commit took away its right while it was under way")
 
 // passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
 var passingVerdicts = map[string]error{
-	verdictRaced:      errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
-	verdictUnreadable: errUnreadable,
-	verdictLifted:     errLifted,
-	verdictLapsed:     errLapsed,
-	"retyped":         errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
+	verdictRaced:  errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
+	verdictLapsed: errLapsed,
+	"retyped":     errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
 	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
 		"give Levada's role BYPASSRLS, and let the rules hide them"),
 }

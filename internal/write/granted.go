@@ -21,12 +21,10 @@ import (
 
 // manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type manner struct {
-	patient   bool // it has failed before
-	firm      bool // a rule did not hold to its end
-	atCommit  bool // its deferred triggers failed when they were run early; see ending.go
-	witnessed bool // it may have lifted a ban that came meanwhile; see witness.go
-	locksBans bool // its own lock has kept its witness out
-	failedOp  int  // the operation that failed before its rule could be tested, or 0; see defaults.go
+	patient  bool // it has failed before
+	firm     bool // a rule did not hold to its end
+	atCommit bool // its deferred triggers failed when they were run early; see ending.go
+	failedOp int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 }
 
 // grants is what one attempt at a write relies on.

@@ -106,12 +106,11 @@ type ticket struct {
 	client      string
 	issued      time.Time
 	id, settled uint64
-	origin      string   // empty, or as protocol.Write has it
-	applied     []byte   // names the configuration by which the write is judged; nil for a mutator
-	witness     *witness // of its attempts that are witnessed
-	manner               // in which its row operations are judged
-	history     uint64   // the run of Postgres in which a mutator may claim it; 0 for any
-	ledger      uint32   // in which alone it may be claimed; 0 for any
+	origin      string // empty, or as protocol.Write has it
+	applied     []byte // names the configuration by which the write is judged; nil for a mutator
+	manner             // in which its row operations are judged
+	history     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
+	ledger      uint32 // in which alone it may be claimed; 0 for any
 
 	owner    string // names the client's user
 	mostRows int    // that the owner may have in the ledger

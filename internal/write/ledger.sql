@@ -383,70 +383,16 @@ BEGIN
   END IF;
 END $$;
 
--- family returns some tables and all their children.
-CREATE OR REPLACE FUNCTION levada.family(tables text[]) RETURNS TABLE (id oid) LANGUAGE sql STABLE
-BEGIN ATOMIC
-  WITH RECURSIVE family (id) AS (
-    SELECT to_regclass(name)::oid FROM unnest(tables) name
-    UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = id)
-  SELECT id FROM family;
-END;
-
--- changes returns a text that changes when this transaction updates, deletes or truncates rows of some tables or their
--- children, and if asked when it inserts any. It is NULL if Postgres does not count rows.
-CREATE OR REPLACE FUNCTION levada.changes(tables text[], inserts boolean) RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+-- An earlier build made these. The table's lock would wait behind a pg_dump.
+DO $$
 BEGIN
-  RETURN (
-    SELECT sum(pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
-      + inserts::int * pg_stat_get_xact_tuples_inserted(id)) || ' ' || coalesce(sum(pg_relation_filenode(id)::int8), 0)
-    FROM levada.family(tables) WHERE current_setting('track_counts')::boolean);
+  IF to_regclass('levada.testimony') IS NOT NULL THEN
+    SET LOCAL lock_timeout = '200ms';
+    DROP TABLE levada.testimony;
+  END IF;
 END $$;
-
--- expect_readable ends the transaction if it keeps others from reading one of some tables, as TRUNCATE does.
-CREATE OR REPLACE FUNCTION levada.expect_readable(tables text[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
-BEGIN
-  PERFORM levada.expect('unreadable') FROM pg_locks
-  WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation'
-    AND relation IN (SELECT id FROM levada.family(tables));
-END $$;
-
--- lock_bans keeps others from changing some tables until the transaction ends.
-CREATE OR REPLACE FUNCTION levada.lock_bans(tables text[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  EXECUTE (SELECT format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', string_agg(name::regclass::text, ', ')) FROM unnest(tables) name);
-EXCEPTION WHEN insufficient_privilege THEN
-  PERFORM levada.expect('unreadable');
-END $$;
-
--- A commit cannot wait for its node's next statement. So await_witness sends the node a notice, and waits for the
--- verdict that the node then gives to testify on another connection.
-CREATE UNLOGGED TABLE IF NOT EXISTS levada.testimony (question uuid NOT NULL, verdict text NOT NULL, at timestamptz NOT NULL);
-
-CREATE OR REPLACE FUNCTION levada.await_witness(notes jsonb, patience interval) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  asked    CONSTANT uuid := gen_random_uuid();
-  deadline CONSTANT timestamptz := clock_timestamp() + patience;
-  answer   text;
-BEGIN
-  RAISE INFO USING ERRCODE = '{{verdict_state}}', MESSAGE = asked, DETAIL = notes;
-  WHILE answer IS NULL AND clock_timestamp() < deadline LOOP
-    PERFORM pg_sleep(0.001);
-    SELECT verdict INTO answer FROM levada.testimony WHERE question = asked;
-  END LOOP;
-  PERFORM levada.expect(coalesce(answer, 'lifted'));
-END $$;
-
-CREATE OR REPLACE FUNCTION levada.testify(question uuid, verdict text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  SET LOCAL synchronous_commit = off;
-  DELETE FROM levada.testimony WHERE ctid = ANY(ARRAY(
-    SELECT ctid FROM levada.testimony WHERE at < now() - interval '5 s' FOR UPDATE SKIP LOCKED));
-  INSERT INTO levada.testimony VALUES (question, verdict, now());
-END $$;
+DROP FUNCTION IF EXISTS levada.testify(uuid, text), levada.await_witness(jsonb, interval), levada.lock_bans(text[]),
+  levada.expect_readable(text[]), levada.changes(text[], boolean), levada.family(text[]);
 
 -- in_progress says whether the transaction with an id is under way. SQL cannot ask which id is next, and an id that is
 -- yet to be given is an error.
@@ -661,4 +607,4 @@ BEGIN
   PERFORM levada.keep_result(parts[7], parts[1]::bigint, result);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.evict_runs, levada.keep_result, levada.testify, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.evict_runs, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;

@@ -109,7 +109,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))
 	}
-	statements = grants.appendEnd(statements, t.witness)
+	statements = grants.appendEnd(statements)
 	if invariants.Enabled {
 		mustBeQualified(statements[1:])
 	}

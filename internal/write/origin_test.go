@@ -97,3 +97,8 @@ func TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild(t *testing.T) {
 	}
 	f.want("SELECT pg_collation_for(run) FROM levada.origin LIMIT 1", `"C"`)
 }
+
+func TestAnUpgradeDropsWhatOnlyAnEarlierBuildUsed(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE levada.testimony (); CREATE FUNCTION levada.lock_bans(text[]) RETURNS int RETURN 1`)
+	f.want("SELECT num_nonnulls(to_regclass('levada.testimony'), to_regproc('levada.lock_bans'))", "0")
+}

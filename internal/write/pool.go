@@ -22,7 +22,6 @@ import (
 
 const (
 	applicationName = "levada-write"
-	answerKey       = "answer" // in a connection's custom data
 
 	attemptTimeout = 20 * time.Second
 	connectTimeout = 3 * time.Second
@@ -58,11 +57,6 @@ type statement struct {
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
 	upserts  bool              // it is an upsert's change
-	// If decide is set, the statement waits for the verdict of the one before it, and decide makes its one argument of that.
-	// The transaction must have had its BEGIN, and the pool adds the COMMIT.
-	decide func(verdict string) []byte
-	// If answer is set, the commit may ask a question by a notice, and wait for what answer does on another connection.
-	answer func(question, detail string)
 }
 
 // attempt is one transaction.
@@ -92,7 +86,6 @@ type pool struct {
 	timeout time.Duration // of an attempt
 	history func() uint64 // as in Config
 	*places
-	beside     semaphore // the one place of those attempts that another waits for
 	watchdog   *watchdog
 	roundTrips atomic.Int64
 	replaced   atomic.Int64 // connections that had gone silent
@@ -147,12 +140,7 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	config.OnNotice = func(c *pgconn.PgConn, n *pgconn.Notice) {
-		if answer, ok := c.CustomData()[answerKey].(func(*pgconn.Notice)); ok && n.Code == verdictState {
-			answer(n)
-		}
-	}
-	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size), beside: make(semaphore, 1)}
+	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size)}
 	p.history = func() uint64 { return 0 }
 	p.watchdog = newWatchdog(p)
 	return p, nil
@@ -170,19 +158,7 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 			return result{err: err, failed: -1}
 		}
 	}
-	return p.runPlaced(ctx, a)
-}
 
-// runBeside runs an attempt for which another is waiting. Those that wait may have all the ordinary places.
-func (p *pool) runBeside(ctx context.Context, a attempt) result {
-	if err := p.beside.acquire(ctx); err != nil {
-		return result{err: err, failed: -1}
-	}
-	defer p.beside.release()
-	return p.runPlaced(ctx, a)
-}
-
-func (p *pool) runPlaced(ctx context.Context, a attempt) result {
 	c, err := p.take(ctx, a.schema)
 	if err != nil {
 		return result{err: err, failed: -1}
@@ -285,36 +261,9 @@ func (p *pool) give(c *conn) {
 	}
 }
 
-// exec runs a transaction, in one round trip unless a statement has to wait for a verdict.
-func (p *pool) exec(f *flight, statements []statement) result {
-	if i := slices.IndexFunc(statements, func(s statement) bool { return s.answer != nil }); i >= 0 {
-		f.conn.CustomData()[answerKey] = func(n *pgconn.Notice) {
-			statements[i].answer(n.Message, n.Detail)
-			p.watchdog.heard(f)
-		}
-		defer delete(f.conn.CustomData(), answerKey)
-	}
-	pause := slices.IndexFunc(statements, func(s statement) bool { return s.decide != nil })
-	if pause < 0 {
-		return p.send(f, statements)
-	}
-	r := p.send(f, statements[:pause])
-	if r.err == nil {
-		rest := slices.Concat(statements[pause:], []statement{{sql: "COMMIT"}})
-		rest[0].args = [][]byte{rest[0].decide(r.verdict)}
-		p.watchdog.heard(f)
-		r = p.send(f, rest)
-		r.failed += pause
-	}
-	if f.conn.TxStatus() != 'I' && f.conn.Exec(context.Background(), "ROLLBACK").Close() != nil {
-		f.conn.close()
-	}
-	return r
-}
-
-// send sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
+// exec sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
 // back at the first error.
-func (p *pool) send(f *flight, statements []statement) result {
+func (p *pool) exec(f *flight, statements []statement) result {
 	var batch pgconn.Batch
 	c := f.conn
 	room := min(len(c.prepared)+maxPrepares, maxPrepared)
@@ -344,7 +293,7 @@ func (p *pool) send(f *flight, statements []statement) result {
 		if rows.NextRow() {
 			verdict = string(rows.Values()[0])
 		}
-		if tag, err := rows.Close(); err != nil || tag.String() == "COMMIT" {
+		if _, err := rows.Close(); err != nil {
 			break
 		}
 		r.failed, r.verdict = r.failed+1, verdict

@@ -36,7 +36,7 @@ const (
 // Config is what a Writer needs.
 type Config struct {
 	URL         string        // of the app's database
-	Connections int           // the most that it opens for writes, besides the watchdog's and the witness's; by default 16
+	Connections int           // the most that it opens for writes, besides the watchdog's; by default 16
 	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
@@ -219,9 +219,6 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 
 // runOps runs a write's row operations, and again at once if another manner would tell more.
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
-	t.witness = &witness{ask: func(statements []statement) result {
-		return w.pool.runBeside(ctx, attempt{statements: statements, schema: policy.of})
-	}}
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
 	for t.patient = patient; ; {
@@ -229,7 +226,6 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}
-		foundBefore := t.witness.found
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
 			wears: t.failedOp > 0,
@@ -242,13 +238,6 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
-		case o.retry == errLifted && t.witness.err != nil:
-			return outcome{retry: t.witness.err}, false
-		case o.retry == errLifted && !t.witnessed:
-			t.firm, t.witnessed = true, true
-		case o.retry == errLifted && foundBefore == "" && t.witness.found != "": // the next run tells whether those bans are new
-		case o.retry == errUnreadable && !t.locksBans:
-			t.locksBans = true
 		case failed.upserts && r.verdict != verdictUnchecked && collides(r.err) && collisions[failed.op] < mostCollisions:
 			collisions[failed.op]++
 		case failed.early:

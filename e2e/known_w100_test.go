@@ -1,0 +1,56 @@
+//go:build knownbugs
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+)
+
+func TestABanStopsAWriteWhoseTriggerLiftsIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, c := range []struct{ table, effect string }{
+		{"post", "DELETE FROM ban"},
+		{"post", "UPDATE ban SET active = false"},
+		{"post", "LOCK ban; DELETE FROM ban"},
+		{"reply", "INSERT INTO pardon VALUES (1)"},
+	} {
+		for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
+			on := " AFTER INSERT ON " + c.table + " INITIALLY " + when + " FOR EACH ROW EXECUTE FUNCTION "
+			w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + c.effect + `; RETURN NULL; END $$;
+				CREATE CONSTRAINT TRIGGER gate` + on + `gate(); CREATE CONSTRAINT TRIGGER lift` + on + `lift()`)
+			w.wantEachRunStopped(u, c.table, "with the "+when+" trigger "+c.effect)
+			w.exec("DROP FUNCTION lift CASCADE; DROP TRIGGER gate ON " + c.table)
+		}
+	}
+}
+
+func TestABanStopsAWriteWhoseCommitLiftsIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	w.exec(liftInCommit)
+	for _, table := range []string{"post", "reply"} {
+		w.wantEachRunStopped(u, table, "in "+table)
+	}
+}
+
+// The write bans its own user, and so runs again firmly. That run passes over a ban which its trigger has touched, and cannot
+// judge the rule of reply at all.
+func TestABanStopsAWriteThatTakesAwayItsOwnRight(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for table, conflict := range map[string]string{"post": "(person) DO UPDATE SET seen = 1", "reply": "DO NOTHING"} {
+		on := " AFTER INSERT ON " + table + " FOR EACH ROW EXECUTE FUNCTION "
+		w.exec(`CREATE FUNCTION quit() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN INSERT INTO ban VALUES (1) ON CONFLICT ` + conflict + `; RETURN NULL; END $$;
+			CREATE TRIGGER gate` + on + `gate(); CREATE TRIGGER quit` + on + `quit()`)
+		w.wantEachRunStopped(u, table, "in "+table)
+		w.exec("DROP FUNCTION quit CASCADE")
+	}
+}
