@@ -90,6 +90,9 @@ func transient(failure *pgconn.PgError) bool {
 	if strings.HasPrefix(failure.Message, "invalid memory alloc request size") {
 		return false // a value that would take over 1 GB, which Postgres reports as an internal error
 	}
+	if failure.Routine == "CheckTableNotInUse" {
+		return false // the write's own session is using a table that its trigger truncates or alters
+	}
 	switch class(failure) {
 	case "08", "26", "40", "53", "57", "58", "72", "F0", "XX":
 		return failure.Code != "08P01" && failure.Code != "40002" || failure.SeverityUnlocalized != "ERROR"

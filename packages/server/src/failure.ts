@@ -76,6 +76,7 @@ export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
  */
 export function isMomentary(error: unknown): boolean {
   if (!isPostgresError(error)) return !(error instanceof TypeError);
+  if (error.routine === "CheckTableNotInUse") return false; // the mutator's own session is using that table
   return momentary.test(error.code) || isKeyless(error) || error.severity === "FATAL";
 }
 
