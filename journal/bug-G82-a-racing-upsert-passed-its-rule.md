@@ -1,7 +1,7 @@
 # G82. An upsert that lost a race could break a rule that reads its own table
 
 **How it showed.** The rule for updates forbade any row of the table to have a certain value. An upsert gave that value, met its row only as a conflict, and was saved.
-That takes a firm and witnessed run, which such a write gets if others commit during its first. In other runs, the check at the write's end catches it.
+That takes a firm run, which a write gets if its rule did not hold to the end of its first. In other runs, the check at the write's end catches it.
 
 **Found by.** A tester of the fixes of G1 to G7, by reading.
 

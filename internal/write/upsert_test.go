@@ -70,12 +70,11 @@ func TestAnUpsertThatLosesARaceSeesWhatCameWithItsRow(t *testing.T) {
 	}
 }
 
-// A write runs firmly and witnessed if it has changed a table of bans while others committed. Its end then does not
-// judge its own rows again.
+// A write runs firmly if its rule did not hold to the end of its first run. Its end then does not judge its own rows again.
 func TestAnUpsertThatLosesARaceMustMeetItsRuleWithTheChangeInTheTable(t *testing.T) {
 	f := newFixture(t)
 	schema := eventsUpdatedIf("true", `{"not": {"exists": {"from": "event", "where": ["n", "=", 1]}}}`)
-	if code := f.upsertBehind(manner{firm: true, witnessed: true}, "INSERT INTO event VALUES (7, 0)", schema,
+	if code := f.upsertBehind(manner{firm: true}, "INSERT INTO event VALUES (7, 0)", schema,
 		`{"upsert": "event", "row": {"id": 7, "n": 1}}`); code != "forbidden" {
 		t.Errorf("an update that breaks its rule got %q", code)
 	}
