@@ -19,5 +19,4 @@
 
 **What lost.** A check of all tables is simpler, but a job that truncates some table every second would then stop each slow mutator for good. `pg_visible_in_snapshot` takes a migration inside a savepoint for visible.
 
-**What is not covered.** A deferred trigger runs inside `COMMIT`, after the check. If it is the first to read the rewritten table, and raises no error, it has seen no rows. `SET CONSTRAINTS ALL IMMEDIATE` before the check would cover that, but would break deferred triggers that rely on deferred keys.
-A read that was rolled back to a savepoint leaves no lock, so it is missed if it read only a table or an index that the migration made anew. A backend that does not use `@levada/server` must see to all this itself, or run at `READ COMMITTED`.
+**What is not covered.** H30, H31 and H32 have changed these checks since, and H61 lists what they still miss. A backend that does not use `@levada/server` must see to all this itself, or run at `READ COMMITTED`.

@@ -2,7 +2,7 @@
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
-import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
+import { RetryLater, statusOf, TableRewritten, TookTooLong } from "./failure.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
@@ -133,6 +133,8 @@ interface Plan {
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
   readonly tables?: string;
+  /** These are locked before the snapshot too, but only against a rewrite. */
+  readonly held?: string;
 }
 
 /** A conflict that is left at the end goes to the node, which tries again and frees the connection meanwhile. */
@@ -148,7 +150,7 @@ async function decide<S extends Schema>(
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const claimed = await claim(options, call, session, plan);
+      const claimed = await claim(options, call, session, { ...plan, held: await rewrites.tablesToHold() });
       if (claimed === undefined) return { outcome: "done" };
       restartClock();
       return await attempt(options, call, session, claimed, rewrites);
@@ -161,7 +163,8 @@ async function decide<S extends Schema>(
   }
 
   const began = Date.now();
-  for (let runs = 0; runs < 2 || (runs < mostConflicts && Date.now() - began < longestConflictsMs); runs++) {
+  const promising = () => conflict instanceof TableRewritten || Date.now() - began < longestConflictsMs;
+  for (let runs = 0; runs < 2 || (runs < mostConflicts && promising()); runs++) {
     const verdict = await run({});
     if (verdict) return verdict;
   }
@@ -216,6 +219,7 @@ interface Claimed {
 async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
   const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
+  const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; LOCK ${plan.held} IN ACCESS SHARE MODE` : "";
   const locks = plan.tables
     ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
     : "";
@@ -226,7 +230,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
      SET LOCAL statement_timeout = ${timeout};
      SET LOCAL idle_in_transaction_session_timeout = ${timeout};
      SET LOCAL levada.timeout_ms = ${timeout};
-     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${locks}`,
+     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}`,
   );
   const { rows } = await session
     .query(
@@ -278,7 +282,7 @@ async function attempt<S extends Schema>(
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
-    await rewrites.rollBackAndCheck(Number(oldest), committing);
+    await rewrites.rollBackAndCheck(Number(oldest), committing ? error : undefined);
     return { outcome: "rejected", message, error };
   }
 }
