@@ -11,5 +11,3 @@
 **Tests.** `TestARowWithAnIdentityOutsideItsKeyCanBeSavedBack`, and the second of `packages/server/test/whole-rows.test.ts`.
 
 **Cost.** A further field in a table's shape and in the schema. An app with such a column must run `levada generate` again for its mutators.
-
-**Also seen, and not mended.** The tester noted that a mutator's row operation on a table whose key has a composite type is rejected with SQLSTATE 0A000.

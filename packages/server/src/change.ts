@@ -72,7 +72,10 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   };
   const quote = (column: string) => target.bare(column);
   const list = (names: readonly string[], each = quote) => names.map(each).join(", ");
-  const where = () => `WHERE ${key.map((column) => target.equals(column, () => value(column))).join(" AND ")}`;
+  // Postgres would take a bare parameter beside a composite value for an anonymous record, which it cannot read.
+  const keyValue = (column: string) =>
+    target.type(column).kind === "other" ? typed(column, value(column)) : value(column);
+  const where = () => `WHERE ${key.map((column) => target.equals(column, () => keyValue(column))).join(" AND ")}`;
   const insert = () =>
     `INSERT INTO ${target} ${columns.length > 0 ? `(${list(columns)}) VALUES (${list(columns, value)})` : "DEFAULT VALUES"}`;
   const id = serial === undefined ? "NULL" : `${target.column(serial)}::text`;
