@@ -13,7 +13,8 @@ const ddl = `
   CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
   CREATE TABLE event (id int) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF event DEFAULT;
   INSERT INTO event VALUES (1);
-  CREATE MATERIALIZED VIEW summary AS SELECT 1 AS id; CREATE INDEX ON summary (id)`;
+  CREATE MATERIALIZED VIEW summary AS SELECT 1 AS id; CREATE INDEX ON summary (id);
+  SELECT pg_stat_force_next_flush() -- or the counts of these statements would pass for reads`;
 const addColumn = "ALTER TABLE item ADD uid uuid DEFAULT gen_random_uuid()";
 const inSavepoint = `BEGIN; SAVEPOINT s; ${addColumn}; RELEASE s; COMMIT`;
 const retype = "ALTER TABLE item ALTER id TYPE int8";
