@@ -206,11 +206,14 @@ async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Ca
   return { result, leftRunning: tx.leftRunning };
 }
 
-interface Claimed {
+/** Whose rights a connection has. */
+type Identity = { readonly login: string; readonly role: string };
+const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
+
+/** Its identity is the backend's own, which may use the schema `levada`. */
+interface Claimed extends Identity {
   /** The database's. */
   readonly encoding: string;
-  /** The connection's setting of that name, under which it may use the schema `levada`. */
-  readonly role: string;
   /** The id of the oldest transaction that the snapshot does not see. */
   readonly oldest: string;
 }
@@ -234,7 +237,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
   );
   const { rows } = await session
     .query(
-      `SELECT current_setting('server_encoding') AS encoding, current_setting('role') AS role,
+      `SELECT current_setting('server_encoding') AS encoding, ${identity},
          set_config('lock_timeout', $2::text, true),
          pg_snapshot_xmin(pg_current_snapshot())::xid::text AS oldest
        WHERE levada.claim($1::text)`,
@@ -250,12 +253,21 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
 const inAscii = (json: string) =>
   json.replace(/[\x80-\uffff]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
-/** A mutator may have taken a role that cannot call `levada.report`. It gets that role back, for its deferred triggers. */
-async function reportResult(session: Session, role: string, ticket: string, result: string): Promise<void> {
-  const setRole = "SELECT current_setting('role') AS before, set_config('role', $1::text, true)";
-  const { before } = (await session.query(setRole, [role])).rows[0]!;
-  await session.query("SELECT levada.report($1::text, $2::text)", [ticket, result]);
-  if (before !== role) await session.query(setRole, [before]);
+/**
+ * A mutator may have taken another identity. The backend's own reports the result, and is what the connection has after
+ * the commit. Until then the mutator gets its identity back, for its deferred triggers.
+ */
+async function finish(session: Session, own: Identity, ticket: string, result: string | undefined): Promise<void> {
+  const become = ({ login, role }: Identity, untilCommit: boolean) =>
+    session.query(
+      `SELECT set_config('session_authorization', $1::text, ${untilCommit}), set_config('role', $2::text, ${untilCommit})`,
+      [login, role],
+    );
+  const taken = (await session.query(`SELECT ${identity}`)).rows[0] as Identity;
+  const changed = taken.login !== own.login || taken.role !== own.role;
+  if (changed) await become(own, false);
+  if (result) await session.query("SELECT levada.report($1::text, $2::text)", [ticket, result]);
+  if (changed) await become(taken, true);
 }
 
 /** Ends the transaction and gives a verdict, or throws if the write must be tried again. */
@@ -263,7 +275,7 @@ async function attempt<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
-  { encoding, role, oldest }: Claimed,
+  { encoding, oldest, ...own }: Claimed,
   rewrites: Rewrites,
 ): Promise<Verdict> {
   let committing = false;
@@ -272,7 +284,7 @@ async function attempt<S extends Schema>(
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
-    if (result) await reportResult(session, role, call.ticket, encoding === "UTF8" ? result : inAscii(result));
+    await finish(session, own, call.ticket, result && encoding !== "UTF8" ? inAscii(result) : result);
     await rewrites.checkBeforeCommit();
     committing = true;
     await session.query("COMMIT");

@@ -3,17 +3,40 @@ import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { startHandler } from "./handle.ts";
 
-test("a mutator may take a role that has no right to the schema levada, and commits in that role", async () => {
+/** The table `seen` says in which role each note's deferred trigger ran. */
+async function startWithRole() {
   const role = `app_${randomUUID().slice(0, 8)}`;
   const ddl = `CREATE TABLE note (id serial PRIMARY KEY); CREATE TABLE seen (who text);
     CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO seen VALUES (current_user); RETURN NULL; END';
     CREATE CONSTRAINT TRIGGER see AFTER INSERT ON note INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION see();
     CREATE ROLE ${role}; GRANT ALL ON note, note_id_seq, seen TO ${role}`;
-  const { rig, mutate } = await startHandler(ddl, ["note"]);
+  return { ...(await startHandler(ddl, ["note"])), role };
+}
+
+test("a mutator may take a role that has no right to the schema levada, and commits in that role", async () => {
+  const { rig, mutate, role } = await startWithRole();
   const write = await mutate(async (tx) => {
     await sql(tx, `SET LOCAL ROLE ${role}`);
     return tx.insert("note", {});
   });
   expect(write).toEqual({ outcome: "done", value: 1 });
   expect(await rig.sql("TABLE seen")).toEqual([role]);
+});
+
+test("however a mutator takes a role, it commits in that role, and the next write has the backend's", async () => {
+  const { rig, mutate, role } = await startWithRole();
+  const whoAmI = () => mutate((tx) => sql(tx, "SELECT session_user::text, current_user::text, pg_backend_pid()"));
+  const own = await whoAmI();
+  for (const set of ["ROLE", "LOCAL SESSION AUTHORIZATION", "SESSION AUTHORIZATION"]) {
+    for (const value of [1, undefined]) {
+      const write = await mutate(async (tx) => {
+        await sql(tx, `SET ${set} ${role}`);
+        await sql(tx, "INSERT INTO note DEFAULT VALUES");
+        return value;
+      });
+      expect.soft(write, set).toEqual({ outcome: "done", value });
+      expect.soft(await whoAmI(), `after SET ${set}`).toEqual(own);
+    }
+  }
+  expect(await rig.sql("SELECT who || count(*) FROM seen GROUP BY who")).toEqual([`${role}6`]);
 });
