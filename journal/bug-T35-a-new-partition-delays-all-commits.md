@@ -3,7 +3,7 @@
 This bug is open.
 
 **How it shows.** A table has 1,000 partitions, and gets one more, which takes Postgres under 50 ms. Commits to another table then take 2.3 to 3.6 s at p99, against 0.07 s before, which breaks promise 7.
-Those are three runs on a machine with more work than cores. We have no figure from a quiet one.
+Those are three runs on a machine with more work than cores. Its test took 1.6 and 3.0 s there. We have no figure from a quiet one.
 
 **Found by.** A tester of the core. The developer who wrote the test repeated it.
 
