@@ -20,8 +20,9 @@ func lostStream(err error) bool {
 }
 
 // The commit is read once as text and once in binary, as two tailers might, and must be the same version for both.
+// The test is not parallel: under the race detector, so long a row can pause the whole process for longer than Postgres
+// waits for the other tests' tailers.
 func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
-	t.Parallel()
 	ddl, long := "create table other (id int primary key); create table broad (id int primary key", "9"
 	for i := range 3 {
 		ddl += fmt.Sprintf(", t%d text, j%[1]d jsonb, b%[1]d bytea", i)
