@@ -95,6 +95,9 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 		`"where": {"or": [["n", "is not", null], ["code", "<=", "B"]]}`,
 		`"order": [["english", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], {"exists": {"from": "band", "where": ["code", "<=", "B"]}}]}`,
+		// These have only a part of its shape.
+		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
+		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 2], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`,
 	} {
 		u.refused(u.open(`{"from": "band", `+text+`}`, nil), protocol.BadQuery, "text_order")
 	}

@@ -79,6 +79,7 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 	case True, False:
 		return constant(t.op == True)
 	case And, Or:
+		b.checkTies(t.ties)
 		parts := make([]*Cond, 0, 16)
 		for _, p := range t.parts {
 			parts = append(parts, b.cond(p))

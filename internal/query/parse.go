@@ -73,7 +73,7 @@ type parser struct {
 	nested     int // how many of the tests are nested, since only those depend on denying
 	aggregates bool
 	literals   operandReader
-	ties       ties
+	pageEnds   pageEnds
 }
 
 // HasAggregate reports whether the query or any of its relations is an aggregate.
@@ -205,8 +205,11 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
 	all := &condTemplate{op: And}
-	defer func(outer ties) { p.ties = outer }(p.ties)
-	p.ties = ties{order: q.Order}
+	if !p.rule {
+		defer func(outer pageEnds) { p.pageEnds = outer }(p.pageEnds)
+		p.pageEnds = findPageEnds(fields["where"], &q.Query)
+		all.ties = p.pageEnds.ties
+	}
 	if fields["after"] != nil && fields["start"] != nil {
 		return nil, errors.New("give either after or start")
 	}
@@ -227,7 +230,7 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 		}
 		c.inclusive, all.parts = name == "start", append(all.parts, c)
 	}
-	if len(all.parts) == 1 {
+	if len(all.parts) == 1 && all.ties == nil {
 		return all.parts[0], nil
 	}
 	return all, nil

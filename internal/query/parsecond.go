@@ -18,12 +18,13 @@ type condTemplate struct {
 	list       bool // the one operand is a param or claim that holds a whole list
 	is         bool // an Equal or NotEqual for which NULL is a value like any other
 	nested     bool // it tests the inside of its column: its elements, or what path leads to
-	breaksTies bool // see ties
+	breaksTies bool // see pageEnds
 	denying    bool // see parser.denying
 	path       []string
 	order      []row.Sort
 	inclusive  bool
 	parts      []*condTemplate
+	ties       []tie // of an And that is a query's whole condition
 	query      *queryTemplate
 	rule       bool
 	fixed      *Cond // what a test with only literals always binds to
@@ -115,10 +116,6 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 		return nil, errors.New("and and or take a list")
 	}
 	c := &condTemplate{op: op}
-	if column := tiedOn(list); op == Or && !p.rule && column != "" {
-		defer func(outer ties) { p.ties = outer }(p.ties)
-		p.ties.on = column
-	}
 	for _, item := range list {
 		part, err := p.cond(item, t, negated, depth+1)
 		if err != nil {
@@ -127,35 +124,6 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 		c.parts = append(c.parts, part)
 	}
 	return c, nil
-}
-
-// ties is what the parser knows of the rows for which a condition matters. A client ends a page with a row by saying, for
-// each column of the order in turn, "it is not this value, or" a bound on the next column.
-type ties struct {
-	order []row.Sort // of the query that the condition is in
-	on    string     // the rows tie on this column, if it is set
-}
-
-// tiedOn returns the column if the parts of an or are "column is not value" and one more.
-func tiedOn(parts []any) (column string) {
-	if len(parts) == 2 {
-		if first, _ := parts[0].([]any); len(first) == 3 && first[1] == "is not" {
-			column, _ = first[0].(string)
-		}
-	}
-	return column
-}
-
-// areBrokenBy reports whether a test is that of a key at the end of a page, whose order may not be Postgres's.
-// As in a cursor, any order will do.
-func (s ties) areBrokenBy(t *row.Table, test string, column any) bool {
-	name, _ := column.(string)
-	place := slices.IndexFunc(s.order, func(by row.Sort) bool { return by.Column == t.Column(name) })
-	if test != "<=" || place <= 0 || s.order[place-1].Column != t.Column(s.on) {
-		return false
-	}
-	kind := t.Type(t.Column(name)).Kind
-	return kind == row.Text || kind == row.Other
 }
 
 func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, error) {
@@ -174,7 +142,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
-	c.breaksTies, c.denying = p.ties.areBrokenBy(t, name, triple[0]), p.denying
+	c.breaksTies, c.denying = p.pageEnds.keyTests[&triple[0]], p.denying
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}

@@ -90,15 +90,34 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
   return all.filter(([column], i) => all.findIndex(([other]) => other === column) === i);
 }
 
-/** The column, if it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
-export function tiedOn(condition: ConditionAst): unknown {
-  const parts = typeof condition === "object" && "or" in condition ? condition.or : [];
-  return parts.length === 2 && Array.isArray(parts[0]) && parts[0][1] === "is not" ? parts[0][0] : undefined;
+export function conjuncts(condition: ConditionAst): ConditionAst[] {
+  return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
 }
 
-/** Whether a test is that of `through` on the column which follows `tied` in the order. */
-export const breaksTies = (order: readonly string[], tied: unknown, subject: unknown, test: Test): boolean =>
-  test === "<=" && tied !== undefined && order[order.indexOf(subject as string) - 1] === tied;
+/**
+ * The tests with which `through` breaks ties, for which any order will do. They are known by its whole shape, which for
+ * the order (a, id) is `a <= x and (a is not x or id <= y)`. internal/query/pageend.go does the same for a node.
+ */
+export function tieBreakers(where: ConditionAst, order: Order): Set<ConditionAst> {
+  const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
+  const either = (part: ConditionAst | undefined) => (typeof part === "object" && "or" in part ? part.or : []);
+  /** The bound on each column, if the parts end a page from this place in the order on. */
+  function bounds([bound, tie, ...more]: ConditionAst[], place: number): ConditionAst[] | undefined {
+    if (!bound || !order[place] || more.length > 0) return;
+    const [column, direction] = order[place];
+    const test = either(bound)[0] ?? bound;
+    const value = Array.isArray(test) ? test[2] : null;
+    const upTo = [column, direction === "desc" ? ">=" : "<=", value];
+    const isNull = [column, "is", null];
+    if (![true, isNull, upTo, { or: [upTo, isNull] }].some((form) => same(form, bound))) return;
+    if (tie === undefined) return [bound];
+    const or = either(tie);
+    const rest = or.length === 2 && same(or[0], [column, "is not", value]) && bounds(conjuncts(or[1]!), place + 1);
+    return rest ? [bound, ...rest] : undefined;
+  }
+  const parts = conjuncts(where);
+  return new Set(parts.flatMap((_, i) => bounds(parts.slice(i, i + 2), 0)?.slice(1) ?? []));
+}
 
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify(query);

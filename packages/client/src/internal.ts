@@ -1,5 +1,5 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
-export { breaksTies, nullsFirst, reference, toLiteral, tiedOn, totalOrder } from "./ast.ts";
+export { nullsFirst, reference, tieBreakers, toLiteral, totalOrder } from "./ast.ts";
 export { writtenFields } from "./guess.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";

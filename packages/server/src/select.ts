@@ -1,7 +1,6 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
 import {
   average,
-  breaksTies,
   checkJoin,
   checkSearch,
   checkTest,
@@ -12,7 +11,7 @@ import {
   nullsFirst,
   reference,
   takesElements,
-  tiedOn,
+  tieBreakers,
   totalOrder,
   words,
 } from "@levada/client/internal";
@@ -135,9 +134,9 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const order = totalOrder(query.order, rows.table.key).map(([column]) => column);
+    const where = query.where ?? true;
     const tests = [
-      this.#condition(query.where ?? true, rows, false, order),
+      this.#condition(where, rows, false, tieBreakers(where, totalOrder(query.order, rows.table.key))),
       this.#condition(this.#cursor(query, rows), rows, true),
     ];
     return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
@@ -189,10 +188,9 @@ class Compiler {
     );
   }
 
-  /** `tied` is a column on which the rows tie that the condition matters for. The next in the `order` breaks those ties. */
-  #condition(condition: ConditionAst, rows: Source, ofCursor = false, order: string[] = [], tied?: unknown): string {
+  #condition(condition: ConditionAst, rows: Source, ofCursor = false, breakers?: Set<ConditionAst>): string {
     const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
-      `(${parts.map((part) => this.#condition(part, rows, ofCursor, order, tiedOn(condition) ?? tied)).join(word) || ifNone})`;
+      `(${parts.map((part) => this.#condition(part, rows, ofCursor, breakers)).join(word) || ifNone})`;
     if (typeof condition === "boolean") return String(condition);
     if ("and" in condition) return joined(condition.and, " AND ", "true");
     if ("or" in condition) return joined(condition.or, " OR ", "false");
@@ -205,7 +203,7 @@ class Compiler {
     const [subject, test, operand] = condition;
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
-    const anyOrder = ofCursor || breaksTies(order, tied, subject, test);
+    const anyOrder = ofCursor || breakers?.has(condition);
     const checked = ofCursor
       ? rows.type(column)
       : checkTest(subject, rows.type(column), anyOrder ? "=" : test, operand);

@@ -25,3 +25,35 @@ test("a sorted list has pages, though its key is an inet", async () => {
   expect(await answerOrRefusal(connect(), range)).toBe("refused");
   expect((await mutate((tx) => tx.read(range))).outcome).toBe("rejected");
 });
+
+test("a range of such a key is refused unless it has the whole shape of a page's end", async () => {
+  const ddl = `CREATE TABLE host (ip inet, mac macaddr, rack int, PRIMARY KEY (ip, mac)); CREATE INDEX ON host (rack);
+    INSERT INTO host SELECT ('10.0.0.' || i)::inet, '08:00:2b:01:02:03', nullif(i % 3, 0) FROM generate_series(7, 12) i`;
+  const { q, connect, mutate } = await startHandler(ddl, ["host"]);
+  const client = connect();
+  await client.preload(q.host).complete;
+  const tie = {
+    or: [
+      ["rack", "is not", 1],
+      ["ip", "<=", "10.0.0.8"],
+    ],
+  };
+  const bounds = [true, ["rack", "<=", 2], ["rack", ">=", 1], ["rack", "is", null]];
+  const filters = [tie, { not: { and: [["rack", "<=", 1], tie] } }, ...bounds.map((bound) => ({ and: [bound, tie] }))];
+  for (const filter of filters) {
+    const query = q.host.orderBy("rack").where(() => filter);
+    expect(await answerOrRefusal(client, query)).toBe("refused");
+    expect(client.watch(query.local()).current.data).toEqual([]);
+    expect((await mutate((tx) => tx.read(query))).outcome).toBe("rejected");
+  }
+
+  for (const sort of [["asc"], ["desc"], ["asc", "nulls first"], ["desc", "nulls last"]]) {
+    const sorted = q.host.orderBy("rack", ...sort).where("ip", "!=", "10.0.0.1");
+    const all = await client.fetch(sorted);
+    for (const [i, row] of all.entries()) {
+      const page = sorted.through(row).where("ip", "!=", "10.0.0.2");
+      expect(await client.fetch(page)).toEqual(all.slice(0, i + 1));
+      expect((await mutate((tx) => tx.read(page))).value).toEqual(all.slice(0, i + 1));
+    }
+  }
+});

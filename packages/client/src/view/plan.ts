@@ -1,5 +1,5 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { breaksTies, nullsFirst, own, tiedOn, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { conjuncts, nullsFirst, own, tieBreakers, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
 import { fromText } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
@@ -17,10 +17,6 @@ function all(parts: readonly Predicate[]): Predicate {
 
 function any(parts: readonly Predicate[]): Predicate {
   return parts.length === 0 ? () => false : parts.reduce((a, b) => (row) => a(row) || b(row));
-}
-
-function conjuncts(condition: ConditionAst): ConditionAst[] {
-  return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
 }
 
 /** What only some apps load. Making an aggregate sets it. */
@@ -45,6 +41,7 @@ export class Plan {
   /** That part of the condition which reads no other row. */
   readonly mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
+  readonly #tieBreakers: Set<ConditionAst>;
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
@@ -74,7 +71,9 @@ export class Plan {
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
     for (const [name] of query.order ?? []) checkUse(name, table.types[table.column(name)]!, "order"); // a key of any type can break ties
-    this.#order = totalOrder(query.order, key).map((sort) => ({
+    const order = totalOrder(query.order, key);
+    this.#tieBreakers = tieBreakers(query.where ?? true, order);
+    this.#order = order.map((sort) => ({
       column: this.#use(sort[0]),
       sign: sort[1] === "desc" ? -1 : 1,
       nullSign: nullsFirst(sort) ? -1 : 1,
@@ -121,9 +120,8 @@ export class Plan {
     return column;
   }
 
-  /** `tied` is a column on which the rows tie that the condition matters for. */
-  #condition(condition: ConditionAst, negated: boolean, tied?: unknown): Predicate {
-    const compile = (part: ConditionAst) => this.#condition(part, negated, tiedOn(condition) ?? tied);
+  #condition(condition: ConditionAst, negated: boolean): Predicate {
+    const compile = (part: ConditionAst) => this.#condition(part, negated);
     if (typeof condition === "boolean") return () => condition !== negated;
     if ("not" in condition) return this.#condition(condition.not, !negated);
     if ("and" in condition) return (negated ? any : all)(condition.and.map(compile));
@@ -131,14 +129,7 @@ export class Plan {
     if (!("exists" in condition)) {
       // The subject of a search is its columns. Any other is a column, perhaps with a path.
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
-      const order = this.#order.map(({ column }) => this.table.layout.columns[column]!.name);
-      return compileTest(
-        this.table,
-        condition,
-        negated,
-        this.#claims,
-        breaksTies(order, tied, condition[0], condition[1]),
-      );
+      return compileTest(this.table, condition, negated, this.#claims, this.#tieBreakers.has(condition));
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");
