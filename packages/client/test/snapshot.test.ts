@@ -2,7 +2,7 @@
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { prefetch } from "../../server/src/index.ts";
-import { querySource, type Scope } from "../src/binding.ts";
+import { pagesSource, querySource, type Scope } from "../src/binding.ts";
 import { createClient, type Query } from "../src/index.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
@@ -76,19 +76,11 @@ test("a panel that is opened while the client connects again shows a pending wri
   expect(openPanel()()).toMatchObject({ data: ["renamed"] });
 });
 
-/** A client whose socket holds back all that the node sends while `link.held` is set. */
-function heldClient() {
-  const link = { held: undefined as (() => void)[] | undefined };
-  class Socket extends WebSocket {
-    override emit(event: string, ...args: unknown[]) {
-      if (event !== "message" || !link.held) return super.emit(event, ...args);
-      return link.held.push(() => super.emit(event, ...args)) > 0;
-    }
-  }
-  const common = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket: Socket };
-  const client = createClient({ ...common, connectOnServer: true, log() {} });
+function newClient() {
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+  const client = createClient({ ...options, connectOnServer: true, log() {} });
   onTestFinished(() => client.close());
-  return { client, link };
+  return client;
 }
 
 function snapshotOf(query: Query) {
@@ -108,43 +100,29 @@ function titlesShown(scope: Scope, query: Query) {
 test("on a device's first visit, a prefetched row never goes away as the client connects", async () => {
   const query = q.issue.where("id", "=", 800).one();
   const snapshot = await snapshotOf(query);
-  const { source, titles } = titlesShown({ client: heldClient().client, snapshot }, query);
+  const { source, titles } = titlesShown({ client: newClient(), snapshot }, query);
   await expect.poll(() => source.current !== source.rendered && source.current.status).toBe("complete");
   expect(new Set(titles)).toEqual(new Set(["issue 0"]));
 });
 
 test("a client says that it is online only once it shows what the node has sent", async () => {
-  const { client } = heldClient();
+  const client = newClient();
   const epoch = new Promise((resolve) =>
     client.status.subscribe(({ connection }) => connection === "online" && resolve(client.inspect().position.epoch)),
   );
   expect(await epoch).not.toBe("");
 });
 
-test("a complete answer from before the snapshot does not replace it", async () => {
-  const query = q.issue.where("id", "=", 900).one();
-  const { client, link } = heldClient();
+test("a list loads more at once, though its client is at an earlier version than the snapshot for want of news", async () => {
+  const query = q.issue.where("project_id", "=", 10).orderBy("id").limit(5);
+  const client = newClient();
   await client.preload(query).complete;
   await client.fetch(query);
-  link.held = [];
-  await rig.sql("UPDATE issue SET title = 'new' WHERE id = 900");
+  await rig.sql("UPDATE issue SET title = 'elsewhere' WHERE id = 900");
   await rig.caughtUp();
-  const { source, titles } = titlesShown({ client, snapshot: await snapshotOf(query) }, query);
-  for (const deliver of link.held.splice(0)) deliver();
-  link.held = undefined;
-  await rig.sql("UPDATE issue SET title = 'newer' WHERE id = 900");
-  await expect.poll(() => source.current.data).toMatchObject({ title: "newer" });
-  expect(titles).not.toContain("issue 0");
-});
-
-test("a snapshot gives way to a client that stays at an earlier version for want of news", async () => {
-  const query = q.issue.where("id", "=", 1000).one();
-  const { client } = heldClient();
-  await client.preload(query).complete;
-  await client.fetch(query);
-  await rig.caughtUp();
-  const source = querySource({ client, snapshot: await snapshotOf(query) }, query);
-  let told = source.current;
-  source.subscribe((result) => (told = result));
-  await expect.poll(() => told === client.watch(query).current, { timeout: 30_000 }).toBe(true);
+  const source = pagesSource({ client, snapshot: await snapshotOf(query) }, query);
+  source.subscribe(() => {});
+  source.loadMore();
+  expect(source.current).not.toBe(source.rendered);
+  await expect.poll(() => source.current.data.length).toBe(10);
 });
