@@ -1,16 +1,14 @@
-# H16. A server-rendered page went back to older rows
+# H16. A server-rendered page goes back to older rows (open)
 
-**How it showed.** If the browser's node was behind the node that `prefetch` had asked, the page showed the new row, then the old one as `complete`, and then the new one again.
+**How it shows.** If the browser's node is behind the node that `prefetch` asked, the page shows the new row, then the old one as `complete`, and then the new one again. The user's first write does the same, whichever row it changes.
 
-**Found by.** A tester of the clients.
+**Found by.** A tester of the clients. A tester of the first fix found the case of the write.
 
-**Cause.** The binding compared versions only while the client's answer was partial.
+**Cause.** The binding compares versions only while the client's answer is partial, and not at all once there are pending writes.
 
-**Fix.** A complete answer from an earlier version of the same epoch does not replace the snapshot. The binding cannot simply wait for the version, because a client with no news gets no patch: if a row changed and changed back, the page would keep the
-snapshot for ever. A node that is over 2 s behind says so in each heartbeat, every 3 s. So after 6 s the snapshot gives way as soon as the node does not say that it is behind.
+**What was tried.** A complete answer from an earlier version did not replace the snapshot. The binding cannot simply wait for the version, because a client with no news gets no patch. So after 6 s the snapshot gave way, unless the node said that it was behind.
+That brought two worse bugs, [H42](bug-H42-load-more-waited-behind-a-snapshot.md) and [H45](bug-H45-a-snapshot-beside-older-rows.md), and left the case of the write. It was undone.
 
-**What is left.** A client with pending writes shows its own rows, as docs/server-rendering.md says, and these are older if its node is behind. With heartbeats that are set further apart than 4 s, the snapshot can give way before the node has said that it is behind.
+**What is left to try.** The client could give its node the snapshot's position as a floor, so that a node which is behind it waits or hands over. That changes the protocol.
 
-**Tests.** "a complete answer from before the snapshot does not replace it" and "a snapshot gives way to a client that stays at an earlier version for want of news", in packages/client/test/snapshot.test.ts.
-
-**Cost.** A change that undoes the snapshot's rows, and that the client's node merges into nothing, shows up to 6 s late.
+**Test.** packages/client/test/h16.known.ts.

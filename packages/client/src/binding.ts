@@ -175,11 +175,6 @@ const superseded = new WeakMap<Snapshot, Set<string>>();
 /** The listeners of sources that still show a snapshot. They leave it before any other source tells of later rows. */
 const onSnapshots = new Set<() => void>();
 
-/** A node that is further behind Postgres than this says so with each heartbeat. */
-const REPORTED_LAG_MS = 2000;
-/** By then, a node that still lacks the snapshot's version has said that it is behind. */
-const LAG_KNOWN_MS = 6000;
-
 /**
  * Shows the snapshot's answer until the client has a better one, or is past it. Rows from the device are not better while the client is
  * still connecting: they are from an earlier visit, and the page would flicker back in time.
@@ -193,8 +188,6 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly #superseded: Set<string> | undefined;
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
-  /** Whether the node has had the time to say that it is behind, since it gave an answer older than the snapshot. */
-  #lag: "unasked" | "awaited" | "known" = "unasked";
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
     this.#client = client;
@@ -227,17 +220,9 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     const wasOnline = (status.connection === "online" && epoch !== "") || this.#superseded!.size > 0;
     const hasItsOwn =
       status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
-    if (status.connection === "stopped" || hasItsOwn) return true;
+    if (live.status !== "partial" || status.connection === "stopped" || hasItsOwn) return true;
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-    if (epoch !== this.#position?.epoch) return live.status !== "partial" || wasOnline;
-    if (live.status === "partial") return version > this.#position.version;
-    if (live.status !== "complete" || version >= this.#position.version) return true;
-    // The node may be behind the one that the server asked. But it may also have no news, and then no later version comes.
-    if (this.#lag === "unasked") {
-      this.#lag = "awaited";
-      setTimeout(() => ((this.#lag = "known"), callEach(onSnapshots, () => {})), LAG_KNOWN_MS);
-    }
-    return this.#lag === "known" && status.behindMs <= REPORTED_LAG_MS;
+    return epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
   }
 
   readonly subscribe = (listener: (value: T) => void) => {

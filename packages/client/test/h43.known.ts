@@ -1,0 +1,23 @@
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { prefetch } from "../../server/src/index.ts";
+import { querySource } from "../src/binding.ts";
+import { createClient } from "../src/index.ts";
+import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
+import { q, schema } from "./tracker.ts";
+
+let rig: Rig;
+beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
+afterAll(() => rig.stop());
+
+test("a prefetched list that hydrates after the client has connected keeps its rows", async () => {
+  const query = q.issue.where("project_id", "=", 1);
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+  const snapshot = await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries: [query] });
+  await rig.sql("UPDATE issue SET title = 'later' WHERE id = 200");
+  await rig.caughtUp();
+  const client = createClient({ ...options, connectOnServer: true, log() {} });
+  onTestFinished(() => client.close());
+  await client.fetch(q.issue.where("id", "=", 200));
+  expect(querySource({ client, snapshot }, query).current.data, "the prefetched list was emptied").toHaveLength(30);
+});
