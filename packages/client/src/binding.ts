@@ -216,8 +216,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   #isBetter(live: T): boolean {
     const status = this.#client.status.current;
     const { epoch, version } = this.#client.inspect().position;
-    // A tab can hear that its leader is online before it has read any of the leader's rows.
-    const wasOnline = (status.connection === "online" && epoch !== "") || this.#superseded!.size > 0;
+    const wasOnline = status.connection === "online" || this.#superseded!.size > 0;
     const hasItsOwn =
       status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
     if (live.status !== "partial" || status.connection === "stopped" || hasItsOwn) return true;

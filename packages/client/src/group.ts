@@ -61,6 +61,8 @@ export class Group {
   /** Those of the other tabs, while this one leads. */
   readonly #interests = new Map<string, readonly Interest[]>();
   #connection: Connection = { connection: "connecting", behindMs: 0 };
+  /** The leader's word that it is online. This tab shows that only once it shows what the leader had stored by then. */
+  #cameOnline: Connection | undefined;
   #offline = false;
   /** The latest call of `setOffline` that this tab knows of, in any tab. */
   #choice: (TabMessage & { type: "offline" }) | undefined;
@@ -260,6 +262,7 @@ export class Group {
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
     };
     this.#hinted = false;
+    const cameOnline = this.#cameOnline;
     let news: News;
     try {
       news = await this.#storage.exchange(request);
@@ -283,6 +286,8 @@ export class Group {
     else if (adding.length > 0 || (request.commit && this.#interests.size > 0))
       this.#tabs!.post({ type: "stored", last: news.last });
     await screen.whenIdle(() => this.#show(news, adding));
+    if (cameOnline && cameOnline === this.#cameOnline && !this.#leading && !this.ended)
+      this.#showConnection(cameOnline);
     // A session knows only its own commits. After another leader's, it would send writes by a state that is out of date.
     if (news.conflict || news.state.commits !== (request.commit?.state.commits ?? commits)) this.#resign();
     if (this.#session) this.#session.stored(news.state);
@@ -393,6 +398,7 @@ export class Group {
 
   #lead(leading: boolean): void {
     this.#leading = leading;
+    this.#cameOnline = undefined;
     if (!leading) {
       this.#resign();
       this.#tabs?.post({ type: "ask" });
@@ -468,7 +474,9 @@ export class Group {
         this.#look(); // a tab that was paused may have missed every hint
         this.#announceInterests(); // likewise the leader
         if (this.#choice) this.#tabs?.post(this.#choice);
-        return this.#showConnection(message.connection);
+        if (message.connection.connection !== "online" || this.#connection.connection === "online")
+          return this.#showConnection(message.connection);
+        this.#cameOnline = message.connection;
     }
   }
 
@@ -489,6 +497,7 @@ export class Group {
   #showConnection(connection: Connection): void {
     const { status } = this.screen;
     this.#connection = connection;
+    this.#cameOnline = undefined;
     if (connection.connection !== "stopped") this.#offline = connection.connection === "offline";
     status.set({ error: undefined, ...connection });
     if (connection.error?.code === "old_protocol") status.set({ outdated: connection.error });

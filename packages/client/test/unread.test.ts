@@ -301,3 +301,28 @@ test.each([true, false])(
       expect(await tab.update("issue", { id: 108, title: "last" }).outcome).toEqual({ status: "saved" });
   },
 );
+
+test("a tab that does not lead says that it is online only once it shows the leader's rows", async () => {
+  fakeLocks();
+  const tabs = twoTabs();
+  const leader = tabs[0]!.load();
+  onTestFinished(() => leader.close());
+  leader.setOffline(true);
+  await expect.poll(() => leader.status.current.connection).toBe("offline");
+  const follower = tabs[1]!.load();
+  onTestFinished(() => follower.close());
+  await expect.poll(() => follower.status.current.connection).toBe("offline");
+  await follower.loaded;
+  // With no hints, the follower reads the leader's commit only when it hears that the leader is online.
+  const channel = BroadcastChannel.prototype;
+  const post = channel.postMessage;
+  const spy = vi.spyOn(channel, "postMessage").mockImplementation(function (this: BroadcastChannel, message) {
+    if (message.type !== "stored") post.call(this, message);
+  });
+  onTestFinished(() => spy.mockRestore());
+  const epoch = new Promise((resolve) =>
+    follower.status.subscribe((status) => status.connection === "online" && resolve(follower.inspect().position.epoch)),
+  );
+  leader.setOffline(false);
+  expect(await epoch).not.toBe("");
+});
