@@ -233,6 +233,9 @@ begin
       from pg_enum where enumtypid = type);
   elsif t.typsend = 'array_send'::regproc and t.typdelim = ',' then
     return jsonb_build_object('name', t.typname, 'elem', levada.type_shape(t.typelem));
+  elsif type in ('int4range'::regtype, 'int8range'::regtype, 'daterange'::regtype) then
+    -- Postgres prints equal values of these alike, so they are compared as those of a base type are.
+    return jsonb_build_object('name', t.typname, 'base', true);
   elsif t.typtype in ('c', 'r', 'm') then -- a composite type, a range or a multirange
     return jsonb_build_object('name', t.typname, 'relation', nullif(t.typrelid, 0)::bigint,
       'numbered', (select relnatts from pg_class where oid = t.typrelid), 'parts', (

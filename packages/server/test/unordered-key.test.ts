@@ -57,3 +57,25 @@ test("a range of such a key is refused unless it has the whole shape of a page's
     }
   }
 });
+
+test.each([
+  ["int4range", "[1,2)", "[1,3)"],
+  ["int8range", "[1,2)", "[1,3)"],
+  ["daterange", "[2020-01-01,2020-01-02)", "[2020-01-01,2020-01-03)"],
+])("a key of type %s has equality and pages, but an app's own type of that name has not", async (type, a, b) => {
+  const ddl = `CREATE TYPE public.${type} AS RANGE (subtype = numeric, multirange_type_name = public.several);
+    CREATE TABLE slot (span ${type} PRIMARY KEY, n int, own public.${type}); CREATE INDEX ON slot (n);
+    INSERT INTO slot VALUES ('${a}', 1, NULL), ('${b}', 1, NULL)`;
+  const { q, connect, mutate } = await startHandler(ddl, ["slot"]);
+  const first = { span: a, n: 1, own: null };
+  for (const query of [
+    q.slot.where("span", "=", a),
+    q.slot.where("span", "in", [a, "empty"]),
+    q.slot.orderBy("n").through(first),
+  ]) {
+    expect(await answerOrRefusal(connect(), query)).toEqual([first]);
+    expect((await mutate((tx) => tx.read(query))).value).toEqual([first]);
+  }
+  expect(await answerOrRefusal(connect(), q.slot.where("span", "=", a.replace(")", "]")))).toBe("refused");
+  expect(await answerOrRefusal(connect(), q.slot.where("own", "=", "empty"))).toBe("refused");
+});
