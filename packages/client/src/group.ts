@@ -11,7 +11,7 @@ import { isServer } from "./platform.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { Backlog, overtakes } from "./storage/backlog.ts";
-import { DeviceStorage, isFull } from "./storage/device.ts";
+import { DeviceStorage, failedStatus, isFull } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { Leftovers } from "./storage/leftovers.ts";
 import {
@@ -183,7 +183,7 @@ export class Group {
       this.#tabs.post({ type: "ask" });
       this.#announceInterests();
     } catch (error) {
-      this.#reportStorage(error);
+      this.screen.status.set(failedStatus(error));
       this.#leading = true;
       if (!lockless) this.#backlog.neverRead(error);
     }
@@ -204,15 +204,6 @@ export class Group {
       });
     }
     return fresh.filter((_, i) => !reasons[i]);
-  }
-
-  #reportStorage(error: unknown): void {
-    const message = `the device's storage failed, so what follows is kept only until this tab closes: ${error}`;
-    this.screen.status.set({ storageError: { code: "storage", message } });
-    if ((error as Error | undefined)?.name !== "VersionError") return;
-    this.screen.status.set({
-      outdated: { code: "old_storage", message: "update the app: a later version has run here" },
-    });
   }
 
   /** Has the loop trade with storage. */
@@ -354,7 +345,7 @@ export class Group {
   /** Takes this tab off the device. Returns whether its session goes on in memory, and sends the device's writes first. */
   async #fallBack(error: unknown): Promise<boolean> {
     const { state } = this.screen;
-    this.#reportStorage(error);
+    this.screen.status.set(failedStatus(error));
     this.#tabs!.mute();
     this.#left = new Leftovers(this.#device!, state, this.#last);
     if (!isFull(error)) await this.#left.dropRows();

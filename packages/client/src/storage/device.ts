@@ -1,4 +1,5 @@
 /** Storage on the device, through any driver. Each exchange is one transaction over three stores: `meta`, `log` and `writes`. */
+import type { Status } from "../api.ts";
 import { withSpan } from "../ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
@@ -45,6 +46,14 @@ function isState(stored: unknown): stored is GroupState {
 }
 
 export const isFull = (error: unknown) => (error as Error | undefined)?.name === "QuotaExceededError";
+
+/** What the app is told when the device has failed with this error. */
+export function failedStatus(error: unknown): Partial<Status> {
+  const message = `the device's storage failed, so what follows is kept only until this tab closes: ${error}`;
+  const storageError = { code: "storage", message } as const;
+  if ((error as Error | undefined)?.name !== "VersionError") return { storageError };
+  return { storageError, outdated: { code: "old_storage", message: "update the app: a later version has run here" } };
+}
 
 export class DeviceStorage implements Storage {
   #db: StorageDatabase;
