@@ -13,7 +13,7 @@ The refusal names two remedies: the column's `byte_order`, or `"text_order": "le
 The collation `C` is marked too in an encoding such as WIN1252, whose bytes sort otherwise than those of UTF-8.
 
 Where SQL promises no order, nothing is refused: for groups, and for a text key that breaks ties. An endless list ends each page with `through`, which tests the key with `<=` among the rows that tie.
-The parser knows that form (`ties`), or every such list of a table with a text key would have been refused at its second page.
+The parser knows that form (`pageEnds`, since [H41](bug-H41-half-of-a-pages-end.md)), or every such list of a table with a text key would have been refused at its second page.
 At first it went by the form alone, so a filter such as `archived is not null or code <= 'B'` was answered in the wrong order. The key must now follow that column in the query's own order.
 
 | option | outcome |
