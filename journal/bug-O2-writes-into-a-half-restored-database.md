@@ -6,7 +6,7 @@
 
 **Cause.** The only fence on writes was the time at which Postgres started, and a dump is restored without a restart. The tailer minted an epoch as soon as the ledger had its key, which comes before the app's indexes.
 
-**Fix.** A node writes only in the ledger that its copy is of ([O4](bug-O4-writes-repeated-after-a-dump-without-the-schema.md)), so writes wait for the next epoch. And nothing is installed or minted, and no table of records is made, while a restore seems to be under way (internal/upstream/restore.go). Postgres does not say when one has ended. So Levada waits while a session called `pg_restore` is connected to the database, or `levada.meta` has no key. If the schema is a copy, or its publication is another, it also wants a second in which nobody makes or locks a table, an index or a trigger. That is for `psql`.
+**Fix.** A node writes only in the ledger that its copy is of ([O4](bug-O4-writes-repeated-after-a-dump-without-the-schema.md)), so writes wait for the next epoch. And nothing is installed or minted, and no table of records is made, while a restore seems to be under way (internal/upstream/restore.go). Postgres does not say when one has ended. So Levada waits while a session called `pg_restore` is connected to the database, or `levada.meta` has no key. If the schema is a copy, or its publication is another, it also wants a second in which nobody does a restore's work ([O31](bug-O31-routine-work-taken-for-a-restore.md)). That is for `psql`.
 
 Waiting for the dump's own publication lost: a dump need not have one.
 

@@ -76,36 +76,80 @@ func checkNoPgRestore(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// checkCatalogAtRest watches for a second, and fails if anybody makes, drops or builds what a restore would.
+// checkCatalogAtRest watches for a second or two, and fails if anybody does what a restore does once its rows are in:
+// gives a table that is already there an index, a constraint or a trigger, or keeps a table locked while it builds one.
+// An app's routine work passes, since its locks end with nothing added, and its scratch tables come and go.
 func checkCatalogAtRest(ctx context.Context, conn *pgx.Conn) error {
-	const look = `with lasting as (select oid from pg_class where relpersistence <> 't')
-		select exists (
-			select from pg_locks where relation in (select oid from lasting)
-				and database = (select oid from pg_database where datname = current_database())
-				and mode in ('ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')),
-			(select sum(oid::bigint) from (
-				select oid from lasting
-				union all select oid from pg_constraint where conrelid in (select oid from lasting)
-				union all select oid from pg_trigger where tgrelid in (select oid from lasting)
-				union all select oid from pg_policy union all select oid from pg_publication_rel
-				union all select oid from pg_event_trigger) objects)::text`
-	var lockedBefore, lockedAfter bool
-	var before, after string
-	err := checkNoPgRestore(ctx, conn)
-	if err == nil {
-		err = conn.QueryRow(ctx, look).Scan(&lockedBefore, &before)
+	if err := checkNoPgRestore(ctx, conn); err != nil {
+		return err
 	}
-	if err == nil && !lockedBefore {
-		if _, err = conn.Exec(ctx, "select pg_sleep(1)"); err == nil {
-			err = conn.QueryRow(ctx, look).Scan(&lockedAfter, &after)
-		}
-	}
+	before, err := readTableParts(ctx, conn)
 	if err != nil {
 		return err
-	} else if lockedAfter || before != after {
-		return fmt.Errorf("%w: tables, indexes or triggers are being made", errRestoring)
+	}
+	if err := checkLocksEnd(ctx, conn); err != nil {
+		return err
+	}
+	if after, err := readTableParts(ctx, conn); err != nil {
+		return err
+	} else if before.differ(after) {
+		return fmt.Errorf("%w: indexes, constraints or triggers are being made or dropped", errRestoring)
 	}
 	return checkNoPgRestore(ctx, conn)
+}
+
+const lastingTablesSQL = `select oid from pg_class where relkind in ('r', 'p') and relpersistence <> 't'`
+
+// checkLocksEnd waits a second. It fails if a transaction that then has a table locked still has after another.
+func checkLocksEnd(ctx context.Context, conn *pgx.Conn) error {
+	var transactions []string // nil stands for all
+	var holder string
+	for range 2 {
+		if _, err := conn.Exec(ctx, "select pg_sleep(1)"); err != nil {
+			return err
+		}
+		err := conn.QueryRow(ctx, `select array_agg(virtualtransaction),
+				coalesce(min(format('process %s keeps %s locked', pid, relation::regclass)), '')
+			from pg_locks where relation in (`+lastingTablesSQL+`)
+				and database = (select oid from pg_database where datname = current_database())
+				and mode in ('ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
+				and ($1::text[] is null or virtualtransaction = any ($1))`, transactions).Scan(&transactions, &holder)
+		if err != nil || holder == "" {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %s", errRestoring, holder)
+}
+
+// tableParts has, by a table's OID, the sum of the OIDs of its indexes, constraints, triggers and policies.
+// Under 0 it has those of the publications, the event triggers and the ledger.
+type tableParts map[uint32]int64
+
+func readTableParts(ctx context.Context, conn *pgx.Conn) (parts tableParts, err error) {
+	err = conn.QueryRow(ctx, `select jsonb_object_agg(owner, sum) from (
+		select owner, sum(part::bigint) from (
+			select oid, oid from pg_class
+			union all select indrelid, indexrelid from pg_index
+			union all select indrelid, inhparent from pg_index join pg_inherits on inhrelid = indexrelid
+			union all select conrelid, oid from pg_constraint where conrelid <> 0
+			union all select tgrelid, oid from pg_trigger where not tgisinternal
+			union all select polrelid, oid from pg_policy
+			union all select prrelid, oid from pg_publication_rel
+			union all select 0, oid from pg_publication
+			union all select 0, oid from pg_event_trigger
+			union all select 0, `+LedgerSQL+`::oid) parts(owner, part)
+		where owner = 0 or owner in (`+lastingTablesSQL+`) group by owner) sums`).Scan(&parts)
+	return parts, err
+}
+
+// differ compares the tables that both have.
+func (before tableParts) differ(after tableParts) bool {
+	for table, was := range before {
+		if now, lasted := after[table]; lasted && now != was {
+			return true
+		}
+	}
+	return false
 }
 
 // checkInstalled fails unless the schema levada is whole, and at least of this release.

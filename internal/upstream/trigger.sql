@@ -314,11 +314,13 @@ begin
     return '{}';
   end if;
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
-  if event = 'sql_drop' and names <> '{}' and current_setting('application_name') = 'pg_restore' then
+  if event = 'sql_drop' and current_setting('application_name') = 'pg_restore' then
     -- A dump without our schema is being restored in place. As a migration, that would show tables half made.
     update levada.meta set restoring = array(
       select (note->'shape'->>'oid')::oid from levada.synced where name <> 'levada.ledger' and note->'wanted' <> 'null')
-    where restoring is null;
+    where restoring is null and exists (
+      select from pg_event_trigger_dropped_objects() join levada.watched on relation = objid
+      where classid = 'pg_class'::regclass);
     insert into levada.ended (reason) select 'pg_restore is replacing a synced table' where found;
   end if;
   if names is null then
