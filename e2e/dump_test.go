@@ -157,3 +157,32 @@ func TestPgRestoreInPlaceIsNotTakenForAMigration(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
+	t.Parallel()
+	const columns = `"columns": ["id", "team", "balance"]`
+	const back = "ALTER TABLE account ADD pin text DEFAULT 'secret'; DELETE FROM account WHERE id = 1; "
+	for name, restore := range map[string]string{
+		"without the schema": dropLevada + back,
+		"in place": `CREATE TABLE restored (LIKE account INCLUDING ALL, pin text DEFAULT 'secret');
+			INSERT INTO restored SELECT * FROM account WHERE id <> 1; DROP TABLE account; ALTER TABLE restored RENAME TO account`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank.but(columns, `"exclude": ["pin"]`), devcluster.Options{})
+			u := w.connect(1, client.Options{})
+			accounts := u.complete(teamAccounts, u.team())
+			w.exec("ALTER TABLE account DROP pin")
+			w.apply(bank.but(columns, `"exclude": []`))
+			u.save(client.Insert("note", note(1001, 1, "the tailer has seen all that")))
+			w.restore("SET LOCAL application_name = pg_restore; " + restore)
+			u.await("it has followed the restore", func(s *client.Snapshot) bool {
+				rows := s.Results[accounts.ID()].Rows
+				return len(rows) > 0 && rows[0].Get("id") != int64(1)
+			})
+			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+				t.Errorf("it was sent %v", pin)
+			}
+		})
+	}
+}

@@ -691,7 +691,7 @@ $$;
 create or replace function levada.cleared(note jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
 return case
-  when jsonb_path_query_array(shape, '$.columns[*].name') @> (note->'wanted'->'exclude') then null
+  when jsonb_path_query_array(shape, '$.columns[*].name') @> coalesce(note->'wanted'->'exclude', '[]') then null
   when note->'cleared' <> 'null' then note->'cleared'
   when exists (
     select from levada.withheld(note) c where note->'shape'->'oid' is distinct from shape->'oid'
@@ -700,17 +700,27 @@ return case
 
 -- The names that a table's excluded columns have, or may have, in its next shape. A column is followed by its number,
 -- unless the table is another or may have been restored, which leaves its names in their order and can lower the numbers.
+-- Another table may also have brought back an excluded column that was dropped.
 drop function if exists levada.renamed;
 create function levada.renamed(note jsonb, shape jsonb, cleared jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
 return case when not shape ? 'columns' then note->'renamed' else (
   select jsonb_agg(later->'name') from jsonb_path_query(shape, '$.columns[*]') later
-  where not note->'wanted'->'exclude' ? (later->>'name') and (not cleared ? (later->>'name') or case
+  where (note->'wanted'->'exclude' ? (later->>'name')) is not true and (not cleared ? (later->>'name') or case
     when note->'shape'->'oid' = shape->'oid'
       and (jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
         or note->'shape'->'columns'->-1->'number' < shape->'columns'->-1->'number')
     then later->'number' in (select c->'number' from levada.withheld(note) c)
-    else note->'renamed' ? (later->>'name') end)) end;
+    else note->'renamed' ? (later->>'name') end
+    or note->'dropped' ? (later->>'name') and note->'shape'->'oid' is distinct from shape->'oid')) end;
+
+-- The names that have been excluded, and that a table's next shape lacks. A backup may still have those columns.
+create or replace function levada.dropped(note jsonb, shape jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return (
+  select jsonb_agg(distinct name)
+  from unnest(array[note->'dropped', note->'wanted'->'exclude']) names, jsonb_path_query(names, '$[*] ? (@ != null)') name
+  where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
 
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the
 -- table's next shape. Its columns are followed as excluded ones are. So is a column that was computed from them, and no longer is.
@@ -718,7 +728,7 @@ create or replace function levada.strayed(note jsonb, wanted jsonb, shape jsonb)
 language sql immutable set search_path = pg_catalog, pg_temp as $$
   select jsonb_agg(jsonb_build_object('family', family, 'names', names))
   from jsonb_path_query(note, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
-    levada.renamed(note || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
+    levada.renamed(note - 'dropped' || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
       coalesce((select s->'names' from jsonb_path_query(note, '$.strayed[*]') s
         where s->'family' = family), '[]') || (
         select coalesce(jsonb_agg(c->'name'), '[]') from jsonb_path_query(note, '$.shape.columns[*]') c
@@ -773,7 +783,7 @@ begin
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   known := coalesce(nullif(last->'shape', '{}'), last->'known');
-  if was->'wanted'->'exclude' = last->'wanted'->'exclude' then
+  if was->'wanted'->'exclude' is not distinct from last->'wanted'->'exclude' then
     cleared := levada.cleared(last || jsonb_build_object('shape', known), shape);
     renamed := levada.renamed(last || jsonb_build_object('shape', known), shape, cleared);
   end if;
@@ -781,6 +791,7 @@ begin
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last->'earlier_keys', known, shape),
+    'dropped', levada.dropped(last, shape),
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'rewritten', (

@@ -77,10 +77,11 @@ type formerNote struct {
 	Cleared []string     `json:"cleared"` // as levada.cleared
 	Renamed []string     `json:"renamed,omitempty"`
 	Strayed []strayed    `json:"strayed,omitempty"`
+	Dropped []string     `json:"dropped,omitempty"`
 }
 
 func (n *note) former() formerNote {
-	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed}
+	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed, Dropped: n.Dropped}
 	for _, c := range n.Shape.Columns {
 		if !slices.Contains(n.Wanted.Exclude, c.Name) && !slices.Contains(n.Renamed, c.Name) {
 			f.Cleared = append(f.Cleared, c.Name)

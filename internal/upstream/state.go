@@ -36,6 +36,8 @@ type note struct {
 	Renamed []string `json:",omitempty"`
 	// Strayed has the same for the column families that have a read rule.
 	Strayed []strayed `json:",omitempty"`
+	// Dropped has the names that have been excluded and that the table lacks. One that a restore brings back joins Renamed.
+	Dropped []string `json:",omitempty"`
 }
 
 // strayed names the columns that have a family's hidden values, although the family does not list them.
