@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 
 const testDDL = `
 CREATE SCHEMA levada;
-CREATE TABLE levada.meta AS SELECT '' AS applied, NULL::oid[] AS restoring;
+CREATE TABLE levada.meta AS SELECT 1 AS version, '' AS applied, NULL::oid[] AS restoring;
 CREATE TABLE levada.ledger (client text PRIMARY KEY, last bigint NOT NULL, rejected jsonb NOT NULL DEFAULT '[]',
                             touched timestamptz NOT NULL DEFAULT now(), owner text, retired boolean NOT NULL DEFAULT false);
 CREATE TABLE member (team int8, person int8, PRIMARY KEY (team, person));
