@@ -256,6 +256,12 @@ func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err err
 	return version, explainOwnership(err)
 }
 
+// Superseded reports whether a later release has upgraded the schema levada.
+func Superseded(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	version, err := installedVersion(ctx, conn)
+	return version > installVersion, err
+}
+
 func explainOwnership(err error) error {
 	if sqlState(err) == insufficientPrivilege {
 		return setupError(err.Error() + ": connect as the role that owns the schema levada, or GRANT it to this one")

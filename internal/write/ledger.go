@@ -55,7 +55,7 @@ var ledgerSQL string
 // Script returns the template of the SQL that Install runs, which names all that Install makes.
 func Script() string { return ledgerSQL }
 
-// Install makes the ledger's functions, unless they are already as this version wants them.
+// Install makes the ledger's functions, unless they are already as this version wants them, or a later release's.
 // The schema levada, its ledger and levada.meta must exist.
 func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
@@ -84,6 +84,9 @@ func Install(ctx context.Context, url string) error {
 	defer conn.Close(ctx)
 	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", installLock); err != nil {
+			return err
+		}
+		if superseded, err := upstream.Superseded(ctx, conn); err != nil || superseded {
 			return err
 		}
 		var installed string
