@@ -312,3 +312,18 @@ To trace P62 and write its test, we ran that attack nine more times, alone but f
 | 271032 | 8 | 437 | held |
 
 Neither this pass nor the last showed a wrong row, lost or repeated a write, or had a crash. Nor did they break `within-a-second`, so they do not tell us the cause at seed 270809.
+
+## Seed 270106 at `133ab6a7`: 21 runs of 22 held
+
+Three runs at once shared eight cores, at a load of 50 to 80. Some of the seeds 270106 to 270127 had been used before, with an earlier check.
+Seed 270110 broke **`within-a-second`**, with a p99 of 1,815 ms before any fault, while the clients' own loop was 261 ms late. With the same flags and less beside it, it held, with 50 ms. We take the first for the machine, and did not prove that.
+
+Single runs, while the bugs of [830](830-testers-at-work.md) were mended:
+
+| seed | run | outcome |
+|--:|---|---|
+| 270905 | `tabs` | **`right-outcome`** once, which was H50; it held after that fix |
+| 270921, 271005, 271021 | `tabs`, after the fixes of P60 and P61 | held |
+| 1 | restores, after the fix of O6 | **`one-version`**, since the check did not model that fix; see [H33](bug-H33-the-check-was-loosened-for-o6.md) |
+| 2 | the same, with the loosened check | held |
+| not recorded | three runs of restores, with the strict check | one held; one broke **`saved-is-kept`** with `failover_may_lose_writes` set; one broke **`within-a-second`** with its clients short of cores |

@@ -523,3 +523,4 @@ Add each new entry at the end. The files `bug-ID-*.md` are not listed: each tell
 - [801](801-a-review-of-search-and-families.md) 801. A review of search and column families
 - [810](810-the-checks-compared-with-their-past.md) The checks, compared with what they once saw
 - [820](820-the-soak-on-the-present-core.md) The soak on the present core, and a second look at changed checks
+- [830](830-testers-at-work.md) What independent testers found
