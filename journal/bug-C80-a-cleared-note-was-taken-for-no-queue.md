@@ -11,7 +11,7 @@ does not list the name, the note is set to "nothing is queued".
 
 **Test.** "that cannot open their database assume a queue if localStorage has been cleared" and "that cannot make their first database write from memory" in packages/client/test/tabs.test.ts.
 
-**Cost.** A page with no note, whose IndexedDB is so broken that it neither opens nor lists its databases, rejects writes as `storage`, also on a first visit. It can still read. Clearing the site's data mends that.
+**Cost.** A page with no note, whose database exists and does not open, rejects writes as `storage` even if none is queued. At first so did a first visit on a full disk, which was [H20](bug-H20-a-first-visit-on-a-full-disk.md).
 
 **What is left, and why it stays open.** IndexedDB may be missing or forbidden altogether, which is ordinary in some browsers and frames. Such a page must write. It sees just the same if IndexedDB was switched off with writes in it,
 and the note was cleared as well. Once that page has saved a write and IndexedDB is back, the older writes can only be applied out of order or be dropped. Dropping them would certainly lose work that was done offline,

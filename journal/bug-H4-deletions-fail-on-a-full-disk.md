@@ -14,7 +14,7 @@
 **Test.** "what could not be deleted goes once there is room" and "SQLite needs no new room to open its file and to delete" in packages/client/test/full.test.ts. We also ran it on a full tmpfs, with SQLite and with Chromium.
 
 **Cost.** SQLite now waits for the disk at every commit, and more than once. On a busy Linux machine a small commit took 1.3 ms, where it had taken 0.6 ms, or 0.07 ms if it changed no row and no write. We have not measured a phone.
-The first start took 23 ms in place of 4. The journal takes 1 MiB, and the database file is at least as large. A program that reads the file now holds up a commit, which waits for up to 2 s.
+The first start took 23 ms in place of 4. The journal takes 1 MiB, and the database file is at least as large. A program that reads the file now holds up a commit, which waits for up to 30 s ([H23](bug-H23-a-long-read-held-the-client-up.md)).
 With H7, H9, H11, H12 and the other fixes of that day, the bundle has grown from 46.2 to 47.0 KB, and its test now allows 48.
 
 **What lost.** To keep the write-ahead log, and reuse it after a checkpoint: the checkpoint may itself need room, and the log is deleted when the app closes. A second file to be emptied in need: SQLite cannot attach it while it cannot open the first, which we tried.

@@ -1,4 +1,4 @@
-# H50. A write was reported `unknown` because SQLite filled up before the first connection
+# H50. A write was reported `unknown` because SQLite filled up before the first connection (narrowed)
 
 **How it showed.** A client with SQLite had queued its first write when the disk filled, before it could store the id that a node had given it. It reported the write as `unknown`, and rejected later ones. The next start applied the write, once.
 
@@ -11,4 +11,7 @@ If it cannot delete them, the next start sends them again. The node does not run
 
 **Test.** "writes that were queued before the first connection have their true outcomes" in packages/client/test/full.test.ts. The scene holds at that seed, unchanged.
 
-**Cost.** None. In a browser these writes are still left to another tab or a reload, as [the client's page](../docs/client.md#when-storage-fails) says.
+**Cost.** This fix caused [H24](bug-H24-stand-ins-for-deleted-writes.md) and [H25](bug-H25-a-child-lost-its-parent.md), which are fixed. In a browser these writes are still left to another tab or a reload, as [the client's page](../docs/client.md#when-storage-fails) says.
+
+**What is left.** To mend H25, a queue in which one write uses another's temporary id is again left to the next start. Its writes are `unknown` until then, and new ones are rejected; none is lost.
+Sending it safely needs the cure of [H51](bug-H51-a-parent-sent-on-a-full-disk.md). packages/client/test/h50.known.ts shows this case.

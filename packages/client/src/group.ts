@@ -27,6 +27,7 @@ import {
 import { readWrite } from "./storage/write.ts";
 import type { Interest } from "./sync/queries.ts";
 import { Session, type Connection, type SessionConfig } from "./sync/session.ts";
+import { Tokens } from "./sync/token.ts";
 import { Tabs, noOtherTabs, type OtherTabs, type TabMessage } from "./tabs.ts";
 
 export interface GroupConfig extends App, SessionConfig {
@@ -58,6 +59,8 @@ export class Group {
   #tabs: OtherTabs | undefined;
   #leading = false;
   #session: Session | undefined;
+  /** Gets the token with which this tab is to take the lead. */
+  readonly #nextToken: Tokens;
   /** Those of the other tabs, while this one leads. */
   readonly #interests = new Map<string, readonly Interest[]>();
   #connection: Connection = { connection: "connecting", behindMs: 0 };
@@ -92,6 +95,11 @@ export class Group {
   constructor(config: GroupConfig) {
     this.#config = config;
     this.#backlog = new Backlog(config.name, config.driver);
+    this.#nextToken = new Tokens(config.token, (error) => {
+      if (error !== undefined) return;
+      this.#nextToken.stop();
+      void this.loaded.then(() => this.ended ?? this.#tabs?.takeLead());
+    });
     this.screen = new Screen(config, this.#tab, () => this.#announceInterests());
     globalThis.addEventListener?.("online", this.#retryNow);
     this.#logouts = logoutChannel(config.name);
@@ -127,10 +135,10 @@ export class Group {
     this.#hear(choice);
   }
 
-  /** The group has the leader's token, and this tab's may have other claims. */
+  /** The group has the leader's token, and this tab's may have other claims. The leader goes on until this tab has one. */
   refreshToken(): void {
-    if (this.#leading) this.#session?.refreshToken();
-    else void this.loaded.then(() => this.ended ?? this.#tabs?.takeLead());
+    if (this.#session) this.#session.refreshToken();
+    else if (!this.ended) void this.#nextToken.refresh();
   }
 
   /** Writes that were made are stored first. */
@@ -152,6 +160,7 @@ export class Group {
     this.ended = reason;
     globalThis.removeEventListener?.("online", this.#retryNow);
     this.#logouts?.close();
+    this.#nextToken.stop();
     this.#resign();
     await this.#loop;
     await this.#left?.close();
@@ -351,7 +360,9 @@ export class Group {
     if (!isFull(error)) await this.#left.dropRows();
     const session = this.#session;
     // With no stored id, the device's writes go under any, and their origins keep a later start from repeating them.
-    if (!session || (state.client ? state.client !== session.client : this.#config.driver!.sharedByTabs)) return false;
+    // That start would not learn which ids their rows got, so writes that need those ids are left to it.
+    const anyIdWillDo = !this.#config.driver!.sharedByTabs && !session?.awaitsIds;
+    if (!session || (state.client ? state.client !== session.client : !anyIdWillDo)) return false;
     this.#storage = new MemoryStorage(state);
     session.retire(this.#last);
     return true;
@@ -391,6 +402,7 @@ export class Group {
     this.#leading = leading;
     this.#cameOnline = undefined;
     if (!leading) {
+      this.#nextToken.current = undefined;
       this.#resign();
       this.#tabs?.post({ type: "ask" });
     }
@@ -428,7 +440,7 @@ export class Group {
     });
     this.#tabs?.post({ type: "elected" });
     this.#announceInterests();
-    this.#session.start();
+    this.#session.start(this.#nextToken.handOver());
   }
 
   #announceInterests(): void {

@@ -14,26 +14,35 @@ const setUp = [
   "CREATE TABLE IF NOT EXISTS levada (name TEXT, store TEXT, key, value TEXT, PRIMARY KEY (name, store, key))",
 ];
 
-/** Grows the journal to its full size by overwriting that many bytes. The row stays, empty, so that this happens once. */
-const growJournal = [
+/** The journal is grown to its full size by overwriting that many bytes. The row stays, empty, so that this happens once. */
+const addReserve = [
   "CREATE TABLE IF NOT EXISTS levada_reserve (room)",
   `INSERT INTO levada_reserve SELECT zeroblob(${JOURNAL_BYTES}) WHERE NOT EXISTS (SELECT 1 FROM levada_reserve)`,
+];
+const overwriteReserve = [
   `UPDATE levada_reserve SET room = randomblob(${JOURNAL_BYTES}) WHERE length(room) > 0`,
   "UPDATE levada_reserve SET room = '' WHERE length(room) > 0",
 ];
+/** The disk may have room for the reserve and not for the journal too. The data then needs that room more. */
+const dropReserve = ["DROP TABLE levada_reserve", "VACUUM"];
 
 /** How long a statement waits for a lock that another connection holds. */
 const LOCK_WAIT_MS = 30_000;
+/** The wait soon after one that was in vain. It is probably the same lock, which must not hold the client up again. */
+const SAME_LOCK_WAIT_MS = 50;
 
 /**
  * Runs a statement again while the file is locked. SQLite's own `busy_timeout` would stop the thread of a synchronous
  * driver, and with it any other connection of this process, which may be the one that holds the lock.
  */
 function waitingForLocks(execute: Execute): Execute {
+  let gaveUpAt = -Infinity;
   return async (sql, params) => {
     const began = performance.now();
+    const wait = began - gaveUpAt < LOCK_WAIT_MS ? SAME_LOCK_WAIT_MS : LOCK_WAIT_MS;
     for (let pause = 1; ; pause = Math.min(2 * pause, 50)) {
-      const patient = performance.now() - began < LOCK_WAIT_MS;
+      const patient = performance.now() - began < wait;
+      if (!patient) gaveUpAt = performance.now();
       try {
         const rows = await execute(sql, params);
         // A checkpoint tells of a lock in its row.
@@ -77,7 +86,9 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     // A file cannot leave WAL mode for as long as another connection is open.
     const change = Object.values(before!).includes("wal") ? withoutWaiting : execute;
     const [mode] = await inTurn(async () => change("PRAGMA journal_mode = PERSIST", []));
-    if (Object.values(mode!).includes("persist")) await run(growJournal);
+    if (!Object.values(mode!).includes("persist")) return;
+    await run(addReserve);
+    await run(overwriteReserve).catch(() => run(dropReserve));
   }
 
   return {

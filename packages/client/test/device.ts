@@ -17,6 +17,8 @@ interface TabOptions {
   without?: string;
   /** IndexedDB is there, but does not open. */
   broken?: boolean;
+  /** IndexedDB does not list its databases. */
+  unlisted?: boolean;
 }
 
 /** Notes each write of a comment, so that one applied twice or out of order shows. */
@@ -47,7 +49,8 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
   });
 
   /** Loads the app in a tab, or reloads it. */
-  async function load(page: T, { project = 1, user = 1, cutOff = false, serial, without, broken }: TabOptions = {}) {
+  async function load(page: T, options: TabOptions = {}) {
+    const { project = 1, user = 1, cutOff = false, serial, without, broken, unlisted } = options;
     await page.goto(site.url);
     if (without)
       await page.evaluate(
@@ -61,6 +64,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
         };
       });
     }
+    if (unlisted) await page.evaluate(() => void (indexedDB.databases = () => Promise.reject(new Error("no room"))));
     const token = cutOff ? undefined : tokenFor(user);
     await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, token, project, serial });
     return page;

@@ -34,8 +34,8 @@ function newDevice(user: number, file = ":memory:") {
     return db.prepare(sql).all(...params);
   });
   const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log() {} };
-  function load(offline: boolean) {
-    const client = createClient({ ...options, schema, storage });
+  function load(offline: boolean, Socket = WebSocket) {
+    const client = createClient({ ...options, schema, storage, WebSocket: Socket });
     onTestFinished(() => client.close());
     client.setOffline(offline);
     client.watch(first).subscribe(() => {});
@@ -160,4 +160,64 @@ test.each([
   expect(failed).toEqual(how === "deleted" ? [] : ["unknown", "unknown"]);
   const saved = await rig.saved(`SELECT body FROM reading WHERE body LIKE '${how}%' ORDER BY id`);
   expect(saved).toEqual([how, `${how} later`]);
+});
+
+test("SQLite gives back its reserve if there is no room for the journal too", async () => {
+  const folder = mkdtempSync(`${tmpdir()}/levada-`);
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const { load, disk } = newDevice(5, `${folder}/db`);
+  disk.refuses = /^UPDATE levada_reserve/;
+  expect(await load(true).insert("reading", { body: "kept" }).queued).toBe(true);
+  expect(statSync(`${folder}/db`).size).toBeLessThan(100_000);
+});
+
+test.each([
+  ["room", /^$/],
+  ["no room", /^REPLACE/],
+])("a start with %s sends nothing in place of the writes that were saved from memory", async (room, refuses) => {
+  const { load, disk } = newDevice(6);
+  const client = load(true);
+  const writes = [1, 2, 3].map(() => client.insert("reading", { body: "early" }));
+  for (const write of writes) expect(await write.queued).toBe(true);
+  disk.refuses = /^REPLACE/;
+  client.setOffline(false);
+  for (const write of writes) expect(await write.outcome).toMatchObject({ status: "saved" });
+  await client.close();
+
+  const sent: string[] = [];
+  class Noting extends WebSocket {
+    override send(message: string) {
+      if (String(message).startsWith('{"type":"write"')) sent.push(message);
+      super.send(message);
+    }
+  }
+  disk.refuses = /^$/;
+  const after = load(true, Noting as typeof WebSocket);
+  const write = after.insert("reading", { body: room });
+  expect(await write.queued).toBe(true);
+  disk.refuses = refuses;
+  after.setOffline(false);
+  expect(await write.outcome).toMatchObject({ status: "saved" });
+  expect(sent.map((message) => JSON.parse(message))).toMatchObject([{ id: 1, settled: 0 }]);
+});
+
+test("a write that needs another's id survives a disk that is full before the first connection", async () => {
+  class Losing extends WebSocket {
+    override send(message: string) {
+      if (!String(message).includes("child of")) super.send(message);
+    }
+  }
+  const { load, disk } = newDevice(7);
+  const client = load(true, Losing as typeof WebSocket);
+  const parent = client.insert("reading", { body: "parent" });
+  expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
+  disk.refuses = /^(REPLACE|DELETE)/;
+  client.setOffline(false);
+  await parent.outcome;
+  await client.close();
+
+  disk.refuses = /^$/;
+  await load(false).catchUp();
+  const family = "SELECT count(*) FROM reading p, reading c WHERE p.body = 'parent' AND c.body = 'child of ' || p.id";
+  expect(await rig.saved(family)).toEqual(["1"]);
 });

@@ -3,7 +3,7 @@ import { mkdtempSync, rmSync, statSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { DatabaseSync } from "@photostructure/sqlite";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
@@ -54,4 +54,26 @@ test("a logout empties the write-ahead log, though another connection was readin
   other.exec("BEGIN; SELECT * FROM levada");
   await client.logout();
   expect(statSync(`${file}-wal`).size).toBe(0);
+});
+
+test("a lock that is never given up is waited for once", async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  let reading = false;
+  const storage = sqliteStorage((sql) => {
+    if (reading && sql === "COMMIT") throw new Error("database is locked");
+    return [];
+  });
+  const db = await storage.open("user", () => {});
+  async function secondsToFail() {
+    const began = performance.now();
+    const failed = expect(db.transaction("write", () => {})).rejects.toThrow("locked");
+    await vi.runAllTimersAsync();
+    await failed;
+    return Math.round((performance.now() - began) / 1000);
+  }
+  reading = true;
+  expect([await secondsToFail(), await secondsToFail(), await secondsToFail()]).toEqual([30, 0, 0]);
+  vi.advanceTimersByTime(30_000);
+  expect(await secondsToFail()).toBe(30);
 });

@@ -132,6 +132,33 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     expect([await leads(a), await leads(b)]).toEqual([true, false]);
   });
 
+  test("stay online while the one that asks for a token is given none", async () => {
+    const [a, b] = [await open(), await blank()];
+    await b.goto(origin());
+    const ledMeanwhile = await b.evaluate(
+      async ({ url, token }) => {
+        let [asked, led] = [0, false];
+        let give = () => {};
+        const given = new Promise<void>((resolve) => (give = resolve));
+        function onlyTheThirdTime() {
+          if (++asked !== 3) throw new Error("the sign-in service is down");
+          led = tab.client.inspect().leader;
+          give();
+          return token;
+        }
+        await tab.start({ url, user: 1, token: onlyTheThirdTime, project: 1 });
+        tab.client.refreshToken();
+        await given;
+        return led;
+      },
+      { url: rig().addresses, token: tokenFor(1) },
+    );
+    expect(ledMeanwhile).toBe(false);
+    await expect.poll(async () => [await leads(a), await leads(b)]).toEqual([false, true]);
+    await b.evaluate(() => tab.comment(1, 100, "with the one token"));
+    await expect.poll(() => outcomes(b)).toEqual(["saved"]);
+  });
+
   test("that die at random while all write lose no queued write, and repeat none", async () => {
     const draw = seeded(7);
     const pages = [await open(), await open(), await open()];
@@ -234,6 +261,20 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     const page = await load(await blank(), { broken: true });
     await page.evaluate(() => tab.comment(1, 100, "in memory"));
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+  });
+
+  test("that can neither make nor list a database, as on a full disk, write from memory", async () => {
+    const page = await load(await blank(), { broken: true, unlisted: true });
+    await page.evaluate(() => tab.comment(1, 100, "in memory"));
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+  });
+
+  test.runIf(platform === chromium)("that cannot list their database find it by the room that it takes", async () => {
+    const page = await withQueuedWrites();
+    await page.evaluate(() => tab.client.close().then(() => localStorage.clear()));
+    await load(page, { broken: true, unlisted: true });
+    await page.evaluate(() => tab.comment(3, 100, "ahead"));
+    await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
   });
 
   test.each([undefined, "indexedDB"])(

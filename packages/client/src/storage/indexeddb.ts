@@ -31,6 +31,14 @@ const queueNote: NonNullable<StorageDriver["queueNote"]> = {
   },
 };
 
+/** On a full disk Chromium cannot list a site's databases, but still tells how much room they take. */
+async function exists(name: string): Promise<boolean> {
+  const all = await indexedDB.databases?.().catch(() => {});
+  if (all) return all.some((db) => db.name === name);
+  const estimate = await navigator.storage?.estimate?.().catch(() => {});
+  return !!(estimate as { usageDetails?: { indexedDB?: number } } | undefined)?.usageDetails?.indexedDB;
+}
+
 async function connect(name: string): Promise<IDBDatabase> {
   try {
     const request = indexedDB.open(name, FORMAT);
@@ -38,8 +46,7 @@ async function connect(name: string): Promise<IDBDatabase> {
     return await result(request);
   } catch (error) {
     // A database that could not be made, as on a full disk, has no queue.
-    const all = await globalThis.indexedDB?.databases?.().catch(() => {});
-    if (all?.every((db) => db.name !== name) && !queueNote.get(name, undefined)) queueNote.set(name, false);
+    if (globalThis.indexedDB && !(await exists(name)) && !queueNote.get(name, undefined)) queueNote.set(name, false);
     throw error;
   }
 }

@@ -80,7 +80,7 @@ export class Outbox {
 
   /** The id up to which outcomes are on the device, so that the ledger may forget them. */
   acknowledged(stored: GroupState): number {
-    return stored.client === this.#state.client ? (this.retiring ?? stored).settled - stored.offset : 0;
+    return stored.client === this.#state.client ? Math.max((this.retiring ?? stored).settled - stored.offset, 0) : 0;
   }
 
   restart(): void {
@@ -113,6 +113,13 @@ export class Outbox {
 
   #write(number: number): PendingWrite | undefined {
     return this.#writes.pending().find((write) => write.number === number);
+  }
+
+  /** Whether any stored write has to wait for the real id of another's row. */
+  get awaitsIds(): boolean {
+    return this.#writes.pending().some(({ number, json = "", body: { uses = [] } }) => {
+      return this.#awaitsId(number ?? 0, [...uses.map(namedBlock), ...idsIn(json).map(Number).map(blockOf)]);
+    });
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
@@ -185,6 +192,14 @@ export class Outbox {
    */
   distrustRealIds(): void {
     this.#state.ids &&= mapValues(this.#state.ids, () => null);
+  }
+
+  /** For a group with no id. Passes over the writes that an earlier run settled in memory, and could only delete. */
+  skipDeleted(): void {
+    const state = this.#state;
+    const next = this.#writes.pending().find(({ number }) => number! > state.settled);
+    const deleted = next ? next.number! - 1 : this.#writes.last();
+    if (deleted > state.settled) state.offset = state.sent = state.settled = deleted;
   }
 
   /** Gives up the client's id. The writes that are still pending go to the next one. */

@@ -126,6 +126,7 @@ export class Session {
       const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";
       this.#newGroup({ code: "storage", message });
     }
+    if (!start.state.client) this.#outbox.skipDeleted();
     this.#link = new Link(config.urls, config.Socket, {
       wanted: () =>
         !this.#offline && !this.#stopped && !!this.#tokens.current && this.#unstoredBytes <= MAX_UNSTORED_BYTES,
@@ -138,7 +139,10 @@ export class Session {
     this.#tokens = new Tokens(config.token, (error) => this.#tokenChanged(error));
   }
 
-  start(): void {
+  /** A token that the tab has just been given serves until the app gives the next. */
+  start(token?: string): void {
+    this.#tokens.current = token;
+    if (token) this.#tokenChanged(undefined);
     void this.#tokens.refresh();
     this.#report();
   }
@@ -197,6 +201,10 @@ export class Session {
   /** The group's id, which may not be stored yet. */
   get client(): string {
     return this.#state.client;
+  }
+
+  get awaitsIds(): boolean {
+    return this.#outbox.awaitsIds;
   }
 
   get retiring(): boolean {

@@ -73,6 +73,14 @@ export class Tokens {
     clearTimeout(this.#timer);
   }
 
+  /** Stops, and gives up the token that it has. */
+  handOver(): string | undefined {
+    const token = this.current;
+    this.current = undefined;
+    this.stop();
+    return token;
+  }
+
   #refreshIn(ms: number): void {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => void this.refresh(), Math.min(ms, LONGEST_TIMER_MS));
