@@ -6,8 +6,8 @@
 import type { Problem } from "./api.ts";
 import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "./ids.ts";
 import { differ, throwLater } from "./live.ts";
+import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
 import { reversed } from "./names.ts";
-import { isServer } from "./platform.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { Backlog, overtakes } from "./storage/backlog.ts";
@@ -36,14 +36,6 @@ export interface GroupConfig extends App, SessionConfig {
   /** Unset for a group in memory. */
   readonly driver: StorageDriver | undefined;
 }
-
-const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
-/** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
-const SIGN_OUT_MS = 2000;
-
-/** Every client in a browser hears of a logout here, also one that has no database, or has lost it. */
-const logoutChannel = (name: string) =>
-  isServer() || !globalThis.BroadcastChannel ? undefined : new BroadcastChannel(`${name} logout`);
 
 export class Group {
   readonly screen: Screen;
@@ -359,8 +351,7 @@ export class Group {
     this.#left = new Leftovers(this.#device!, state, this.#last);
     if (!isFull(error)) await this.#left.dropRows();
     const session = this.#session;
-    // With no stored id, the device's writes go under any, and their origins keep a later start from repeating them.
-    // That start would not learn which ids their rows got, so writes that need those ids are left to it.
+    // With no stored id, origins keep a later start from repeating the writes, but do not tell it the ids of their rows.
     const anyIdWillDo = !this.#config.driver!.sharedByTabs && !session?.awaitsIds;
     if (!session || (state.client ? state.client !== session.client : !anyIdWillDo)) return false;
     this.#storage = new MemoryStorage(state);
