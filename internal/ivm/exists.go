@@ -44,6 +44,21 @@ func (r *run) judge(n *Node, cells row.Row) verdict {
 	return v
 }
 
+// evidenceMark is a place in the stack of evidence: how many rows are below it, and what run.copied was there.
+type evidenceMark struct{ rows, copied int }
+
+func (r *run) markEvidence() evidenceMark { return evidenceMark{len(r.evidence), r.copied} }
+
+// dropEvidence takes the rows between two marks out of the stack, and no longer counts those that were copied for it.
+func (r *run) dropEvidence(from, to evidenceMark) {
+	r.evidence = append(r.evidence[:from.rows], r.evidence[to.rows:]...)
+	r.copied -= to.copied - from.copied
+	r.dropped += to.copied - from.copied
+}
+
+// onlyRemembered estimates the bytes of the witnesses that nothing but run.verdicts holds.
+func (r *run) onlyRemembered() int { return min(r.remembered, r.dropped) }
+
 // decide returns the truth of a condition, and pushes its evidence.
 func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
 	switch c.Op {
@@ -60,19 +75,20 @@ func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
 
 // decideParts decides an or, for which one true part is enough, or an and, for which one false part is.
 func (r *run) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.Row) bool {
-	start, firstMention, decided := len(r.evidence), len(r.mentions), false
+	start, firstMention, decided := r.markEvidence(), len(r.mentions), false
 	for _, part := range parts {
-		mark, mentioned := len(r.evidence), len(r.mentions)
+		mark, mentioned := r.markEvidence(), len(r.mentions)
 		switch truth := r.decide(n, part, cells); {
 		case truth != enough && decided:
-			r.evidence = r.evidence[:mark]
+			r.dropEvidence(mark, r.markEvidence())
 		case truth != enough:
-		case len(r.evidence) == mark: // it decides without any evidence, so the others' is not needed
-			r.evidence = r.evidence[:start]
+		case len(r.evidence) == mark.rows: // it decides without any evidence, so the others' is not needed
+			r.dropEvidence(start, mark)
 			r.keepMentions(firstMention, mentioned)
 			return enough
 		case !decided:
-			r.evidence, decided = append(r.evidence[:start], r.evidence[mark:]...), true
+			r.dropEvidence(start, mark)
+			decided = true
 		}
 	}
 	return decided == enough
@@ -98,25 +114,26 @@ func (r *run) lookUp(n *Node, parent row.Row) bool {
 		}
 		return known.passes
 	}
-	key, start, firstMention := string(r.key), len(r.evidence), len(r.mentions)
+	key, start, firstMention := string(r.key), r.markEvidence(), len(r.mentions)
 	r.watchJoin(n, parent)
 	found := r.search(n, parent)
 	const mostRemembered = 1 << 14
-	if r.verdicts == nil || len(r.verdicts) >= mostRemembered {
-		r.verdicts = map[string]verdict{}
+	if r.verdicts == nil || len(r.verdicts) >= mostRemembered || r.onlyRemembered() > r.env.MaxBytes {
+		r.verdicts, r.remembered, r.dropped = map[string]verdict{}, 0, 0
 	}
-	r.verdicts[key] = verdict{found, slices.Concat(r.evidence[start:], r.mentions[firstMention:])}
+	r.remembered += r.copied - start.copied
+	r.verdicts[key] = verdict{found, slices.Concat(r.evidence[start.rows:], r.mentions[firstMention:])}
 	return found
 }
 
 func (r *run) search(n *Node, parent row.Row) bool {
-	start, firstMention := len(r.evidence), len(r.mentions)
+	start, firstMention := r.markEvidence(), len(r.mentions)
 	return access.Satisfied == r.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
-		mark, mentioned := len(r.evidence), len(r.mentions)
+		mark, mentioned := r.markEvidence(), len(r.mentions)
 		if !r.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes
 		}
-		if r.evidence = append(r.evidence[:start], r.evidence[mark:]...); !n.Hidden {
+		if r.dropEvidence(start, mark); !n.Hidden {
 			r.evidence = r.appendWitness(r.evidence, n, found)
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
 			r.keepMentions(firstMention, mentioned)

@@ -417,13 +417,10 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		sortAt = mostGathered + 1
 	}
 	outcome := s.Each(q, func(found store.Stored) bool {
-		copied := s.copied
 		v, size := s.judge(n, found.Row), 0
 		if v.matters() {
 			kept := s.entryOf(found)
 			s.read, size = append(s.read, candidate{kept, v}), len(kept.Cells())
-		} else {
-			s.copied = copied // its witnesses are garbage
 		}
 		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
 			s.failing++

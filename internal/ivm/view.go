@@ -133,7 +133,7 @@ type run struct {
 	fresh               bool      // the view is being hydrated
 	stage               stage
 	packer              rows.Packer
-	copied              int // the bytes of the rows that it has made for the view
+	copied              int // the bytes of the rows that it has made for the view, and has not dropped
 	out                 Output
 	newKeys, windowKeys []route.Key
 
@@ -144,6 +144,8 @@ type run struct {
 	mentions      []*rows.Row     // likewise
 	mentionDeltas []rows.Member
 	verdicts      map[string]verdict
+	remembered    int // the bytes of the witnesses that were copied for those verdicts
+	dropped       int // the bytes of the witnesses that have left the evidence since verdicts was last empty
 	key           []byte
 	piece         row.Row
 }
@@ -163,7 +165,7 @@ func (r *run) size() int {
 	const perVerdict = 96
 	size := r.copied + r.Reader.Held() + perVerdict*len(r.verdicts) + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
 		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.evidence) + bytesOf(r.mentions) +
-		bytesOf(r.newKeys) + bytesOf(r.windowKeys)
+		bytesOf(r.newKeys) + bytesOf(r.windowKeys) + r.onlyRemembered()
 	for _, exported := range r.exports {
 		size += bytesOf(exported)
 	}
@@ -194,7 +196,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
-	v.active, r.copied = r, 0
+	v.active, r.copied, r.remembered, r.dropped = r, 0, 0, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {
