@@ -17,5 +17,5 @@ until the first ended. On 15 that table was hidden. There was no deadlock, and b
 **Test.** `TestAMigrationOutwaitsAnotherThatDoesNotWaitForIt`, `TestAMigrationThatGoesOnUnnotedCanSwapAKeyAndHoldsUpNoDelivery`, `TestTwoTriggersThatPollForEachOtherDoNotWaitOutTheirMinute` and
 `TestAnUnnotedMigrationDoesNotCoverUpAHiddenOne`.
 
-**Cost.** The second migration keeps its own locks for up to a minute, whatever its `lock_timeout`, and reads `pg_locks` meanwhile. A migration takes one or two advisory locks for each synced table that it changes.
+**Cost.** The second migration keeps its own locks for up to a minute, or [for its `lock_timeout`](bug-G34-a-migration-ignored-its-lock-timeout.md), and reads `pg_locks` meanwhile. A migration takes one or two advisory locks for each synced table that it changes.
 While an unnoted table waits for its note, the reconciler's attempts can delay a delivery by 20 ms.

@@ -245,3 +245,28 @@ func TestATriggerDoesNotWaitForATailerThatWaitsForIt(t *testing.T) {
 	f.goOn(open, "rollback")
 	f.verify()
 }
+
+// Until it ends, the second migration keeps the table locked against the app. Its lock_timeout is there to bound that.
+func TestAMigrationWaitsForAnotherNoLongerThanItsLockTimeout(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"default", "17"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			f := followMigrated(t, major)
+			first, second := f.open(addLabel), f.open("set local lock_timeout = '1s'; alter table m add added int")
+			var waitedOut bool
+			f.must(second.QueryRow(f.ctx, "select clock_timestamp() > now() + '55 s'").Scan(&waitedOut))
+			if f.goOn(second, "commit"); waitedOut {
+				t.Fatal("it waited out its minute")
+			}
+			f.catchUp()
+			if f.schema.Table("m") != nil {
+				t.Fatal("the table is served without its new column")
+			}
+			f.goOn(first, "commit")
+			f.await("it has been backfilled", func() bool { f.catchUp(); return f.schema.Table("m") != nil })
+			f.verify()
+			f.wantSameEpoch()
+		})
+	}
+}

@@ -120,6 +120,7 @@ end $$;
 -- Notes a migration of one table in its own transaction, or else leaves the table unnoted. It polls for the locks that
 -- it needs, and never queues: whoever has them may be waiting for this transaction, and Postgres would end one of the two.
 -- It outwaits another migration of the table unless that waits for this one, or for a minute, since one script may drive both.
+-- A lock_timeout ends that wait sooner, since this migration's own locks hold up the app meanwhile.
 -- The note is exact unless it may cover up another migration, as was found while these were the relations' writers.
 create or replace function levada.note_migration(of_name text, relations oid[], writers oid[], covers boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -128,6 +129,7 @@ declare
     statement_timestamp() + nullif(current_setting('statement_timeout'), '0')::interval / 2,
     transaction_timestamp() + nullif(current_setting('transaction_timeout', true), '0')::interval / 2);
   deadline timestamptz := least(clock_timestamp() + '5 s', latest); -- for a tailer
+  patience timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout'), '0')::interval; -- for a migration
   present oid[];
   late boolean;
   cycle boolean; -- null unless another migration holds the note
@@ -153,6 +155,7 @@ begin
       select pid from levada.announced('holds') where name_hash = hashtext(of_name)::oid and pid <> pg_backend_pid()));
     exit when cycle or not cycle and exists (select from levada.unnoted where name = of_name); -- it is hidden already
     if not cycle then
+      exit when clock_timestamp() > patience;
       deadline := least(clock_timestamp() + '5 s', latest);
     end if;
     perform pg_sleep(0.025);
