@@ -12,6 +12,6 @@ Any other lock still gets 200 ms. The same upgrade took 1.5 s. A dump fails the 
 **Test.** `TestAnUpgradeGetsPastSlowWritesThatOverlap`.
 
 **Cost.** An attempt holds up writes for as long as the running mutators take, up to about 3 s. It still cannot get past mutators of over 3 s that always overlap; the log and the guide say so.
-A mutator that holds the ledger and then writes a table with a generated column needs `levada.meta`, so it can deadlock with an attempt. Postgres then ends one of them, usually the attempt, which is made again.
+A mutator that holds the ledger and then writes a table with a generated column needs `levada.meta`, so it can deadlock with an attempt. Postgres then ends one of them, usually the attempt, which is made again. If such mutators always overlap, nearly every attempt fails ([G35](bug-G35-an-upgrade-deadlocks-with-generated-columns.md)).
 
 **What lost.** To double the patience at each failure would make writes wait for seconds, again and again, throughout a dump. To wait long for `levada.meta` alone failed, since a mutator holds only the ledger.
