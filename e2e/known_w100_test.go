@@ -17,9 +17,14 @@ func TestABanStopsAWriteWhoseTriggerLiftsIt(t *testing.T) {
 		{"post", "DELETE FROM ban"},
 		{"post", "UPDATE ban SET active = false"},
 		{"post", "LOCK ban; DELETE FROM ban"},
+		{"post", "TRUNCATE all_bans"},
+		{"post", "INSERT INTO ban VALUES (1) ON CONFLICT (person) DO UPDATE SET seen = 1"},
 		{"reply", "INSERT INTO pardon VALUES (1)"},
 	} {
 		for _, when := range []string{"IMMEDIATE", "DEFERRED"} {
+			if when == "IMMEDIATE" && c.effect == "TRUNCATE all_bans" {
+				continue // Postgres refuses that, since the write's own statement is using the table
+			}
 			on := " AFTER INSERT ON " + c.table + " INITIALLY " + when + " FOR EACH ROW EXECUTE FUNCTION "
 			w.exec(`CREATE FUNCTION lift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + c.effect + `; RETURN NULL; END $$;
 				CREATE CONSTRAINT TRIGGER gate` + on + `gate(); CREATE CONSTRAINT TRIGGER lift` + on + `lift()`)
