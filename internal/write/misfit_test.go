@@ -88,3 +88,41 @@ func TestAStrangersInsertWaitsForTheLogWhetherOrNotItsTriggerFindsARow(t *testin
 	}
 	f.want("SELECT jsonb_path_query_array(rejected, '$[*].code') FROM levada.ledger", `["forbidden", "forbidden"]`)
 }
+
+// people has a row with the id 1 and the e-mail address "taken". Its rule reads org, which no client can give.
+func (f *fixture) people(allowedOrg string) *row.Schema {
+	f.exec("CREATE TABLE person (id int8 PRIMARY KEY, email text UNIQUE, org int8 DEFAULT 2); INSERT INTO person VALUES (1, 'taken')")
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("event", 1, "id int8", "n int8"), table("person", 1, "id int8", "email text", "org int8")})
+	schema.Rules = []byte(`{"event": {` + allColumns + `, "write": true},
+		"person": {"write": ["org", "=", ` + allowedOrg + `], "insert": {"columns": ["id", "email"]}, "update": {"columns": ["email"]}}}`)
+	return schema
+}
+
+func TestAStrangersUpsertRunsAndWaitsAlikeWhetherOrNotItsRowExists(t *testing.T) {
+	f := newFixture(t)
+	schema := f.people("1")
+	var asked atomic.Bool
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { asked.Store(true) })})
+	send := func(id uint64, key string) (runs string, waited bool) {
+		f.exec("ALTER TABLE event ALTER id RESTART")
+		f.send(w, schema, ops(id, `{"insert": "event", "row": {"n": 0}}, {"upsert": "person", "row": {"id": `+key+`, "email": "free"}}`))
+		return f.value("SELECT nextval('event_id_seq') - 1"), asked.Swap(false)
+	}
+	hiddenRuns, hiddenWaited := send(1, "1")
+	if runs, waited := send(2, "9"); runs != hiddenRuns || waited != hiddenWaited {
+		t.Errorf("for a hidden row: %s runs, waited %v; for a missing one: %s runs, waited %v", hiddenRuns, hiddenWaited, runs, waited)
+	}
+	f.want("SELECT jsonb_path_query_array(rejected, '$[*].code') FROM levada.ledger", `["forbidden", "forbidden"]`)
+}
+
+func TestAnAllowedUserIsToldOfAConstraintWithoutWaitingForTheLog(t *testing.T) {
+	f := newFixture(t)
+	schema := f.people("2")
+	var asked atomic.Bool
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { asked.Store(true) })})
+	f.send(w, schema, ops(1, `{"insert": "person", "row": {"id": 9, "email": "taken"}}`))
+	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "constraint")
+	if asked.Load() {
+		t.Error("it waited for the log")
+	}
+}

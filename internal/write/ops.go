@@ -207,12 +207,13 @@ func (o *operation) appendStatements(statements []statement) []statement {
 	if o.readsOwnTable() {
 		steps = append(steps, (*opBuilder).checkAfter)
 	}
+	blind := o.verb == upsert && o.mayInsert() && needs(o.fresh, o.lacks)
 	for _, step := range steps {
 		b := o.newBuilder()
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts})
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts, blind: blind})
 	}
 	return statements
 }
