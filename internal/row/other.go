@@ -62,7 +62,7 @@ var spellings = map[string]spelling{
 	"money":     {isPrintedMoney, "$1,234.50"},
 	"int4range": rangeOf(printedInteger, "[1,6)"),
 	"int8range": rangeOf(printedInteger, "[1,6)"),
-	"daterange": rangeOf(`\d{4}-\d\d-\d\d|-?infinity`, "[2026-01-01,2026-02-01)"),
+	"daterange": {isPrintedDateRange, "[2026-01-01,2026-02-01)"},
 	"interval":  {func(text string) bool { return intervalMicros(Cell(text)) != nil }, "1 year 2 mons 3 days 04:05:06"},
 }
 
@@ -84,6 +84,20 @@ func (t *Type) CheckSpelling(c Cell) error {
 			c, t.Name, s.example)
 	}
 	return nil
+}
+
+const printedDateBound = `(?:\d{4}|[1-9]\d{4,6})-\d\d-\d\d|"\d{4}-\d\d-\d\d BC"`
+
+var dateRangeSyntax = regexp.MustCompile(`^(?:\(|\[(?:` + printedDateBound + `)|[\[(]-?infinity),` +
+	`(?:(?:` + printedDateBound + `)?\)|-?infinity[\])])$`)
+
+// isPrintedDateRange is like rangeOf, except that Postgres keeps either bracket beside an infinite date.
+func isPrintedDateRange(text string) bool {
+	if !dateRangeSyntax.MatchString(text) {
+		return text == "empty"
+	}
+	lower, upper, _ := strings.Cut(text[1:len(text)-1], ",")
+	return lower == "" || lower != upper || text[0] == '[' && text[len(text)-1] == ']'
 }
 
 var moneySyntax = regexp.MustCompile(`^-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d$`)

@@ -26,3 +26,17 @@ func TestAValueThatPostgresPrintsOtherwiseCannotBeComparedWith(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryDateRangeThatPostgresPrintsCanBeComparedWith(t *testing.T) {
+	of := Type{Kind: Other, Name: "daterange", Compares: ByEquality}
+	for text, printed := range map[string]bool{
+		"empty": true, "(,)": true, "[2020-01-01,10000-01-01)": true, "[2020-01-01,infinity]": true, "[2020-01-01,infinity)": true,
+		"(-infinity,2020-01-01)": true, "[-infinity,)": true, "[infinity,infinity]": true, `["0044-03-15 BC",2020-01-01)`: true,
+		"": false, "[,)": false, "(,]": false, "(2020-01-01,)": false, "[02020-01-01,)": false, "[0044-03-15 BC,)": false,
+		"[infinity,infinity)": false, "(infinity,infinity]": false,
+	} {
+		if err := of.CheckSpelling(append(Cell{}, text...)); (err == nil) != printed {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
