@@ -100,3 +100,19 @@ func TestADeclaredNumberMatchesHoweverItIsSpelled(t *testing.T) {
 		}
 	}
 }
+
+// The builder writes true for the bound of through({a: null, id}).
+func TestADeclaredPageCanEndAtNull(t *testing.T) {
+	schema := row.NewSchema([]*row.Table{row.Ledger(), {Name: "t", Key: []int{0}, Columns: []row.Column{
+		{Name: "id", Type: row.Type{Kind: row.Other, Name: "inet", Compares: row.ByEquality}},
+		{Name: "a", Type: row.Type{Kind: row.Text, Name: "text"}},
+	}}})
+	page := `{'from': 't', 'order': [['a', 'asc']], 'where': {'and': [true, {'or': [['a', 'is not', null], ['id', '<=', '::1']]}]}}`
+	set, err := Parse(schema, jsonOf(`{'q': `+page+`}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := set.Check(jsonOf(page), nil); err != nil {
+		t.Error(err)
+	}
+}
