@@ -133,7 +133,7 @@ interface Plan {
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
   readonly tables?: string;
-  /** These are locked before the snapshot too, but only against a rewrite. */
+  /** Statements that lock tables before the snapshot too, but only against a rewrite. */
   readonly held?: string;
 }
 
@@ -150,7 +150,7 @@ async function decide<S extends Schema>(
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const claimed = await claim(options, call, session, { ...plan, held: await rewrites.tablesToHold() });
+      const claimed = await claim(options, call, session, { ...plan, held: await rewrites.locksToHold() });
       if (claimed === undefined) return { outcome: "done" };
       restartClock();
       return await attempt(options, call, session, claimed, rewrites);
@@ -222,7 +222,7 @@ interface Claimed extends Identity {
 async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
   const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
-  const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; LOCK ${plan.held} IN ACCESS SHARE MODE` : "";
+  const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
   const locks = plan.tables
     ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
     : "";
@@ -258,16 +258,13 @@ const inAscii = (json: string) =>
  * the commit. Until then the mutator gets its identity back, for its deferred triggers.
  */
 async function finish(session: Session, own: Identity, ticket: string, result: string | undefined): Promise<void> {
-  const become = ({ login, role }: Identity, untilCommit: boolean) =>
-    session.query(
-      `SELECT set_config('session_authorization', $1::text, ${untilCommit}), set_config('role', $2::text, ${untilCommit})`,
-      [login, role],
-    );
-  const taken = (await session.query(`SELECT ${identity}`)).rows[0] as Identity;
-  const changed = taken.login !== own.login || taken.role !== own.role;
-  if (changed) await become(own, false);
+  const become = (untilCommit: boolean) =>
+    `set_config('session_authorization', $1::text, ${untilCommit}) AS a, set_config('role', $2::text, ${untilCommit}) AS b`;
+  // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
+  const { rows } = await session.query(`SELECT ${identity}, ${become(false)}`, [own.login, own.role]);
+  const { login, role } = rows[0] as Identity;
   if (result) await session.query("SELECT levada.report($1::text, $2::text)", [ticket, result]);
-  if (changed) await become(taken, true);
+  if (login !== own.login || role !== own.role) await session.query(`SELECT ${become(true)}`, [login, role]);
 }
 
 /** Ends the transaction and gives a verdict, or throws if the write must be tried again. */

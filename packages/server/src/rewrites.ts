@@ -42,16 +42,20 @@ export class Rewrites {
     this.#possible = possible;
   }
 
-  /** Lists the tables that the next run must lock before its snapshot, or a job that keeps rewriting one would always win. */
-  async tablesToHold(): Promise<string> {
+  /**
+   * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
+   * Each is the weakest that the role's privilege allows.
+   */
+  async locksToHold(): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
-      `SELECT name FROM ${tables} t WHERE name = ANY ($1::text[]) AND relkind <> 'm'
-         AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT') ORDER BY name`,
+      `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode
+       FROM ${tables} t WHERE name = ANY ($1::text[]) AND relkind <> 'm'
+         AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT, INSERT') ORDER BY name`,
       [this.#suspects],
     );
     this.#locked = rows.map((row) => row.name);
-    return this.#locked.map((name) => `ONLY ${name}`).join(", ");
+    return rows.map(({ name, mode }) => `LOCK ONLY ${name} IN ${mode} MODE`).join("; ");
   }
 
   /**

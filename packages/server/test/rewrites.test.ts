@@ -1,4 +1,5 @@
 /** A mutator whose snapshot is older than a rewrite of its table would see that table as empty. */
+import { randomUUID } from "node:crypto";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { startBackend } from "./backend.ts";
@@ -110,4 +111,18 @@ test.for<[string, string, string, number]>([
     await sql(tx, read);
   });
   expect([await post(), runs]).toEqual([outcome, expectedRuns]);
+});
+
+test("a job's TRUNCATE in every run does not hold up a role that may only insert", async () => {
+  const role = `app_${randomUUID().slice(0, 8)}`;
+  const ddl = `CREATE TABLE log (n int); CREATE ROLE ${role}; GRANT INSERT ON log TO ${role};
+    GRANT USAGE ON SCHEMA levada TO ${role}; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA levada TO ${role}`;
+  let runs = 0;
+  const { pool, post } = await startBackend(ddl, async (tx) => {
+    runs++;
+    await pool.query("SET LOCAL ROLE NONE; SET LOCAL lock_timeout = 1; TRUNCATE log").catch(() => {}); // a real job would wait
+    await sql(tx, "INSERT INTO log VALUES (1)");
+  });
+  pool.on("acquire", (client) => void client.query(`SET ROLE ${role}`));
+  expect([await post(), runs]).toEqual(["done", 2]);
 });

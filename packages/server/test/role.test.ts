@@ -40,3 +40,12 @@ test("however a mutator takes a role, it commits in that role, and the next writ
   }
   expect(await rig.sql("SELECT who || count(*) FROM seen GROUP BY who")).toEqual([`${role}6`]);
 });
+
+test("a role that SET LOCAL hides does not outlive its mutator", async () => {
+  const { mutate, role } = await startWithRole();
+  const whoAmI = () => mutate((tx) => sql(tx, "SELECT current_user::text, pg_backend_pid()"));
+  const own = await whoAmI();
+  const write = await mutate((tx) => sql(tx, `SET ROLE ${role}; SET LOCAL ROLE NONE`));
+  expect(write.outcome).toBe("done");
+  expect(await whoAmI()).toEqual(own);
+});
