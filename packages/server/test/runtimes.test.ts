@@ -31,7 +31,8 @@ test.each<[string, object]>([
     const query = async (sent: { text: string }) => {
       if (sent.text === "FAIL")
         throw Object.assign(runInContext("new Error()", context), { code: "22012", severity: "ERROR" });
-      return { rows: String(sent).includes("levada.claim") ? [{ encoding: "UTF8", oldest: "3" }] : [] };
+      const row = { encoding: "UTF8", oldest: "3", login: "app", role: "none" };
+      return { rows: String(sent).includes("AS login") ? [row] : [] };
     };
     const handler = createMutatorHandler({
       schema: {},
