@@ -567,43 +567,44 @@ begin
                  and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
 end $$;
 
--- The keys that a table had before its next shape, oldest first, each as its columns' numbers. They are forgotten once
--- the app has chosen a key, or the table is another.
-create or replace function levada.earlier_keys(earlier jsonb, known jsonb, shape jsonb) returns jsonb
+-- The keys that a table had before its next shape, oldest first, each as its columns' names in that shape. A column is
+-- followed through a rename by its number; if it has gone, alone or with its table, its name waits for another column.
+-- The keys are forgotten once the app has chosen one.
+create or replace function levada.earlier_keys(note jsonb, shape jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 declare
-  latest jsonb := (
-    select jsonb_agg(c->'number' order by i) from jsonb_array_elements(nullif(known->'key', 'null')) with ordinality k(name, i)
-    join jsonb_path_query(known, '$.columns[*]') c on c->'name' = k.name);
+  known jsonb := coalesce(nullif(note->'shape', '{}'), note->'known');
+  earlier jsonb := coalesce(note->'earlier_keys', '[]');
 begin
-  if known->'oid' <> shape->'oid'
-    or exists (select from levada.keys((shape->>'oid')::oid) where indisprimary or indisreplident) then
+  if exists (select from levada.keys((shape->>'oid')::oid) where indisprimary or indisreplident) then
     return '[]';
   end if;
-  if latest is null or latest in (select jsonb_array_elements(earlier)) then
-    return coalesce(earlier, '[]');
+  if known->'key' <> 'null' and known->'key' not in (select jsonb_array_elements(earlier)) then
+    earlier := earlier || jsonb_build_array(known->'key');
   end if;
-  return coalesce(earlier, '[]') || jsonb_build_array(latest);
+  return (
+    select coalesce(jsonb_agg(names order by place), '[]') from jsonb_array_elements(earlier) with ordinality e(key, place), lateral (
+      select jsonb_agg(coalesce(later->'name', name) order by i) as names from jsonb_array_elements(key) with ordinality k(name, i)
+      left join jsonb_path_query(known, '$.columns[*]') c on c->'name' = name and known->'oid' = shape->'oid'
+      left join jsonb_path_query(shape, '$.columns[*]') later on later->'number' = c->'number') columns);
 end $$;
 
 -- The names of a table's key columns. Among mere unique indexes, the one that was the key earliest comes first, so that
--- neither a further index nor a rebuilt one changes the key. Columns go by number, for a rename; in another relation, by name.
+-- neither a further index nor a rebuilt index or table changes the key.
 create or replace function levada.key_of(root oid, of_name text) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 declare
-  last jsonb := (select coalesce(nullif(note->'shape', '{}'), note->'known') from levada.synced where name = of_name);
-  earlier jsonb := (select note->'earlier_keys' from levada.synced where name = of_name and (last->>'oid')::oid = root);
+  earlier jsonb := levada.earlier_keys((select note from levada.synced where name = of_name), (
+    select jsonb_build_object('oid', root::bigint, 'columns', jsonb_agg(jsonb_build_object('name', attname, 'number', attnum)))
+    from pg_attribute where attrelid = root and attnum > 0 and not attisdropped));
 begin
   return (
     select names from levada.keys(root), lateral (
-      select jsonb_agg(attname order by i) as names, jsonb_agg(attnum order by i) as numbers,
-        jsonb_agg(case when (last->>'oid')::oid = root
-        then jsonb_path_query_first(last, '$.columns[*] ? (@.number == $n).name', jsonb_build_object('n', attnum))
-        else to_jsonb(attname) end order by i) as last_names
+      select jsonb_agg(attname order by i) as names
       from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]) columns
     order by indisprimary desc, indisreplident desc,
-      (select place from jsonb_array_elements(earlier) with ordinality e(key, place) where key = numbers),
-      last_names = last->'key' desc, indnkeyatts, indkey::int2[] limit 1);
+      (select min(place) from jsonb_array_elements(earlier) with ordinality e(key, place) where key = names),
+      indnkeyatts, indkey::int2[] limit 1);
 end $$;
 
 -- All that syncing a table assumes about the catalog.
@@ -790,7 +791,7 @@ begin
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
-    'earlier_keys', levada.earlier_keys(last->'earlier_keys', known, shape),
+    'earlier_keys', levada.earlier_keys(last, shape),
     'dropped', levada.dropped(last, shape),
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,

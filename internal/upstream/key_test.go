@@ -64,3 +64,29 @@ func TestATableGetsItsKeyBackWhenItsIndexIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestATableThatIsMadeAnewGetsItsKeyBack(t *testing.T) {
+	t.Parallel()
+	const anew = "drop table t; create table t (code int not null, b int not null, a int not null); create unique index on t (a, b);"
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
+			t.Parallel()
+			f := followAs(t, pgtest.Database(t), triggered, `create table t (a int not null, b int not null, code int not null);
+				create unique index on t (a, b); create unique index on t (code)`, tables("t"))
+			for _, step := range []struct{ migration, key string }{
+				{anew + "create unique index on t (code)", "[code]"},
+				{anew, "[a b]"},
+				{"create unique index on t (code)", "[code]"},
+				{"alter table t drop code", "[a b]"},
+				{"alter table t add code int not null unique", "[code]"},
+			} {
+				f.exec(step.migration, "select levada.note()")
+				if key := ask[[]string](f, "select note->'shape'->'key' from levada.synced where name = 't'"); fmt.Sprint(key) != step.key {
+					t.Fatalf("after %q the key is %v, want %s", step.migration, key, step.key)
+				}
+				f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+			}
+			f.verify()
+		})
+	}
+}
