@@ -10,6 +10,6 @@ The old table kept `first boolean NOT NULL`, which no insert gave any more.
 **Fix.** `installVersion` is 23. If `levada.origin` has the column `first`, the ledger's script drops the two columns, and gives `run` the collation "C". It waits 200 ms for that lock, as the other upgrades do.
 A database of d1adc2d has no such table, and gets the new one.
 
-**Test.** `TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild`. The tester's scene, which restarts a node of the old build as the new one, passes from both 133ab6a7 and d1adc2d.
+**Test.** `TestTheInstalledSQLChangesOnlyWithItsVersion` pins a hash of the SQL to the version, which is now 24. `TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild`. The tester's scene, which restarts a node of the old build as the new one, passes from both 133ab6a7 and d1adc2d.
 
 **Cost.** The upgrade from 133ab6a7 starts a new epoch. Runs that the old build had already forgotten have no horizon, so D3 remains for those.
