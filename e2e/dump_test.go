@@ -186,3 +186,25 @@ func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreSyncsNoExcludedColumnThatWasRenamedAndThenDropped(t *testing.T) {
+	t.Parallel()
+	const columns = `"columns": ["id", "team", "balance"]`
+	w := start(t, bank.but(columns, `"exclude": ["pin"]`), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	accounts := u.complete(teamAccounts, u.team())
+	w.exec("ALTER TABLE account RENAME pin TO code")
+	w.exec("ALTER TABLE account DROP code")
+	w.apply(bank.but(columns, `"exclude": []`))
+	u.save(client.Insert("note", note(1001, 1, "the tailer has seen all that")))
+	w.restore(`SET LOCAL application_name = pg_restore;
+		CREATE TABLE restored (LIKE account INCLUDING ALL, code text DEFAULT 'secret');
+		INSERT INTO restored SELECT * FROM account WHERE id <> 1; DROP TABLE account; ALTER TABLE restored RENAME TO account`)
+	u.await("it has followed the restore", func(s *client.Snapshot) bool {
+		rows := s.Results[accounts.ID()].Rows
+		return len(rows) > 0 && rows[0].Get("id") != int64(1)
+	})
+	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil {
+		t.Errorf("it was sent %v", code)
+	}
+}

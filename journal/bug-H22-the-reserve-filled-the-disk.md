@@ -13,3 +13,5 @@
 **Cost.** While so little is free, each start fills the disk for a moment, and runs `VACUUM`.
 
 **Also seen.** After a kill during a commit, SQLite deletes the journal as it rolls back, and it is not grown again. It then has the size of the largest later commit, so H4 is likelier on such a device.
+
+**What a tester found afterwards (H27).** `VACUUM` needs a journal as large as the file. So with a file of 4.7 MB and 1 to 2 MB free, it fails, and the file and its journal keep the rest of the disk. The client's writes are still queued, in that room. We left that.

@@ -720,7 +720,8 @@ create or replace function levada.dropped(note jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
 return (
   select jsonb_agg(distinct name)
-  from unnest(array[note->'dropped', note->'wanted'->'exclude']) names, jsonb_path_query(names, '$[*] ? (@ != null)') name
+  from unnest(array[note->'dropped', note->'renamed', note->'wanted'->'exclude']) names,
+    jsonb_path_query(names, '$[*] ? (@ != null)') name
   where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
 
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the

@@ -109,6 +109,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       };
     },
     async wipe(name) {
+      execute = waitingForLocks(withoutWaiting); // a logout is worth a full wait, even just after one in vain
       await run(setUp);
       await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
       // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.

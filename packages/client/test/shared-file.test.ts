@@ -77,3 +77,21 @@ test("a lock that is never given up is waited for once", async () => {
   vi.advanceTimersByTime(30_000);
   expect(await secondsToFail()).toBe(30);
 });
+
+test("a logout waits for a lock, also soon after a wait in vain", async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  let lockedUntil = 0;
+  const storage = sqliteStorage(() => {
+    if (performance.now() < lockedUntil) throw new Error("database is locked");
+    return [];
+  });
+  const db = await storage.open("user", () => {});
+  lockedUntil = performance.now() + 34_000;
+  const failed = expect(db.transaction("write", () => {})).rejects.toThrow("locked");
+  await vi.runAllTimersAsync();
+  await failed;
+  const wiped = storage.wipe("user").then(() => "wiped", String);
+  await vi.runAllTimersAsync();
+  expect(await wiped).toBe("wiped");
+});
