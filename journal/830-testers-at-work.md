@@ -9,7 +9,7 @@ Each find has an entry `bug-ID-*.md`. The letter says whose it was.
 | the clients and connectors (H) | 19. The worst: a mutator saw a table as empty during a migration, and a full disk let an earlier write undo a later one. | Ten runs in Chromium and Firefox, with about 13,800 writes. Real ORMs, Next.js, and the Go client under faults were not tried. |
 | the operator's tools (O) | 13, nine of them in restores. The worst applied writes twice, and sent an excluded column. | Upgrades from two earlier builds, recovery to a point in time, `pg_upgrade`, `pg_rewind`, and 169 failovers. |
 
-**The fixes were tested in turn,** each batch by somebody new. Nearly every batch had caused new bugs, which have IDs from 20 on. Three fixes were undone, because what they broke was worse than what they mended: those of W100, H16 and H18.
+**The fixes were tested in turn,** each batch by somebody new. Nearly every batch had caused new bugs, which have IDs from 20 on. Three fixes were undone, because what they broke was worse than what they mended: those of W100, H16 and H18, and a part of H50's.
 The testers still found new bugs in their last runs, so there are surely more.
 
 **Leads that nobody followed.**
@@ -22,3 +22,6 @@ The testers still found new bugs in their last runs, so there are surely more.
 - A hand-over from a busy node can overshoot: nearly all clients go to the calm node, which then falls behind.
 - A write just after `SET GENERATED BY DEFAULT` was once rejected as `bad_write`.
 - A backup with the present `installVersion` but an older ledger may keep its old functions after a restore.
+- A tab with a slow `token` can take the lead after another tab's later `refreshToken()`.
+- On Postgres 18, a table with a generated column and no primary key may change its key when it is made anew.
+- `lock_timeout` may add up over many tables that share one enum.
