@@ -327,3 +327,7 @@ Single runs, while the bugs of [830](830-testers-at-work.md) were mended:
 | 1 | restores, after the fix of O6 | **`one-version`**, since the check did not model that fix; see [H33](bug-H33-the-check-was-loosened-for-o6.md) |
 | 2 | the same, with the loosened check | held |
 | not recorded | three runs of restores, with the strict check | one held; one broke **`saved-is-kept`** with `failover_may_lose_writes` set; one broke **`within-a-second`** with its clients short of cores |
+
+## Seed 280106 at `9eb7e974`: all 22 runs held
+
+Six runs at once had 20 cores and a network namespace. They used the seeds 280106 to 280127, and judged 856,389 states under 276 faults. No code of the product has changed since.
