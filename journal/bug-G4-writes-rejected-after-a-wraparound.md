@@ -13,7 +13,7 @@ A frozen row keeps its `xmin`, so after a wraparound that can be an id which Pos
 **Other uses of transaction ids,** which we read for the same fault. `levada.changed_here` and `levada.may_cover_up` already caught the error, and freezing clears the `xmax` that they read.
 The notes of the catalog compare ids only for equality. `levada.unseen` no longer exists.
 
-**What is left** is open as [G80](bug-G80-a-frozen-row-with-the-writes-own-id.md). A frozen row still passes for the write's own while its `xmin` is exactly the id of the write, or of a later transaction that is under way. SQL cannot see that a row is frozen.
+**What was left** was [G80](bug-G80-a-frozen-row-with-the-writes-own-id.md), which has since been fixed. A frozen row still passes for the write's own while its `xmin` is exactly the id of the write, or of a later transaction that is under way. SQL cannot see that a row is frozen.
 That lasts for one transaction in 2^32. The write then runs again firmly, under a new id. By reading, it could miss a ban only if that ban commits during this same write and counts only together with that row.
 
 **Test.** `TestARowIsNotTakenForTheTransactionsOwnAfterAWraparound`, which fails with 22023 without the fix.

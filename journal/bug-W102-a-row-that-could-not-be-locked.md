@@ -16,4 +16,4 @@ The bug's first test waited for a third run, which no longer happens.
 **Cost.** Such a write runs once less. But if the check cannot lock the granting row beforehand, because the rule reads a default, then writes whose `BEFORE` triggers change one shared row race for it, and the losers are tried again.
 In one run on a busy machine, twelve users who did so on one board saved 1,600 writes in 5 s in place of 4,200, and the slowest took 0.8 s in place of 0.1. When they gave the board, it was 2,300 in place of 2,500.
 
-**What is not exact** is open as [G81](bug-G81-a-multixact-with-the-writes-own-id.md). An `xmax` is a transaction's id or a multixact's, and SQL cannot ask which, so `levada.changed_here` tries both readings. The wrong one can pass only if the two counters have all but the same value at the moment of a revocation.
+**What was not exact** was [G81](bug-G81-a-multixact-with-the-writes-own-id.md), which has since been fixed. An `xmax` is a transaction's id or a multixact's, and SQL cannot ask which, so `levada.changed_here` tries both readings. The wrong one can pass only if the two counters have all but the same value at the moment of a revocation.

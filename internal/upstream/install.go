@@ -22,7 +22,7 @@ var (
 )
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
-const installVersion = 24
+const installVersion = 25
 
 // lockForUpgradeSQL locks levada.meta and the ledger, in the order in which a node's writes do. Every client's write
 // waits behind an upgrade that queues for those, and so does the app's own if its table has a generated column.

@@ -30,6 +30,9 @@ func (g *grants) appendEnd(statements []statement) []statement {
 		note := statement{sql: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
 		statements = slices.Insert(statements, 1, note) // after the claim
 	}
+	if slices.ContainsFunc(g.relied, g.looksBack) {
+		statements = slices.Insert(statements, 1, statement{sql: "SELECT" + mark + "levada.look_back()"})
+	}
 	var last []statement
 	for place := range g.relied {
 		last = append(last, g.judge(place))
@@ -55,7 +58,7 @@ func leaveToCommit(statements []statement) statement {
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) statement {
 	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.firm, inline: g.atCommit}
-	b.doubtsOwn = g.doubtsOwn(r)
+	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
 	b.add(" WHERE ")

@@ -184,6 +184,10 @@ func (p *policy) changesLookup(o *operation) bool {
 // doubtsOwn reports whether a rule must hold at the end without the write's own rows.
 func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && replaceable(r.rule) }
 
+// looksBack reports whether the end must tell the write's own rows from frozen ones, whose writer can have had the same id.
+// A frozen row that is a ban by itself has failed the first check, so this matters only if it takes several rows to make one.
+func (g *grants) looksBack(r reliance) bool { return g.firm && hasSubquery(r.rule.Query.Where) }
+
 // replaceable reports whether a part of a rule can fail despite its locks, and a row of the write's own then make it hold.
 func replaceable(c *query.Cond) bool {
 	if c.Op == query.And {

@@ -405,24 +405,73 @@ EXCEPTION WHEN invalid_parameter_value THEN
 END $$;
 
 -- own says whether this transaction wrote a row that it can see. Only then can that row's writer still be in progress.
--- A frozen row keeps its writer's id, which after a wraparound may seem to be a future one.
+-- A frozen row keeps its writer's id, which after a wraparound may seem to be a future one, or be this one's. Where a
+-- wrong yes would do harm, ask was_there as well.
 -- It is stable because Postgres makes no join of a subquery that calls a volatile function.
 CREATE OR REPLACE FUNCTION levada.own(writer xid) RETURNS boolean LANGUAGE sql STABLE
 RETURN CASE WHEN age(writer) BETWEEN -10000000 AND 0
   THEN levada.in_progress((pg_current_xact_id()::text::int8 - age(writer))::text::xid8) ELSE false END;
 
--- changed_here says whether this transaction has updated or deleted a version of a row that it could not lock, given that
--- version's xmax. If others had locked the row as well, that is the id of a multixact, which SQL cannot tell from a
--- transaction's. So it is read as each in turn, and the second reading may fail.
+-- look_back keeps the present snapshot until the transaction ends, in a cursor whose every row is the answer to a
+-- question of was_there. The cursor reads no table by itself, so it is in the way of no trigger's TRUNCATE.
+CREATE OR REPLACE FUNCTION levada.look_back() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  answers refcursor := 'levada answers';
+BEGIN
+  OPEN answers NO SCROLL FOR SELECT levada.answer() FROM (SELECT generate_series(1, 1::int8 << 62)) endless;
+END $$;
+
+-- answer is stable, and so reads in the snapshot of that cursor.
+CREATE OR REPLACE FUNCTION levada.answer() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  found_row boolean;
+BEGIN
+  EXECUTE current_setting('levada.question') INTO found_row;
+  RETURN found_row;
+END $$;
+
+-- was_there says whether a version of a row was visible at look_back. That tells a frozen row from the transaction's own.
+CREATE OR REPLACE FUNCTION levada.was_there(target regclass, part oid, place tid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  answers   refcursor := 'levada answers';
+  found_row boolean;
+BEGIN
+  PERFORM set_config('levada.question',
+    format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = %s AND ctid = %L)', target, part, place), true);
+  FETCH answers INTO found_row;
+  RETURN found_row;
+END $$;
+
+-- concurrent says whether a transaction may have changed a version that the statement's snapshot shows: it has begun, has
+-- not rolled back, and is no older than all that were under way. The snapshot does not list subtransactions.
+CREATE OR REPLACE FUNCTION levada.concurrent(changer xid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  id CONSTANT int8 := pg_current_xact_id()::text::int8 - age(changer);
+BEGIN
+  IF id < pg_snapshot_xmin(pg_current_snapshot())::text::int8 THEN
+    RETURN false;
+  END IF;
+  RETURN pg_xact_status(id::text::xid8) <> 'aborted';
+EXCEPTION WHEN invalid_parameter_value THEN
+  RETURN false;
+END $$;
+
+-- changed_here says whether this transaction has certainly updated or deleted a version of a row that it could not lock,
+-- given that version's xmax. If others had locked the row as well, that is the id of a multixact, which SQL cannot tell
+-- from a transaction's. So it is read as both, and each reading that is possible must name this transaction.
 CREATE OR REPLACE FUNCTION levada.changed_here(changer xid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  member xid;
 BEGIN
-  IF levada.own(changer) THEN
-    RETURN true;
-  END IF;
-  RETURN EXISTS (SELECT FROM pg_get_multixact_members(changer) WHERE mode IN ('nokeyupd', 'upd') AND levada.own(xid));
-EXCEPTION WHEN internal_error OR invalid_parameter_value THEN
-  RETURN false;
+  BEGIN
+    SELECT xid INTO member FROM pg_get_multixact_members(changer) WHERE mode IN ('nokeyupd', 'upd');
+  EXCEPTION WHEN OTHERS THEN
+    NULL; -- there is no such multixact
+  END;
+  RETURN (SELECT coalesce(bool_and(levada.own(id)), false) FROM unnest(ARRAY[changer, member]) id WHERE levada.concurrent(id));
 END $$;
 
 -- use_path changes the search path once a statement's names are bound. It claims to be immutable so that the planner calls

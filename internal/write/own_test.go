@@ -12,3 +12,12 @@ func TestARowIsNotTakenForTheTransactionsOwnAfterAWraparound(t *testing.T) {
 		FROM unnest('{1e6, 1e7, 1e8, 2147483648, 4e9}'::numeric[]) ahead,
 			CAST(((pg_current_xact_id()::text::int8 + ahead) % 4294967296)::int8::text AS xid) id`, "false")
 }
+
+func TestOnlyARowThatIsOlderThanTheTransactionWasThere(t *testing.T) {
+	f := newFixture(t, "INSERT INTO fixed VALUES (1), (2)")
+	f.exec("BEGIN; SELECT levada.look_back(); UPDATE fixed SET id = 3 WHERE id = 2; INSERT INTO fixed VALUES (4)")
+	const old = "SELECT array_agg(id) FROM fixed WHERE levada.was_there('fixed', tableoid, ctid)"
+	f.want(old, "{1}")
+	f.exec("TRUNCATE fixed; INSERT INTO fixed VALUES (1)")
+	f.want(old, "")
+}

@@ -23,6 +23,7 @@ type sqlBuilder struct {
 	checking   bool // the statement is the operation's first check, and changes nothing
 	locking    bool // the subqueries lock the rows that they find
 	othersOnly bool // the subqueries pass over the rows that this transaction has written
+	looksBack  bool // they make sure that such a row is not a frozen one; see grants.looksBack
 	doubtsOwn  bool // each exists does so, if another transaction has committed meanwhile
 }
 
@@ -219,7 +220,11 @@ func (b *sqlBuilder) subquery(columns string, q *query.Query, parent subject) su
 		b.add(" AND ")
 	}
 	if b.othersOnly {
-		b.add("NOT levada.own(", child.alias, ".xmin) AND ")
+		b.add("(NOT levada.own(", child.alias, ".xmin)")
+		if b.looksBack {
+			b.add(" OR levada.was_there(", literal([]byte(tableName(q.Table))), ", ", child.alias, ".tableoid, ", child.alias, ".ctid)")
+		}
+		b.add(") AND ")
 	} else if b.doubtsOwn {
 		// The planner takes this form to hold for nearly all rows, as it does.
 		b.add("CASE WHEN ", undisturbed, " OR NOT levada.own(", child.alias, ".xmin) THEN 0 END IS NOT NULL AND ")
