@@ -19,4 +19,4 @@
 
 **What lost.** A check of all tables is simpler, but a job that truncates some table every second would then stop each slow mutator for good. `pg_visible_in_snapshot` takes a migration inside a savepoint for visible.
 
-**What is not covered.** H30, H31 and H32 have changed these checks since, and H61 lists what they still miss. A backend that does not use `@levada/server` must see to all this itself, or run at `READ COMMITTED`.
+**What is not covered.** H30, H31, H32 and H61 have changed these checks since. A backend that does not use `@levada/server` must see to all this itself, or run at `READ COMMITTED`.

@@ -11,4 +11,4 @@ For a read that was rolled back to a savepoint, it also asks for the counts of t
 
 **Test.** `packages/server/test/rewrites.test.ts`: eight more cases. Four failed, and the others guard what the check of indexes used to catch.
 
-**Cost.** The check before a commit takes 0.2 ms with a few tables, and 2.6 ms with 3,000. What it still misses is H61.
+**Cost.** The check before a commit takes 0.2 ms with a few tables, and 2.6 ms with 3,000. What it still missed was H61.

@@ -10,4 +10,4 @@
 
 **Test.** "rewrites of another table do not hold up a write that breaks a deferred key", in `packages/server/test/rewrites.test.ts`.
 
-**Cost.** Such a write runs twice, and in the second run its deferred triggers may too. If a trigger fails otherwise at `SET CONSTRAINTS` than at `COMMIT`, the rejection still waits for a run during which no table is rewritten.
+**Cost.** Such a write runs twice, and in the second run its deferred triggers may too. If a trigger fails otherwise at `SET CONSTRAINTS` than at `COMMIT`, the third run locks the tables that were rewritten (added with H61).

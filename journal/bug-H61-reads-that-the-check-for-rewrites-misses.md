@@ -1,16 +1,31 @@
-# H61. Some reads of a mutator can still see a migrated table as empty (open)
+# H61. Some reads of a mutator still saw a migrated table as empty
 
-**How it shows.** As H1 did: a migration commits after the mutator's snapshot, the mutator sees no rows, and its write is saved. It takes one of these:
+**How it showed.** As H1 did: a migration committed after the mutator's snapshot, the mutator saw no rows, and its write was saved. It took one of these:
 
-- A deferred trigger is the first to read the rewritten table, and raises no error. It runs inside `COMMIT`, after the check.
-- The read is rolled back to a savepoint, and the table that took the old one's name is partitioned. No lock is left, and only the partitions have counts of scans.
-- The migration fills a table that was there before, and points a view at it. Nothing of that table has changed in the catalogue.
+- A deferred trigger was the first to read the rewritten table. It runs inside `COMMIT`, which was after the check.
+- The read was rolled back to a savepoint, and the table that took the old one's name was partitioned. No lock is left, and only the partitions have counts of scans.
+- The migration filled a table that was there before, and pointed a view at it. Nothing of that table had changed in the catalogue.
 
-**Found by.** The developers who fixed H1 and H30.
+**Found by.** The developers who fixed H1 and H30. The developer who fixed it found the same with a function that is replaced, a view that takes a table's name, a column that is filled and renamed into another's place,
+and a partition that is dropped once its rows have moved. A mutator that needed the row was wrongly rejected in these cases, and also when two schemas swapped names.
 
-**What was done.** The fix of H30 closed the other reads that were rolled back. No fix of these three has been built.
+**Cause.** Postgres goes by its latest catalogue, and shows the snapshot's rows. The check knew only three ways in which the two can part (a table's file, its name, and being a partition), and it ran too early.
 
-**What is left to try.** `SET CONSTRAINTS ALL IMMEDIATE` before the check changes what a trigger does that relies on deferred keys or triggers. Doing it in a savepoint that is rolled back runs each trigger twice, and lets a waiting migration in just before `COMMIT`.
-A deferred trigger of Levada's own could make the check last. For the second case, the check could follow `pg_partition_ancestors`, as it does before a rejection. For the third, it could compare each locked view's rule with the snapshot's.
+**Fix.** In `packages/server/src/rewrites.ts`:
 
-**Test.** `packages/server/test/h61.known.ts`.
+- The check asks one question of the catalogue: has a transaction that has committed replaced a row which the snapshot sees? It asks that for relations, their schemas, columns, rules and partitions, and for functions.
+- It runs inside `COMMIT`, after the deferred triggers, as the query of a cursor `WITH HOLD`. If it finds something, a cast fails on a text that lists it, and that undoes the transaction.
+- Views, partitioned tables and functions have no counts of scans, and a savepoint can take their locks away. So a change of any of them repeats the run, but only once for each name, so that a job which keeps redefining one starves nobody.
+- A mutator's refusal gets the same check, since its snapshot is still there. After an error of Postgres's the snapshot is gone, and the older check by `xmin` now covers the same objects.
+
+**What lost.** Repeating the run when any table at all has a new file is simpler, but a job that truncates a table would then stop, or be held up by, mutators that never touch it.
+`SET CONSTRAINTS ALL IMMEDIATE` before the check changes what a trigger does that relies on deferred keys.
+
+**Test.** `packages/server/test/redefinitions.test.ts` runs eight migrations against six kinds of read.
+
+**Cost.** No more round trips. With a few tables the difference is lost in noise. With 3,000 tables and as many functions, a mutator took 7 to 13 ms longer on a busy machine, and one that Postgres refuses 25 to 40 ms.
+A mutator that is running when any view or function is replaced runs twice, as does one that Postgres refuses after it has read a partitioned table. Each repeat for a migration leaves an error in Postgres's log, which says what it is.
+A pooler that pins a connection for a cursor does so now; PgBouncer does not need to, since one message commits and closes it.
+
+**What is not covered.** A view or function that is pointed elsewhere twice, once during each of two runs of the same write, is missed the second time if no lock shows its use.
+Triggers and policies are not asked about: a new one runs at once, and sees older tables as they were at the snapshot, as in any transaction at `REPEATABLE READ`.

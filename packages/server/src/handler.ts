@@ -239,7 +239,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
     .query(
       `SELECT current_setting('server_encoding') AS encoding, ${identity},
          set_config('lock_timeout', $2::text, true),
-         pg_snapshot_xmin(pg_current_snapshot())::xid::text AS oldest
+         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest
        WHERE levada.claim($1::text)`,
       [call.ticket, String(lockTimeout)],
     )
@@ -282,16 +282,16 @@ async function attempt<S extends Schema>(
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
     await finish(session, own, call.ticket, result && encoding !== "UTF8" ? inAscii(result) : result);
-    await rewrites.checkBeforeCommit();
+    await rewrites.failAsCommitDid();
     committing = true;
-    await session.query("COMMIT");
+    await rewrites.commit(oldest);
     return { outcome: "done", leftRunning };
   } catch (error) {
     if (session.trouble) throw session.trouble;
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
-    await rewrites.rollBackAndCheck(Number(oldest), committing ? error : undefined);
+    await rewrites.rollBackAndCheck(oldest, committing ? error : undefined);
     return { outcome: "rejected", message, error };
   }
 }

@@ -1,13 +1,14 @@
 /**
- * Finds out whether a mutator has seen a table as empty that was not. Postgres shows no rows of a table to a snapshot from
- * before the table was rewritten (by most kinds of ALTER TABLE that change its rows), truncated and filled, or swapped for
- * another, and gives no error. The snapshot is taken before the mutator waits for the migration's lock, so that is likely.
- * REFRESH of a materialized view does no such harm, since every snapshot sees the rows that it writes.
+ * Finds out whether a mutator has read old rows through new definitions. Postgres always goes by its latest catalogue, but shows
+ * a snapshot none of the rows that a later migration wrote. So a table that was rewritten, truncated and filled, or swapped for
+ * another looks empty, as does a view that was pointed elsewhere, and no error says so. The snapshot is taken before the mutator
+ * waits for the migration's lock, so that is likely. REFRESH of a materialized view does no such harm, since every snapshot sees
+ * the rows that it writes.
  */
 import { TableRewritten } from "./failure.ts";
 import type { QueryResult, Session } from "./session.ts";
 
-/** Postgres's own relations have lower ids. */
+/** Postgres's own objects have lower ids. */
 const firstUserOid = 16384;
 
 /** Whether this transaction, or one of the connection's last few, may have read a table, directly or through an index. */
@@ -15,11 +16,65 @@ const scanned = (oid: string) =>
   `(pg_stat_get_xact_numscans(${oid}) + pg_stat_get_xact_blocks_fetched(${oid}) > 0
     OR NOT current_setting('track_counts')::boolean)`;
 
-/** The tables and materialized views as the snapshot knows them. */
-const tables = `(SELECT c.oid, c.xmin, c.xmax, relkind, relfilenode, relispartition, relnamespace,
+/** The tables and views as the snapshot knows them. */
+const tables = `(SELECT c.oid, c.xmin, c.xmax, n.xmin AS schema_xmin, n.xmax AS schema_xmax, relkind, relnamespace,
     format('%I.%I', nspname, relname) AS name
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-  WHERE c.oid >= ${firstUserOid} AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't')`;
+  WHERE c.oid >= ${firstUserOid} AND relkind IN ('r', 'p', 'm', 'v') AND relpersistence <> 't')`;
+
+const functions = `(SELECT p.xmin, p.xmax, format('%I.%I()', nspname, proname) AS name
+  FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+  WHERE p.oid >= ${firstUserOid} AND nspname !~ '^pg_temp')`;
+
+/** By how much a transaction's id is above `oldest`, that of the oldest transaction that the snapshot does not see. */
+const above = (xid: string, oldest: string) => `(age('${oldest}'::xid8::xid)::int8 - age(${xid}))`;
+
+/** Whether a row that the snapshot sees has since been replaced or deleted, by a transaction that has committed. */
+const outdated = (xmax: string, oldest: string) =>
+  `(NOT ${xmax} = 0 AND CASE WHEN NOT ${xmax} = 0 AND ${above(xmax, oldest)} >= 0
+    THEN pg_xact_status((${oldest} + ${above(xmax, oldest)})::text::xid8) = 'committed' END)`;
+
+const list = (names: unknown[]) =>
+  `ARRAY[${names.map((name) => `E'${String(name).replace(/['\\]/g, "$&$&")}'`).join(", ")}]::text[]`;
+
+/** Postgres takes these queries to be costly if there are many tables, and compiling one would take far longer than running it. */
+const noJit = "SET LOCAL jit = off";
+
+/** Something that has changed since the snapshot. It is not `used` if the mutator only may have used it. */
+type Change = { readonly name: string; readonly used: boolean };
+
+/**
+ * Lists the changes that matter to this transaction, but for the tables in `held`, and the unproven uses of `unproven`.
+ *
+ * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
+ * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
+ * partitioned tables and functions have no counts.
+ */
+const changes = (oldest: string, held: unknown[], unproven: string[]) => `
+  WITH locked AS (
+    SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid}
+  ), altered AS (
+    SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
+    UNION SELECT ev_class FROM pg_catalog.pg_rewrite WHERE ${outdated("xmax", oldest)}
+    UNION SELECT inhparent FROM pg_catalog.pg_inherits WHERE ${outdated("xmax", oldest)}
+    UNION SELECT attrelid FROM pg_catalog.pg_attribute
+      WHERE attrelid = ANY (ARRAY(TABLE locked UNION SELECT oid FROM ${tables} t WHERE ${scanned("oid")}))
+        AND ${outdated("xmax", oldest)}
+  ), candidates AS (
+    SELECT relation, true AS used FROM locked
+    UNION SELECT relation, ${scanned("relation")} FROM altered JOIN ${tables} t USING (oid),
+      unnest(ARRAY[oid, CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN to_regclass(name)::oid END]) relation
+      WHERE ${scanned("relation")} OR pg_relation_filenode(relation) IS NULL
+  )
+  SELECT * FROM (
+    SELECT now.identity AS name, used FROM candidates, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
+    WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
+      SELECT name FROM ${tables} t WHERE oid = relation AND (relkind = 'm' OR oid NOT IN (TABLE altered)))
+    UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}
+  ) found WHERE name <> ALL (${list(held)}) AND (used OR name <> ALL (${list(unproven)}))`;
+
+/** A plain query can raise an error only by a cast that fails. This text, and then the changes, are what it fails on. */
+const notice = "levada will run a mutator again, because of ";
 
 const codeOf = (error: unknown) => (error as { code?: unknown }).code;
 
@@ -30,10 +85,12 @@ export class Rewrites {
   readonly #possible: boolean;
   /** States that tables had at the end of an earlier run, and so from before the snapshot of this one. */
   readonly #older = new Set<unknown>();
-  /** The names of the tables for which a run has been repeated. */
-  readonly #suspects: unknown[] = [];
+  /** The names of the tables that were used, and for which a run has been repeated. */
+  readonly #suspects: string[] = [];
   /** Those of them that this run has locked before its snapshot. */
   #locked: unknown[] = [];
+  /** The names for which a run has been repeated with no proof of their use. Each gets one repeat, or a job could always win. */
+  readonly #unproven: string[] = [];
   /** The error of an earlier run's COMMIT. */
   #commitError: unknown;
 
@@ -43,72 +100,94 @@ export class Rewrites {
   }
 
   /**
-   * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
-   * Each is the weakest that the role's privilege allows.
+   * Gives the statements with which the next run must begin, or a job that keeps rewriting a table would always win.
+   * Each lock is the weakest that the role's privilege allows.
    */
   async locksToHold(): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
       `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode
-       FROM ${tables} t WHERE name = ANY ($1::text[]) AND relkind <> 'm'
+       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind IN ('r', 'p')
          AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT, INSERT') ORDER BY name`,
-      [this.#suspects],
     );
     this.#locked = rows.map((row) => row.name);
     return rows.map(({ name, mode }) => `LOCK ONLY ${name} IN ${mode} MODE`).join("; ");
   }
 
   /**
-   * Compares each table that was used with what the snapshot knows: its name, its file, and whether it is a partition. The
-   * locks tell which were used, even if the snapshot does not know of them. A rollback to a savepoint gives up locks, but
-   * keeps the counts of scans, so those are asked of each table that was altered, and of the one that has its name now.
+   * Deferred triggers read tables too, so the check must run inside COMMIT, after them. That is when Postgres runs the query
+   * of a cursor WITH HOLD, and an error of that query undoes the transaction.
    */
-  async checkBeforeCommit(): Promise<void> {
-    if (!this.#possible) return;
-    if (this.#commitError) await this.#failAsCommitDid();
-    const found = await this.#ask(
-      `SELECT now.identity AS name FROM (
-         SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid}
-         UNION SELECT relation FROM ${tables} t,
-           unnest(ARRAY[oid, CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN to_regclass(name)::oid END]) relation
-         WHERE NOT t.xmax = 0 AND ${scanned("relation")}
-       ) used, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
-       WHERE now.type IN ('table', 'materialized view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
-         SELECT name FROM ${tables} t WHERE oid = relation AND (relkind <> 'r'
-           OR relfilenode = pg_relation_filenode(oid) AND relispartition = (pg_partition_root(oid) IS NOT NULL)))`,
+  async commit(oldest: string): Promise<void> {
+    if (!this.#possible) return void (await this.#session.query("COMMIT"));
+    await this.#ask(
+      `${noJit}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
+       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${changes(oldest, this.#locked, this.#unproven)}) c`,
     );
-    this.#suspects.push(...found.map((row) => row.name));
-    if (found[0]) throw new TableRewritten(`${found[0].name} was rewritten while the mutator ran`);
+    await this.#session.query("COMMIT; CLOSE levada_check").catch((error: Error) => {
+      const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
+      if (found) this.#repeatFor(JSON.parse(found[1]!));
+      throw error;
+    });
   }
 
   /**
    * Throws the error that COMMIT would give again, while the counts of scans can still tell which tables led to it. Any other
    * result is undone, because a deferred trigger may rely on keys that are still deferred.
    */
-  async #failAsCommitDid(): Promise<void> {
+  async failAsCommitDid(): Promise<void> {
+    if (!this.#commitError) return;
     await this.#session.query("SAVEPOINT levada_deferred; SET CONSTRAINTS ALL IMMEDIATE").catch((error) => {
       if (this.#session.trouble || codeOf(error) === codeOf(this.#commitError)) throw error;
     });
     await this.#ask("ROLLBACK TO levada_deferred; RELEASE levada_deferred");
   }
 
+  /** Ends a run that is about to be rejected. */
+  async rollBackAndCheck(oldest: string, commitError: unknown): Promise<void> {
+    if (this.#possible && this.#session.lastError) return this.#checkAfterError(oldest, commitError);
+    if (this.#possible) {
+      this.#repeatFor((await this.#ask(`${noJit}; ${changes(oldest, this.#locked, this.#unproven)}`)) as Change[]);
+    }
+    await this.#session.query("ROLLBACK");
+  }
+
   /**
-   * An error takes the snapshot and the locks with it. So this suspects each table that was read, and that has been altered,
-   * or whose parent has, by `oldest`, the oldest transaction that the snapshot did not see, or by a later one. The counts of
-   * scans last only until the connection is idle, which it has been after a COMMIT that failed.
+   * An error takes the snapshot and the locks with it. So this suspects whatever may have been read, and has been altered by
+   * `oldest` or by a later transaction, or is partitioned, since a dropped partition leaves no trace.
+   *
+   * The counts of scans last only until the connection is idle, which it has been after a COMMIT that failed. Then every table
+   * may have been read, and is locked if `failAsCommitDid` could not tell either.
    */
-  async rollBackAndCheck(oldest: number, commitError: unknown): Promise<void> {
-    if (!this.#possible) return void (await this.#session.query("ROLLBACK"));
+  async #checkAfterError(oldest: string, commitError: unknown): Promise<void> {
+    const recent = (xmin: string) => `${above(xmin, oldest)} >= 0`;
     const altered = await this.#ask(
-      `ROLLBACK; SELECT name, (oid, name, relispartition, CASE WHEN relkind = 'r' THEN relfilenode END)::text AS state
-       FROM ${tables} t WHERE age(t.xmin) <= age('${oldest}'::xid) AND (${Boolean(commitError)} OR ${scanned("oid")} OR oid IN (
-         SELECT pg_partition_ancestors(c.oid) FROM pg_catalog.pg_class c WHERE c.relispartition AND ${scanned("c.oid")}))`,
+      `ROLLBACK; ${noJit}; WITH read AS (
+         SELECT oid FROM ${tables} t WHERE ${Boolean(commitError)} OR relkind = 'v' OR ${scanned("oid")} OR oid IN (
+           SELECT pg_partition_ancestors(c.oid) FROM pg_catalog.pg_class c WHERE c.relispartition AND ${scanned("c.oid")})
+       ), versions AS (
+         SELECT oid, unnest(ARRAY[xmin, schema_xmin]) AS xmin FROM ${tables} t
+         UNION ALL SELECT ev_class, xmin FROM pg_catalog.pg_rewrite
+         UNION ALL SELECT attrelid, xmin FROM pg_catalog.pg_attribute
+       )
+       SELECT name, relkind <> 'v' AS used, (oid, name, CASE WHEN relkind <> 'm' THEN v.xmin END)::text AS state
+       FROM ${tables} t JOIN versions v USING (oid)
+       WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p')
+       UNION SELECT name, false, (name, xmin)::text FROM ${functions} f WHERE ${recent("xmin")}`,
     );
-    const found = altered.filter(({ name, state }) => !this.#older.has(state) && !this.#locked.includes(name));
+    const found = (altered as (Change & { state: string })[]).filter(
+      ({ name, used, state }) =>
+        !this.#older.has(state) && !this.#locked.includes(name) && (used || !this.#unproven.includes(name)),
+    );
     for (const { state } of altered) this.#older.add(state);
+    const first = commitError && !this.#commitError;
     if (commitError) this.#commitError = commitError;
-    else this.#suspects.push(...found.map((row) => row.name));
-    if (found[0]) throw new TableRewritten(`${found[0].name} may have been rewritten while the mutator ran`);
+    this.#repeatFor(first ? found.map(({ name }) => ({ name, used: false })) : found);
+  }
+
+  #repeatFor(found: Change[]): void {
+    for (const { name, used } of found) (used ? this.#suspects : this.#unproven).push(name);
+    if (found[0]) throw new TableRewritten(`${found[0].name} was altered while the mutator ran`);
   }
 
   /** Gives the rows of the last statement. A failure here is never the write's. */

@@ -12,10 +12,15 @@ export async function startBackend(ddl: string, it: Mutator<{}, never>) {
   onTestFinished(() => pool.end().finally(() => dev.stop()));
   await pool.query(ddl);
   const handler = createMutatorHandler({ schema: {}, mutators: { it }, pool, secret: "s", onError() {} });
-  const client = randomUUID();
-  const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
-  const body = JSON.stringify({ mutator: "it", client, id: 1, ticket, claims: { sub: 1 } });
-  async function post(): Promise<string | number> {
+  const [usual, issued] = [randomUUID(), Math.floor(Date.now() / 1000)];
+  async function post(client = usual): Promise<string | number> {
+    const body = JSON.stringify({
+      mutator: "it",
+      client,
+      id: 1,
+      ticket: `1:0:${issued}:${client}`,
+      claims: { sub: 1 },
+    });
     const init = { method: "POST", headers: { authorization: "Bearer s" }, body };
     const response = await handler(new Request("http://backend/", init));
     return response.ok ? (await response.json()).outcome : response.status;

@@ -1,0 +1,103 @@
+/** A migration moves rows, and changes a definition so that the same query finds them. An older snapshot would find none. */
+import { randomUUID } from "node:crypto";
+import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
+import { startBackend } from "./backend.ts";
+
+type Tx = Parameters<typeof sql>[0];
+
+const ddl = `DROP SCHEMA IF EXISTS app, blue, green, old CASCADE; CREATE SCHEMA app; SET LOCAL search_path = app;
+  CREATE TABLE item (id int); INSERT INTO item VALUES (1); CREATE TABLE ready (id int); CREATE TABLE seen (n int);
+  CREATE TABLE parted (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
+  CREATE TABLE event (id int) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF event DEFAULT;
+  CREATE TABLE early PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1);
+  CREATE VIEW shown AS TABLE item; CREATE FUNCTION items() RETURNS SETOF int LANGUAGE sql AS 'TABLE item';
+  CREATE TABLE stock (n int, next int); INSERT INTO stock VALUES (1);
+  CREATE SCHEMA blue CREATE TABLE item (id int); CREATE SCHEMA green CREATE TABLE item (id int);
+  CREATE TABLE asked (query text);
+  CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.query; RETURN NULL; END';
+  CREATE CONSTRAINT TRIGGER note AFTER INSERT ON asked INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note();
+  SELECT pg_stat_force_next_flush() -- or the counts of these statements would pass for reads`;
+
+const fill = "INSERT INTO ready TABLE item";
+const repoint = `${fill}; CREATE OR REPLACE VIEW shown AS TABLE ready`;
+const replace = `${fill}; CREATE OR REPLACE FUNCTION items() RETURNS SETOF int LANGUAGE sql AS 'TABLE ready'`;
+const migrations = [
+  ["ALTER TABLE item ADD uid uuid DEFAULT gen_random_uuid()", "item"],
+  [repoint, "shown"],
+  [replace, "items()"],
+  [`${fill}; ALTER TABLE item RENAME TO old; CREATE VIEW item AS TABLE ready`, "item"],
+  ["INSERT INTO parted TABLE item; ALTER TABLE item RENAME TO old; ALTER TABLE parted RENAME TO item", "item"],
+  ["UPDATE stock SET next = n; ALTER TABLE stock DROP n; ALTER TABLE stock RENAME next TO n", "stock WHERE n = 1"],
+  [
+    "INSERT INTO green.item VALUES (1); ALTER SCHEMA blue RENAME TO old; ALTER SCHEMA green RENAME TO blue",
+    "blue.item",
+  ],
+  ["DROP TABLE early; INSERT INTO event VALUES (1)", "event"],
+] as const;
+
+const note = (count: string, from: string) => `INSERT INTO seen SELECT ${count} FROM ${from}`;
+const deferred = (tx: Tx, query: string) => sql(tx, "INSERT INTO app.asked VALUES ($1)", [query]);
+
+/** Each migration commits between the snapshot and the first statement of the first run. */
+test.for<[string, (tx: Tx, from: string) => Promise<unknown>]>([
+  ["a read", (tx, from) => sql(tx, note("count(*)", from))],
+  ["a read that fails without it", (tx, from) => sql(tx, note("1 / count(*)", from))],
+  ["a deferred trigger", (tx, from) => deferred(tx, note("count(*)", from))],
+  ["a deferred trigger that fails without it", (tx, from) => deferred(tx, note("1 / count(*)", from))],
+  [
+    "a read that is rolled back",
+    async (tx, from) => {
+      const rows = await sql(tx, `SAVEPOINT s; SELECT FROM ${from}`);
+      await sql(tx, `ROLLBACK TO s; INSERT INTO seen VALUES (${rows.length})`);
+    },
+  ],
+  [
+    "a mutator that refuses without it",
+    async (tx, from) => {
+      if ((await sql(tx, `SELECT FROM ${from}`)).length === 0) throw new Error("it is gone");
+      await sql(tx, "INSERT INTO seen VALUES (1)");
+    },
+  ],
+])("%s sees the row", async ([, work]) => {
+  let [due, from] = ["", ""];
+  const { pool, post } = await startBackend("", async (tx) => {
+    await pool.query(`SET LOCAL search_path = app; ${due}`);
+    due = "";
+    await sql(tx, "SET LOCAL search_path = app");
+    await work(tx, from);
+  });
+  for (const migration of migrations) {
+    [due, from] = migration;
+    await pool.query(ddl);
+    const seen = [await post(randomUUID()), (await pool.query("TABLE app.seen")).rows];
+    expect.soft(seen, migration[0]).toEqual(["done", [{ n: 1 }]]);
+  }
+});
+
+test("a job that redefines a view and a function in every run costs other mutators one more run", async () => {
+  let [runs, statement] = [0, ""];
+  const { pool, post } = await startBackend(ddl, async (tx) => {
+    runs++;
+    await pool.query(`SET LOCAL search_path = app; ${repoint}; ${replace}`);
+    await sql(tx, statement);
+  });
+  for (const [text, outcome] of [
+    ["INSERT INTO app.seen VALUES (1)", "done"],
+    ["SELECT 1 / 0", "rejected"],
+  ] as const) {
+    [runs, statement] = [0, text];
+    expect([await post(randomUUID()), runs]).toEqual([outcome, 2]);
+  }
+});
+
+test("a job's TRUNCATE in every run does not hold up a write whose deferred trigger fails only at COMMIT", async () => {
+  const { pool, post } = await startBackend(
+    `${ddl}\n; ALTER TABLE seen ADD UNIQUE (n) INITIALLY DEFERRED`,
+    async (tx) => {
+      await pool.query("SET LOCAL lock_timeout = 1; TRUNCATE app.ready").catch(() => {}); // a real job would wait
+      await deferred(tx, "INSERT INTO app.seen VALUES (1), (1); DO 'BEGIN RAISE division_by_zero; END'");
+    },
+  );
+  expect(await post()).toBe("rejected");
+});
