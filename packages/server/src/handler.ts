@@ -94,6 +94,7 @@ function sameText(given: string, secret: string): boolean {
 }
 
 const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
+const lockTimeoutOf = (options: { timeoutMs?: number }) => Math.min(lockTimeoutMs, Math.ceil(timeoutOf(options) / 2));
 
 /**
  * A mutator that hangs holds its client's ledger row, so its connection is closed under it. The work restarts the clock
@@ -150,8 +151,10 @@ async function decide<S extends Schema>(
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const claimed = await claim(options, call, session, { ...plan, held: await rewrites.locksToHold() });
+      const held = await rewrites.locksToHold(lockTimeoutOf(options));
+      const claimed = await claim(options, call, session, { ...plan, held });
       if (claimed === undefined) return { outcome: "done" };
+      await rewrites.lockLate();
       restartClock();
       return await attempt(options, call, session, claimed, rewrites);
     } catch (error) {
@@ -221,7 +224,7 @@ interface Claimed extends Identity {
 /** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
 async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
   const timeout = timeoutOf(options);
-  const lockTimeout = Math.min(lockTimeoutMs, Math.ceil(timeout / 2));
+  const lockTimeout = lockTimeoutOf(options);
   const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
   const locks = plan.tables
     ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`

@@ -37,6 +37,10 @@ const outdated = (xmax: string, oldest: string) =>
 const list = (names: unknown[]) =>
   `ARRAY[${names.map((name) => `E'${String(name).replace(/['\\]/g, "$&$&")}'`).join(", ")}]::text[]`;
 
+/** Describing a table takes no privilege, and leaves it locked in ACCESS SHARE mode until the transaction ends. */
+const share = (names: unknown[]) =>
+  `SELECT count(table_to_xmlschema(oid, false, false, '')) FROM ${tables} t WHERE name = ANY (${list(names)})`;
+
 /** Postgres takes these queries to be costly if there are many tables, and compiling one would take far longer than running it. */
 const noJit = "SET LOCAL jit = off";
 
@@ -89,6 +93,8 @@ export class Rewrites {
   readonly #suspects: string[] = [];
   /** Those of them that this run has locked before its snapshot. */
   #locked: unknown[] = [];
+  /** The others, which the role may not name in a LOCK, and reaches only through a view or a SECURITY DEFINER function. */
+  #lockedLate: unknown[] = [];
   /** The names for which a run has been repeated with no proof of their use. Each gets one repeat, or a job could always win. */
   readonly #unproven: string[] = [];
   /** The error of an earlier run's COMMIT. */
@@ -100,18 +106,27 @@ export class Rewrites {
   }
 
   /**
-   * Gives the statements with which the next run must begin, or a job that keeps rewriting a table would always win.
-   * Each lock is the weakest that the role's privilege allows.
+   * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
+   * Each is the weakest that the role's privilege allows. If there is a table on which it has none, this waits for the job.
    */
-  async locksToHold(): Promise<string> {
+  async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
-      `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode
-       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind IN ('r', 'p')
-         AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT, INSERT') ORDER BY name`,
+      `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
+         has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT, INSERT') AS allowed
+       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind IN ('r', 'p') ORDER BY name`,
     );
-    this.#locked = rows.map((row) => row.name);
-    return rows.map(({ name, mode }) => `LOCK ONLY ${name} IN ${mode} MODE`).join("; ");
+    const allowed = rows.filter((row) => row.allowed);
+    this.#locked = allowed.map((row) => row.name);
+    this.#lockedLate = rows.filter((row) => !row.allowed).map((row) => row.name);
+    if (this.#lockedLate.length > 0)
+      await this.#ask(`SET LOCAL lock_timeout = ${timeoutMs}; ${share(this.#lockedLate)}`);
+    return allowed.map(({ name, mode }) => `LOCK ONLY ${name} IN ${mode} MODE`).join("; ");
+  }
+
+  /** Takes the other locks. The run has its snapshot by now, so a job can still win, but only if it has begun in between. */
+  async lockLate(): Promise<void> {
+    if (this.#lockedLate.length > 0) await this.#ask(share(this.#lockedLate));
   }
 
   /**
