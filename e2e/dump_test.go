@@ -137,20 +137,29 @@ var bankTables = []string{"member", "account", "note", "tally", "sealed"}
 
 func TestPgRestoreInPlaceIsNotTakenForAMigration(t *testing.T) {
 	t.Parallel()
-	for name, tables := range map[string][]string{"of all tables": bankTables, "of one": {"note"}} {
+	for name, c := range map[string]struct {
+		tables []string
+		lost   bool
+	}{
+		"of all tables":                  {bankTables, true},
+		"of all but one":                 {bankTables[:len(bankTables)-1], true},
+		"of one that a client wrote":     {[]string{"note"}, true},
+		"of one that only the app wrote": {[]string{"account"}, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, bank, devcluster.Options{})
 			u := w.connect(1, client.Options{})
 			notes := u.complete(teamNotes, u.team())
+			w.exec("UPDATE account SET balance = 0")
 			u.save(client.Insert("note", note(1001, 1, "lost")))
-			restorer := w.restoreInPlace("pg_restore", tables...)
+			restorer := w.restoreInPlace("pg_restore", c.tables...)
 			if w.value("SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c')") != "false" {
 				t.Error("a write was let in")
 			}
 			w.must(restorer.Close(w.ctx()))
 			u.agree(notes, notesOfTeam, 1)
-			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != (len(tables) > 1) {
+			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != c.lost {
 				t.Fatalf("its sockets ended with %q", u.closed())
 			}
 			u.save(client.Insert("note", note(1002, 1, "after")))
