@@ -1,13 +1,16 @@
 # O35. Clients are not told of a restore in place that leaves one synced table alone
 
-This bug is open.
-
 **How it showed.** A synced table was added after a dump without the schema `levada` was taken. `pg_restore --clean` of that dump replaced all the others. Clients lost saved writes, and saw only `new_epoch`.
 
 **Found by.** A tester of the fix of [O11](bug-O11-a-restore-in-place-taken-for-a-migration.md).
 
-**Cause.** Client ids expire only if none of the synced tables is left, and the new table is.
+**Cause.** Client ids expired only if none of the synced tables was left, and the new table was.
 
-**What was considered.** Nothing was built. No count of tables tells this from a nightly refresh of some, at which expiring the ids would cost every offline device its queued writes. The ledger does not say which tables a client has written. A fix left to try is to note when each table was first synced, and to pass over those that are younger than all the replaced ones; a refresh of just the oldest tables would then expire the ids too.
+**Fix.** No count of tables tells this from a nightly refresh of some. What matters is whether a replaced table held a client's write, and the stream shows that: a write changes the ledger and then its tables, also if it is a mutator's.
+The slot's holder adds each such table to `levada.written` before it delivers the commit. The ids expire if the restore has replaced one of those, or every synced table, and the list then starts afresh.
 
-**Test.** `TestClientsAreToldOfARestoreInPlaceThatLacksOneTable` is expected to fail.
+To pass over the tables that are younger than the replaced ones lost. It misses a dump of one schema among several, and a second restore of the same dump.
+
+**Test.** `TestPgRestoreInPlaceIsNotTakenForAMigration`. It used to assert that a client is *not* told when the one table that it wrote is restored. That case now expects the error, and the refresh that must expire nothing is of a table that only the app wrote.
+
+**Cost.** One insert for each written table whenever a tailer takes the slot. Every client is told, also one that lost nothing. A table that was last written before the upgrade to this release, or that is not synced, is not in the list.

@@ -20,6 +20,8 @@ type decoder struct {
 	missed func(xid uint32, t *row.Table, key row.Row) error
 	// oversized is told of a column that is given up because one of its values is too long.
 	oversized func(table, column string)
+	// written has the names of the tables that clients have written, in all the transactions so far.
+	written map[string]bool
 
 	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
@@ -30,6 +32,7 @@ type decoder struct {
 	xid                 uint32
 	heartbeat, migrated bool
 	backfilling         bool // it is ours, so its chunk is no forgery
+	claimed             bool // it has changed the ledger, which a client's write does first
 
 	old, new tuple
 }
@@ -75,7 +78,7 @@ var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.Table, row.Row) error) *decoder {
 	return &decoder{
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
-		missed: missed, oversized: func(string, string) {},
+		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
 	}
 }
 
@@ -85,7 +88,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	w := &binaryReader{rest: message}
 	switch kind := w.byte(); kind {
 	case 'B':
-		d.heartbeat, d.backfilling = false, false
+		d.heartbeat, d.backfilling, d.claimed = false, false, false
 		d.migrated = len(d.awaited) > 0
 		d.anticipate(w.uint64())
 		w.take(8) // its time
@@ -221,6 +224,11 @@ func (d *decoder) makeOp(t *target, kind byte, hasOld bool) (err error) {
 }
 
 func (d *decoder) addOp(t *target) error {
+	if t.table.ID == row.LedgerTable {
+		d.claimed = true
+	} else if d.claimed {
+		d.written[t.table.Name] = true
+	}
 	op := t.op
 	if op.Kind == 0 {
 		return nil

@@ -50,8 +50,8 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 		select id, (select state from levada.revision order by version desc limit 1),
 			(footing->'triggered')::bool, levada.polled(e), began - '0/0', timeline, synchronous, coalesce(
 			case when `+elsewhereSQL+` then '`+reasonCopied+`' end,
-			(select min(reason) from levada.ended), levada.drift(e),
-			(select '`+reasonRestoring+`' from levada.meta where restoring is not null), ''),
+			(select '`+reasonRestoring+`' from levada.meta where restoring is not null),
+			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
 		Scan(&e.ID, &latest, &e.triggered, &e.polled, &e.began, &e.timeline, &e.synchronous, &e.ended,
@@ -89,8 +89,8 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 
 const (
 	reasonCopied = "the database was restored or copied"
-	// Only a mint lets writes go on after pg_restore, and the mint under way may have deleted this row of levada.ended.
-	reasonRestoring = "pg_restore is replacing a synced table"
+	// Only a mint lets writes go on after a restore in place, and the mint under way may have deleted this row of levada.ended.
+	reasonRestoring = "a dump is replacing a synced table"
 	// elsewhereSQL is true of a row of levada.epoch that was minted in another database.
 	elsewhereSQL = `(system_id, slot) <> (` + systemIDSQL + `, ` + slotNameSQL + `)`
 )

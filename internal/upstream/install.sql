@@ -20,7 +20,7 @@ create table if not exists levada.meta (
 alter table levada.meta add if not exists applied text not null default '';
 -- An epoch has been minted here after one of another database, of which this one is a copy.
 alter table levada.meta add if not exists copied boolean not null default false;
--- From when pg_restore begins to replace synced tables until the next epoch, the tables as they were. Writes wait meanwhile.
+-- Set from when a dump begins to replace synced tables until the next epoch, to the relations that showed it. Writes wait.
 alter table levada.meta add if not exists restoring oid[];
 
 create table if not exists levada.ledger (
@@ -34,6 +34,9 @@ alter table levada.ledger add if not exists owner text;
 create index if not exists ledger_owner on levada.ledger (owner);
 -- The client has been told that the ledger is behind it, and has gone on under another id. This one takes no more writes.
 alter table levada.ledger add if not exists retired boolean not null default false;
+
+-- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.
+create table if not exists levada.written (name text primary key);
 
 -- The primary's standbys, also those that are away. Delete the row of one that has no slot and is gone for good.
 create table if not exists levada.standby (
@@ -973,6 +976,35 @@ return jsonb_build_object(
 create or replace function levada.drift(e levada.epoch) returns text
 language sql stable set search_path = pg_catalog, pg_temp
 return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
+
+-- Follows a dump that was restored in place and has left the ledger alone, and lets writes go on. The event trigger has
+-- seen that restore, unless the dump began by dropping the trigger and the publication.
+--
+-- The ledger has writes that the database lacks if the dump has replaced a table that clients have written, or every
+-- synced table. A new secret then expires every client id, as a new installation's would.
+create or replace function levada.end_restore() returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  lost boolean;
+begin
+  perform from levada.meta where restoring is not null or exists (
+    select from levada.epoch where footing->'publication'->0 is distinct from levada.footing()->'publication'->0)
+  for no key update;
+  if not found then
+    return;
+  end if;
+  with tables as ( -- as the epoch last had them
+    select name, (entry->'Note'->'Shape'->>'OID')::oid
+      <> coalesce((levada.table_shape(entry->'Note'->'Wanted')->>'oid')::oid, 0) as replaced
+    from jsonb_each((select state::jsonb->'Entries' from levada.revision order by version desc limit 1)) e(name, entry)
+    where entry->'Note'->'Wanted' <> 'null')
+  select (bool_or(replaced and name in (table levada.written)) or bool_and(replaced))
+    and not (select replaced from tables where name = 'levada.ledger')
+  into lost from tables where name <> 'levada.ledger';
+  update levada.meta set restoring = null,
+    secret = case when lost then sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid())) else secret end;
+  delete from levada.written where lost;
+end $$;
 
 -- How many bytes Postgres prints for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
 -- So does a text that it cannot convert to UTF-8.

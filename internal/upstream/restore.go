@@ -1,9 +1,12 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -11,15 +14,20 @@ import (
 
 // A dump is restored over many transactions: tables, then rows, then keys, triggers and the publication. Whatever Levada
 // made meanwhile would collide with the dump's own, and an epoch would let writes in ahead of the app's constraints.
-// Postgres does not say when a restore has ended. pg_restore is known by its name, and any other program by its work.
+// Postgres does not say when a restore has ended. pg_restore is known by its name, psql by its last statement, and any
+// other program by its work.
 
 var errRestoring = errors.New("a restore seems to be under way, and Levada waits for its end")
 
-// endRestoreSQL lets writes go on after pg_restore has replaced tables in place. If it has replaced them all, the ledger
-// has writes that they lack. A new secret then expires every client id, as a new installation's would.
-const endRestoreSQL = `update levada.meta set restoring = null, secret = case
-	when exists (select from pg_class where oid = any (restoring)) then secret
-	else sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid())) end where restoring is not null; `
+// restorerSQL names a session that is restoring a dump, or is empty. If $1 is true, psql counts while its last
+// statement is like pg_dump's, which is in capitals and names a schema: it may be waiting for the dump's next one.
+// To see the statements of another role takes pg_read_all_stats.
+const restorerSQL = `(select coalesce(min(format('%s is connected, as process %s', application_name, pid)), '')
+	from pg_stat_activity where datname = current_database() and (application_name = 'pg_restore'
+		or $1 and application_name = 'psql' and query ~ '` + dumpStatement + `'))`
+
+const dumpStatement = `^((CREATE|ALTER|DROP|COMMENT ON|COPY|REFRESH) [^.]*[[:alnum:]_"][.][[:alpha:]_"]` +
+	`|SELECT pg_catalog[.]|SET default_table|(CREATE|ALTER) PUBLICATION )`
 
 // provenance is where the schema levada has come from.
 type provenance int
@@ -63,16 +71,48 @@ func checkRestored(ctx context.Context, conn *pgx.Conn) error {
 	case from == dumped:
 		return checkCatalogAtRest(ctx, conn)
 	}
-	return checkNoPgRestore(ctx, conn)
+	return checkNoRestorer(ctx, conn, false)
 }
 
-func checkNoPgRestore(ctx context.Context, conn *pgx.Conn) error {
-	var pid int
-	err := conn.QueryRow(ctx, `select coalesce(min(pid), 0) from pg_stat_activity
-		where datname = current_database() and application_name = 'pg_restore'`).Scan(&pid)
-	if pid != 0 {
-		return fmt.Errorf("%w: pg_restore is connected, as process %d", errRestoring, pid)
+// checkNoRestorer heeds psql only if there is another sign of a restore, since an operator may type such statements too.
+func checkNoRestorer(ctx context.Context, conn *pgx.Conn, suspected bool) error {
+	var restorer string
+	err := conn.QueryRow(ctx, "select "+restorerSQL, suspected).Scan(&restorer)
+	if restorer != "" {
+		return fmt.Errorf("%w: %s; if it has finished, close it", errRestoring, restorer)
 	}
+	return err
+}
+
+// noticeRestore does for a Tail what levada.notice_restore does where there is an event trigger. It ends the epoch if a
+// table has been dropped or made while pg_restore is connected. A migration by psql looks like a restore from here.
+func (t *Tail) noticeRestore(next *state) error {
+	var replaced []uint32
+	for name, e := range t.state.Load().Entries {
+		if now := next.Entries[name].Note; e.Note.Wanted != nil && now.Wanted != nil && now.Shape.OID != e.Note.Shape.OID {
+			replaced = append(replaced, cmp.Or(now.Shape.OID, e.Note.Shape.OID))
+		}
+	}
+	if replaced == nil || t.epoch.triggered || t.second {
+		return nil
+	}
+	marked, err := t.guard.barriers.conn.Exec(t.running,
+		"update levada.meta set restoring = $2 where "+restorerSQL+" <> ''", false, replaced)
+	if marked.RowsAffected() > 0 {
+		return t.endEpoch(ended(reasonRestoring))
+	}
+	return err
+}
+
+// recordWritten adds to levada.written, before any client is told that its write to one of these tables is saved.
+func (t *Tail) recordWritten(tables map[string]bool) error {
+	if t.second || len(tables) == t.written {
+		return nil
+	}
+	t.written = len(tables)
+	_, err := t.guard.barriers.conn.Exec(t.running, `insert into levada.written select name
+		from unnest($1::text[]) name, set_config('synchronous_commit', 'local', true) on conflict do nothing`,
+		slices.Sorted(maps.Keys(tables)))
 	return err
 }
 
@@ -80,7 +120,7 @@ func checkNoPgRestore(ctx context.Context, conn *pgx.Conn) error {
 // gives a table that is already there an index, a constraint or a trigger, or keeps a table locked while it builds one.
 // An app's routine work passes, since its locks end with nothing added, and its scratch tables come and go.
 func checkCatalogAtRest(ctx context.Context, conn *pgx.Conn) error {
-	if err := checkNoPgRestore(ctx, conn); err != nil {
+	if err := checkNoRestorer(ctx, conn, true); err != nil {
 		return err
 	}
 	before, err := readTableParts(ctx, conn)
@@ -95,7 +135,7 @@ func checkCatalogAtRest(ctx context.Context, conn *pgx.Conn) error {
 	} else if before.differ(after) {
 		return fmt.Errorf("%w: indexes, constraints or triggers are being made or dropped", errRestoring)
 	}
-	return checkNoPgRestore(ctx, conn)
+	return checkNoRestorer(ctx, conn, true)
 }
 
 const lastingTablesSQL = `select oid from pg_class where relkind in ('r', 'p') and relpersistence <> 't'`

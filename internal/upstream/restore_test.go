@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
@@ -48,6 +50,46 @@ func TestARestoreThatBeginsDuringAMintEndsThatEpochToo(t *testing.T) {
 	f.wantNewEpoch(TailOptions{})
 	if ask[bool](f, writesWaitSQL) {
 		t.Error("writes still wait")
+	}
+}
+
+// restoreItem replaces the table in a session with that name and these settings, which stays connected.
+func (f *fixture) restoreItem(program string, statements ...string) *pgx.Conn {
+	conn := pgtest.Connect(f, f.url+"&application_name="+program)
+	for _, sql := range append(statements, "create table item (id int primary key, n int)") {
+		f.goOn(conn, sql)
+	}
+	return conn
+}
+
+const (
+	dumpHeader = "set check_function_bodies = false; set xmloption = content; set row_security = off"
+	secretSQL  = "select secret::text from levada.meta"
+)
+
+func TestADumpThatMakesADroppedTableExpiresTheClientIDs(t *testing.T) {
+	f := followRestorable(t)
+	secret := ask[string](f, secretSQL)
+	f.exec("drop table item cascade")
+	f.catchUp()
+	f.restoreItem("a-driver", dumpHeader)
+	f.wantNewEpoch(TailOptions{})
+	if ask[string](f, secretSQL) == secret {
+		t.Error("the secret has stayed")
+	}
+}
+
+func TestPgRestoreIsNoticedWithoutTheEventTrigger(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, restoreDDL, tables("item"))
+	secret := ask[string](f, secretSQL)
+	restorer := f.restoreItem("pg_restore", "drop table item cascade")
+	f.awaitSQL("restoring is not null from levada.meta")
+	f.must(restorer.Close(f.ctx))
+	f.awaitSQL("count(*) = 0 from pg_stat_activity where application_name = 'pg_restore'")
+	f.wantNewEpoch(TailOptions{})
+	if ask[string](f, secretSQL) == secret {
+		t.Error("the secret has stayed")
 	}
 }
 

@@ -119,7 +119,8 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 		}
 	}
 	if err == nil {
-		err = checkNoPgRestore(ctx, c.conn) // with --clean, it ends the epoch before it drops anything else
+		// A dump that is restored in place ends the epoch before it drops anything else.
+		err = checkNoRestorer(ctx, c.conn, reason == reasonRestoring)
 	}
 	if err != nil {
 		return nil, err
@@ -213,7 +214,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
 	const end = "update levada.meta set copied = true from levada.epoch where " + elsewhereSQL + "; " +
 		"delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
-	if _, err := c.conn.Exec(ctx, endRestoreSQL+end); err != nil {
+	if _, err := c.conn.Exec(ctx, "select levada.end_restore(); "+end); err != nil {
 		return err
 	}
 	if err := dropSlot(ctx, c.conn); err != nil {

@@ -52,6 +52,7 @@ type Tail struct {
 	stream  *stream
 	guard   *guard
 	poller  *ddlPoller // nil if no migration can avoid the event triggers
+	written int        // how many tables the stream's reader has put in levada.written
 
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
 	state   atomic.Pointer[state]
@@ -240,7 +241,13 @@ func (t *Tail) read() error {
 			err = t.guard.awaitVisible(t.running, decoder.xid)
 		}
 		if err == nil && c.state != nil {
+			err = t.noticeRestore(c.state)
+		}
+		if err == nil && c.state != nil {
 			err = t.recordState(c)
+		}
+		if err == nil && c.version != 0 {
+			err = t.recordWritten(decoder.written)
 		}
 		if err == nil && c.version != 0 {
 			previous, err = c.version, t.deliver(c, decoder.xid, spool)

@@ -300,6 +300,33 @@ exception when others then
 end $$;
 revoke all on function levada.after_detach from public;
 
+-- Whether this session is restoring a dump. Whatever program runs the script of pg_dump, that begins with these settings.
+create or replace function levada.runs_dump() returns boolean
+language sql stable set search_path = pg_catalog, pg_temp
+return case when current_setting('application_name') = 'pg_restore' then true
+  when current_setting('check_function_bodies')::bool or current_setting('row_security')::bool then false
+  else (select source = 'session' from pg_settings where name = 'xmloption') end;
+
+-- Ends the epoch if a dump is being restored in place: it has dropped a part of a synced table, or made one of these
+-- tables, which somebody had dropped for it. As a migration, that would show tables half made.
+create or replace function levada.notice_restore(event text, names text[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  relations oid[];
+begin
+  if not levada.runs_dump() then
+    return;
+  elsif event = 'sql_drop' then
+    select array_agg(objid) into relations from pg_event_trigger_dropped_objects() join levada.watched on relation = objid
+    where classid = 'pg_class'::regclass;
+  else
+    select array_agg(objid) into relations from pg_event_trigger_ddl_commands(), levada.synced
+    where command_tag = 'CREATE TABLE' and name = any (names) and objid = (levada.table_shape(note->'wanted')->>'oid')::oid;
+  end if;
+  update levada.meta set restoring = relations where restoring is null and relations is not null;
+  insert into levada.ended (reason) select 'a dump is replacing a synced table' where found;
+end $$;
+
 -- Does all that an event trigger must before its notes, and returns the synced tables that may need one.
 create or replace function levada.take_event(event text, tag text) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -317,14 +344,8 @@ begin
     return '{}';
   end if;
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
-  if event = 'sql_drop' and current_setting('application_name') = 'pg_restore' then
-    -- A dump without our schema is being restored in place. As a migration, that would show tables half made.
-    update levada.meta set restoring = array(
-      select (note->'shape'->>'oid')::oid from levada.synced where name <> 'levada.ledger' and note->'wanted' <> 'null')
-    where restoring is null and exists (
-      select from pg_event_trigger_dropped_objects() join levada.watched on relation = objid
-      where classid = 'pg_class'::regclass);
-    insert into levada.ended (reason) select 'pg_restore is replacing a synced table' where found;
+  if names is distinct from '{}' then
+    perform levada.notice_restore(event, names);
   end if;
   if names is null then
     insert into levada.ended (reason)
