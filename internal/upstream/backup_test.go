@@ -58,7 +58,7 @@ func TestAnUpgradeMakesNobodyWaitForADump(t *testing.T) {
 	f, _ := followServer(t, localpg.Options{})
 	f.exec("update levada.meta set version = version - 1")
 	dump := pgtest.Connect(t, f.url)
-	_, err := dump.Exec(f.ctx, "begin; lock levada.meta in access share mode")
+	_, err := dump.Exec(f.ctx, "begin; lock levada.epoch, levada.ledger, levada.meta in access share mode")
 	f.must(err)
 
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
@@ -82,7 +82,7 @@ func TestAnUpgradeGetsPastSlowWritesThatOverlap(t *testing.T) {
 	t.Parallel()
 	f, _ := followServer(t, localpg.Options{})
 	f.tail.Close()
-	f.exec("update levada.meta set version = version - 1")
+	f.exec("update levada.meta set version = version - 1; alter table levada.ledger drop retired")
 	var stop atomic.Bool
 	var writers sync.WaitGroup
 	defer writers.Wait()
