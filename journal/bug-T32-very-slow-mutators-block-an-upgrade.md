@@ -1,13 +1,13 @@
 # T32. Mutators of over 3 s that always overlap block an upgrade
 
-This bug is open.
-
-**How it shows.** While some mutator always has over 3 s left to run, the first node of an upgrade never comes up. The operator must stop the backend for a moment, although a rolling upgrade should need no downtime.
+**How it showed.** While some mutator always has over 3 s left to run, the first node of an upgrade never comes up. The operator must stop the backend for a moment, although a rolling upgrade should need no downtime.
 
 **Found by.** The developer who fixed [O23](bug-O23-an-upgrade-starved.md), of which this is the rest.
 
 **Cause.** An upgrade needs the ledger to itself, and every mutator holds it. It queues for that lock only if the holders end within 3 s, since all later writes wait behind it.
 
-**Why it is open.** No further fix was built. More patience makes every write wait for as long as the slowest mutator, which may take 20 s. A real fix would lock the ledger only in an upgrade that changes it, or tell a mutator from a dump.
+**Fix.** An upgrade locked `levada.meta` and the ledger only for statements that added columns and an index which were already there. Those are now left out, and only the tables that really change are locked. From the last release that is `levada.epoch`, which no write uses. The upgrade is still one transaction.
 
-**Test.** `TestAnUpgradeGetsPastWritesOfFiveSecondsThatOverlap`, which is expected to fail.
+**Test.** `TestAnUpgradeWaitsForNoMutator` keeps a mutator open throughout. It replaces the tests of G35 and T32, which waited for the upgrade to queue behind a mutator. A real upgrade from the last release was also run under overlapping mutators.
+
+**What remains.** An upgrade that does add a column to one of those two tables, as from a build before the last release, still has to wait as described. So new state should go in tables of its own.

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	_ "embed"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -24,21 +26,22 @@ var (
 // installVersion rises with each change of installSQL, or of the ledger's functions.
 const installVersion = 25
 
-// lockForUpgradeSQL locks levada.meta and the ledger, in the order in which a node's writes do. Every client's write
-// waits behind an upgrade that queues for those, and so does the app's own if its table has a generated column.
+// lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
+// uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.
 //
-// So the upgrade first watches, holding up nobody, whether the transactions that use its tables end within 3 s, as
+// So the upgrade first watches, holding up nobody, whether the transactions that use those tables end within 3 s, as
 // mutators do and a dump does not. Only then does it queue, for at most as long. Any further lock should then be free.
 const lockForUpgradeSQL = `
 	do $$
 	declare
 		deadline timestamptz := clock_timestamp() + '3 s';
+		names text[] := '{%s}';
 		users text[];
 		name text;
 	begin
 		loop
 			users := array(select virtualtransaction from pg_locks
-				where relation in (to_regclass('levada.meta'), to_regclass('levada.ledger'), to_regclass('levada.epoch'))
+				where relation in (select to_regclass(unnest(names)))
 					and database = (select oid from pg_database where datname = current_database())
 					and pid is distinct from pg_backend_pid() and (users is null or virtualtransaction = any (users)));
 			exit when users = '{}';
@@ -48,7 +51,7 @@ const lockForUpgradeSQL = `
 			perform pg_sleep(0.02);
 		end loop;
 		deadline := clock_timestamp() + '3 s';
-		foreach name in array array['levada.meta', 'levada.ledger'] loop
+		foreach name in array names loop
 			continue when to_regclass(name) is null;
 			perform set_config('lock_timeout', greatest(1, extract(epoch from deadline - clock_timestamp()) * 1000)::int::text, true);
 			execute 'lock ' || name;
@@ -221,9 +224,27 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) 
 	})
 }
 
-// runInstallSQL needs a transaction.
+var addedColumn = regexp.MustCompile(`(?m)^alter table (levada\.\w+) add if not exists (\w+) .*;$`)
+
+// runInstallSQL needs a transaction. It leaves out each statement that adds a column which is there, since Postgres would
+// lock the table all the same. So an upgrade that alters neither levada.meta nor the ledger waits for no mutator.
 func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, lockForUpgradeSQL+installSQL)
+	var present []string
+	err := conn.QueryRow(ctx, `select array(select format('levada.%s %s', relname, attname)
+		from pg_class c join pg_attribute on attrelid = c.oid where relnamespace = to_regnamespace('levada'))`).Scan(&present)
+	if err != nil {
+		return err
+	}
+	var locked []string // in the script's order, which is that in which a write takes levada.meta and the ledger
+	script := addedColumn.ReplaceAllStringFunc(installSQL, func(statement string) string {
+		names := addedColumn.FindStringSubmatch(statement)
+		if slices.Contains(present, names[1]+" "+names[2]) {
+			return ""
+		}
+		locked = append(locked, names[1])
+		return statement
+	})
+	_, err = conn.Exec(ctx, fmt.Sprintf(lockForUpgradeSQL, strings.Join(append(locked, "levada.epoch"), ","))+script)
 	if sqlState(err) == lockNotAvailable {
 		return fmt.Errorf("the schema levada cannot be upgraded while a transaction uses it for over 3 s, "+
 			"as pg_dump's or a slow mutator's does: %w", err)

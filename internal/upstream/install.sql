@@ -1,5 +1,6 @@
 -- Everything that Levada's upstream keeps in Postgres, apart from the publication and the slot.
 -- It runs again whenever installVersion rises, so each statement must be repeatable.
+-- Add a column by a line of its own, as below, which runInstallSQL leaves out if it can.
 
 create schema if not exists levada;
 
@@ -31,7 +32,12 @@ create table if not exists levada.ledger (
 );
 -- A hash of the client's user, who may have only so many rows.
 alter table levada.ledger add if not exists owner text;
-create index if not exists ledger_owner on levada.ledger (owner);
+do $$
+begin
+  if to_regclass('levada.ledger_owner') is null then -- "if not exists" would wait for every mutator
+    create index ledger_owner on levada.ledger (owner);
+  end if;
+end $$;
 -- The client has been told that the ledger is behind it, and has gone on under another id. This one takes no more writes.
 alter table levada.ledger add if not exists retired boolean not null default false;
 
