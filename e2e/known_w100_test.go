@@ -44,18 +44,10 @@ func TestABanStopsAWriteWhoseCommitLiftsIt(t *testing.T) {
 	}
 }
 
-// The write bans its own user, and so runs again firmly. That run passes over a ban which its trigger has touched, and cannot
-// judge the rule of reply at all.
+// The write bans its own user, so its last run passes over the bans that its trigger has written.
 func TestABanStopsAWriteThatTakesAwayItsOwnRight(t *testing.T) {
 	t.Parallel()
 	w := start(t, appeals, devcluster.Options{})
-	u := w.connect(1, client.Options{})
-	for table, conflict := range map[string]string{"post": "(person) DO UPDATE SET seen = 1", "reply": "DO NOTHING"} {
-		on := " AFTER INSERT ON " + table + " FOR EACH ROW EXECUTE FUNCTION "
-		w.exec(`CREATE FUNCTION quit() RETURNS trigger LANGUAGE plpgsql AS
-			$$ BEGIN INSERT INTO ban VALUES (1) ON CONFLICT ` + conflict + `; RETURN NULL; END $$;
-			CREATE TRIGGER gate` + on + `gate(); CREATE TRIGGER quit` + on + `quit()`)
-		w.wantEachRunStopped(u, table, "in "+table)
-		w.exec("DROP FUNCTION quit CASCADE")
-	}
+	w.exec(afterGate("post", "INSERT INTO ban VALUES (1) ON CONFLICT (person) DO UPDATE SET seen = 1"))
+	w.wantEachRunStopped(w.connect(1, client.Options{}), "post", "with a trigger that upserts a ban")
 }

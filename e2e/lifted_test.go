@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -177,4 +178,65 @@ func TestAWriteThatChangesTheBansCommitsWithoutItsNode(t *testing.T) {
 	})
 	defer w.Nodes[0].Resume()
 	w.until("the reply commits while its node is paused", func() bool { return w.value("SELECT count(*) FROM reply") == "1" })
+}
+
+// afterGate makes each insert into a table pass the gate, and then have an effect.
+func afterGate(table, effect string) string {
+	on := " AFTER INSERT ON " + table + " FOR EACH ROW EXECUTE FUNCTION "
+	return `CREATE OR REPLACE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + effect + `; RETURN NULL; END $$;
+		CREATE OR REPLACE TRIGGER gate` + on + `gate(); CREATE OR REPLACE TRIGGER later` + on + `later()`
+}
+
+func TestABanWithoutAPardonStopsAWriteThatBansItself(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	w.exec(afterGate("reply", "INSERT INTO ban VALUES (1) ON CONFLICT DO NOTHING"))
+	w.wantEachRunStopped(w.connect(1, client.Options{}), "reply", "with a trigger that bans")
+}
+
+// The write's trigger closes the board, so the write runs again, although it takes away no right under a not exists.
+func TestABanStopsASecondRunThatUpdatesIt(t *testing.T) {
+	t.Parallel()
+	rule := func(ban string) string {
+		return `{` + allColumns + `, "write": {"and": [{"exists": {"from": "board", "on": {}, "where": ["open", "=", true]}},
+			{"not": {"exists": {"from": "ban", "on": {}, "where": {"and": [["person", "=", {"auth": "sub"}], ` + ban + `]}}}}]}}`
+	}
+	w := start(t, app{appeals.ddl + `; CREATE TABLE board (id int PRIMARY KEY, open bool); INSERT INTO board VALUES (1, true);
+		CREATE FUNCTION reopen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE board SET open = true; RETURN NULL; END $$;
+		CREATE TRIGGER reopen AFTER DELETE ON post EXECUTE FUNCTION reopen()`,
+		`{"tables": {"ban": {}, "pardon": {}, "board": {}, "post": {}, "reply": {}}, "rules": {"post": ` + rule(`["active", "=", true]`) + `,
+			"reply": ` + rule(`{"not": {"exists": {"from": "pardon", "on": {"person": "person"}}}}`) + `}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	for _, table := range []string{"post", "reply"} {
+		w.exec(afterGate(table, "UPDATE board SET open = false; UPDATE ban SET seen = seen + 1"))
+		w.wantEachRunStopped(u, table, "in "+table)
+	}
+}
+
+// Each run in turn waits at the gate while the pardon is withdrawn, if that need not wait. The trigger then uses it up.
+func TestAWriteMayUseUpItsPardonWhichNobodyWithdrawsMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := start(t, appeals, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	const reset = "LOCK reply; DELETE FROM reply; INSERT INTO pardon VALUES (1) ON CONFLICT DO NOTHING; ALTER SEQUENCE runs RESTART"
+	w.exec("INSERT INTO ban VALUES (1)")
+	for _, effect := range []string{"DELETE FROM pardon", "UPDATE pardon SET person = 2; DELETE FROM ban WHERE person = 2"} {
+		w.exec(afterGate("reply", effect) + "; DELETE FROM pardon;" + reset)
+		reply := client.Insert("reply", client.Values{"id": 1})
+		runs, err := w.disturbed(u, 0, reply)
+		w.must(err)
+		for run := 1; run <= runs; run++ {
+			w.exec("LOCK reply; DELETE FROM pardon;" + reset + fmt.Sprintf("; ALTER SEQUENCE runs MINVALUE -9 RESTART %d", 2-run))
+			var write *client.Write
+			var withdrawn bool
+			w.atGate("1", func() { write = u.write(reply) }, func() {
+				w.exec("DELETE FROM pardon WHERE person IN (SELECT person FROM pardon FOR UPDATE SKIP LOCKED)")
+				withdrawn = w.value("SELECT count(*) FROM pardon") == "0"
+			})
+			if err := write.Wait(w.ctx()); withdrawn == (err == nil) {
+				t.Errorf("with %s, run %d gave %v, and its pardon was withdrawn: %v", effect, run, err, withdrawn)
+			}
+		}
+	}
 }

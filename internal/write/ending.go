@@ -57,7 +57,7 @@ func leaveToCommit(statements []statement) statement {
 
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.firm, inline: g.atCommit}
+	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.bansItself, inline: g.atCommit}
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")

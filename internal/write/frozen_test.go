@@ -15,7 +15,7 @@ import (
 )
 
 // A person is banned with any of its teams. Each of its memberships is frozen, and has a writer whose id comes again.
-// The write bans a team itself, and so runs again. While that run is at the gate, the team with the run's id is banned.
+// The write bans a team itself, and so runs three times. While its last run is at the gate, the team with the run's id is banned.
 func TestAFrozenRowIsNotTakenForTheOwnOfTheTransactionThatHasItsIDAgain(t *testing.T) {
 	t.Parallel()
 	bin, err := localpg.FindBinaries()
@@ -61,14 +61,14 @@ func TestAFrozenRowIsNotTakenForTheOwnOfTheTransactionThatHasItsIDAgain(t *testi
 		row.Ledger(), table("member", 2, "team int8", "person int8"), table("ban", 1, "team int8"), table("event", 1, "id int8", "n int8"),
 	})
 	schema.Rules = []byte(`{"event": {` + allColumns + `, "write": {"not": {"exists": {"from": "ban", "on": {}, "where": ` + inTeam + `}}}}}`)
-	f.exec("SELECT pg_advisory_lock(2)")
+	f.exec("SELECT pg_advisory_lock(3)")
 	q := f.node(Config{}).Open(Socket{Client: "c", Issued: time.Now(), Schema: func() *row.Schema { return schema }, Fail: func(*protocol.Error) {}})
 	defer q.Close()
 	q.Submit(event(1), personOne)
 	const team = "SELECT team FROM member, pg_stat_activity WHERE wait_event = 'advisory' AND member.xmin = backend_xid"
-	f.until("the second run is at the gate", func() bool { return f.value(team) != "" })
+	f.until("the third run is at the gate", func() bool { return f.value(team) != "" })
 	f.exec("INSERT INTO ban " + team)
-	f.exec("SELECT pg_advisory_unlock(2)")
+	f.exec("SELECT pg_advisory_unlock(3)")
 	f.untilLast("c", "1")
 	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "forbidden")
 

@@ -15,28 +15,32 @@ import (
 // such a rule has held, and the write ends by judging those again, after all else that can take time.
 //
 // That also fails a write which takes away its own right, as by leaving a team. A write that fails it therefore runs
-// again firmly: its operations lock all that an exists finds, and at the end only others' rows under a not exists count.
-// So does a write that passes only by rows which it has written, since it may have made up for a revocation with them.
+// again firmly: its operations lock all that an exists finds, and at the end only each not exists is judged. So does a
+// write that passes only by rows which it has written, since it may have made up for a revocation with them.
+//
+// A write that fails even so, and then passes its checks, has banned itself. In its third run only others' rows count.
 // The end of a write is in ending.go.
 
 // manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type manner struct {
-	patient  bool // it has failed before
-	firm     bool // a rule did not hold to its end
-	atCommit bool // its deferred triggers failed when they were run early; see ending.go
-	failedOp int  // the operation that failed before its rule could be tested, or 0; see defaults.go
+	patient    bool // it has failed before
+	firm       bool // a rule did not hold to its end
+	bansItself bool // a not exists did not hold to the end of a firm run
+	atCommit   bool // its deferred triggers failed when they were run early; see ending.go
+	failedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 }
 
 // grants is what one attempt at a write relies on.
 type grants struct {
 	manner
 	relied  []reliance
-	revokes bool // one of its operations may take away another write's right
+	pardons []string // the keys of the conditions that find pardons; see notExists
+	revokes bool     // one of its operations may take away another write's right
 }
 
 // reliance is a condition with a subquery, which must hold to the end for each row that has been noted in a setting.
 type reliance struct {
-	key   string // the same for conditions that are alike
+	key   string // by keyOf
 	rule  *query.Cond
 	table *row.Table
 	op    int // the first that relies on it
@@ -106,9 +110,7 @@ func (b *opBuilder) lockRowFirst() {
 
 // relyOn adds the test of a rule, and notes the row if that holds.
 func (b *sqlBuilder) relyOn(rule *query.Cond, s subject, test func()) {
-	var alone sqlBuilder
-	alone.cond(rule, subject{table: s.table, alias: "r"})
-	key := s.table.Name + "\x00" + string(alone.text) + string(bytes.Join(alone.args, []byte{0}))
+	key := keyOf(rule, s.table)
 	place := slices.IndexFunc(b.grants.relied, func(r reliance) bool { return r.key == key })
 	if place < 0 {
 		place, b.grants.relied = len(b.grants.relied), append(b.grants.relied, reliance{key, rule, s.table, b.op})
@@ -116,6 +118,13 @@ func (b *sqlBuilder) relyOn(rule *query.Cond, s subject, test func()) {
 	b.add("CASE WHEN ")
 	test()
 	b.add(" THEN levada.rely(", b.arg([]byte(strconv.Itoa(place))), ", ", b.packed(s, columnsRead(rule, s.table)), ") END")
+}
+
+// keyOf returns a text that is the same for conditions that are alike.
+func keyOf(c *query.Cond, t *row.Table) string {
+	var alone sqlBuilder
+	alone.cond(c, subject{table: t, alias: "r"})
+	return t.Name + "\x00" + string(alone.text) + string(bytes.Join(alone.args, []byte{0}))
 }
 
 func columnsRead(rule *query.Cond, t *row.Table) (columns []int) {
@@ -152,9 +161,14 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 }
 
 // notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.
+//
+// What a not exists inside another finds is called a pardon here, as in "no ban that has no pardon". A write that bans
+// itself may do so by changing a pardon, and its end cannot see that row. So it locks the pardons that its checks find,
+// and its end counts a ban as pardoned if it was then.
 func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
-	defer func(doubts bool) { b.doubtsOwn = doubts }(b.doubtsOwn)
-	b.doubtsOwn = false
+	defer func(doubts, under bool) { b.doubtsOwn, b.underBan = doubts, under }(b.doubtsOwn, b.underBan)
+	findsPardon := b.underBan
+	b.doubtsOwn, b.underBan = false, !findsPardon && (b.othersOnly || b.locking && b.grants.bansItself)
 	test := func() {
 		b.add("NOT EXISTS (")
 		b.subquery("", c.Query, s)
@@ -163,11 +177,25 @@ func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
 	switch {
 	case b.locking && b.grants.firm:
 		b.relyOn(c, s, test)
-	case b.othersOnly && s.alias != "r": // under another not exists, where the write's own deletes would count
-		b.add("false")
+	case findsPardon && b.othersOnly:
+		test()
+		b.add(" AND NOT ", b.packed(s, columnsRead(c, s.table)), eq, "ANY(SELECT levada.relied(", b.pardoned(c, s), "))")
+	case findsPardon:
+		b.add("CASE WHEN ")
+		b.lockingCond(&query.Cond{Op: query.Exists, Query: c.Query}, s)
+		b.add(" THEN NOT levada.rely(", b.pardoned(c, s), ", ", b.packed(s, columnsRead(c, s.table)), ") ELSE true END")
 	default:
 		test()
 	}
+}
+
+// pardoned returns the SQL of the name under which the rows are noted for which a not exists has found a pardon.
+func (b *sqlBuilder) pardoned(c *query.Cond, s subject) string {
+	key := keyOf(c, s.table)
+	if !slices.Contains(b.grants.pardons, key) {
+		b.grants.pardons = append(b.grants.pardons, key)
+	}
+	return b.arg([]byte("pardoned" + strconv.Itoa(slices.Index(b.grants.pardons, key))))
 }
 
 // revokes reports whether an operation may make another write's rule fail, in a way that no lock of that write's prevents.
@@ -186,7 +214,7 @@ func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && replaceable(r.ru
 
 // looksBack reports whether the end must tell the write's own rows from frozen ones, whose writer can have had the same id.
 // A frozen row that is a ban by itself has failed the first check, so this matters only if it takes several rows to make one.
-func (g *grants) looksBack(r reliance) bool { return g.firm && hasSubquery(r.rule.Query.Where) }
+func (g *grants) looksBack(r reliance) bool { return g.bansItself && hasSubquery(r.rule.Query.Where) }
 
 // replaceable reports whether a part of a rule can fail despite its locks, and a row of the write's own then make it hold.
 func replaceable(c *query.Cond) bool {

@@ -24,7 +24,8 @@ type sqlBuilder struct {
 	locking    bool // the subqueries lock the rows that they find
 	othersOnly bool // the subqueries pass over the rows that this transaction has written
 	looksBack  bool // they make sure that such a row is not a frozen one; see grants.looksBack
-	doubtsOwn  bool // each exists does so, if another transaction has committed meanwhile
+	underBan   bool // a not exists here finds pardons; see notExists
+	doubtsOwn  bool // each exists passes over the transaction's own rows, if another transaction has committed meanwhile
 }
 
 // subject is the row that a condition tests: a stored row, new values, or the one overlaid with the other.

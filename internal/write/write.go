@@ -240,6 +240,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		switch {
 		case o.retry == errLapsed && !t.firm:
 			t.firm = true
+		case o.retry == errLapsed && !t.bansItself:
+			t.bansItself = true
 		case failed.upserts && r.verdict != verdictUnchecked && collides(r.err) && collisions[failed.op] < mostCollisions:
 			collisions[failed.op]++
 		case failed.early:
