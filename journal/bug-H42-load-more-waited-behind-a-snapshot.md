@@ -10,4 +10,4 @@
 
 **Test.** "a list loads more at once ..." in packages/client/test/snapshot.test.ts.
 
-**Cost.** H16 is open again.
+**Cost.** H16 was open again, until it was fixed in another way.

@@ -10,4 +10,4 @@
 
 **Test.** That of [H42](bug-H42-load-more-waited-behind-a-snapshot.md) fails if a snapshot is kept over a complete answer.
 
-**Cost.** H16 is open again.
+**Cost.** H16 was open again, until it was fixed in another way.

@@ -18,7 +18,8 @@ import type {
   Write,
 } from "./api.ts";
 import { own, queryKey } from "./ast.ts";
-import { callEach, firstToHear, listen } from "./live.ts";
+import { floors } from "./floor.ts";
+import { firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query.ts";
 import { withMemory } from "./replica/stored.ts";
@@ -86,7 +87,11 @@ export function pagesSource<R>(scope: Scope, query: Query<readonly R[]>): PagesS
     const data = result.data as readonly R[];
     return { ...result, data, hasMore: data.length === query.ast.limit };
   });
-  return Object.assign(source, { loadMore: () => open().loadMore() });
+  const loadMore = () => {
+    if (open().current.status === "complete") source.leaveSnapshot(); // which has only the first page
+    open().loadMore();
+  };
+  return Object.assign(source, { loadMore });
 }
 
 /** A source with no value, whose subscription keeps a query's rows in the replica. */
@@ -172,12 +177,10 @@ export function statusSource({ client: { status } }: Scope): Source<Status> {
 /** For each snapshot, the queries that have gone live. They never go back to it, even in a new component. */
 const superseded = new WeakMap<Snapshot, Set<string>>();
 
-/** The listeners of sources that still show a snapshot. They leave it before any other source tells of later rows. */
-const onSnapshots = new Set<() => void>();
-
 /**
  * Shows the snapshot's answer until the client has a better one, or is past it. Rows from the device are not better while the client is
- * still connecting: they are from an earlier visit, and the page would flicker back in time.
+ * still connecting: they are from an earlier visit, and the page would flicker back in time. Nor is a complete answer of
+ * an earlier version, and if that must be shown, as for the sake of a pending write, it is partial.
  */
 class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly rendered: T;
@@ -186,31 +189,44 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly #key: string;
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
   readonly #superseded: Set<string> | undefined;
+  /** Of the snapshot, all of whose answers were read at once. */
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
+  #early: { readonly complete: T; readonly partial: T } | undefined;
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
     this.#client = client;
     this.#open = open;
     this.#key = queryKey(query.ast);
-    const answer = snapshot?.user === client.user ? own(snapshot.answers, this.#key) : undefined;
+    const answers = snapshot?.user === client.user ? snapshot.answers : {};
+    const answer = own(answers, this.#key);
+    this.#position = (answer ?? Object.values(answers)[0])?.position;
     this.rendered = shape(
       answer
         ? { data: withMemory(answer.data, answer.memory), status: "complete" }
         : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
     );
     if (!answer) return;
-    this.#position = answer.position;
     this.#superseded = superseded.get(snapshot!) ?? new Set();
     superseded.set(snapshot!, this.#superseded);
   }
 
   get current(): T {
-    const live = (this.#live ??= this.#open()).current;
-    if (!this.#superseded || this.#superseded.has(this.#key)) return live;
-    if (!this.#isBetter(live)) return this.rendered;
-    this.#superseded.add(this.#key);
+    const floor = floors.get(this.#client.status);
+    if (!this.#live && this.#position) floor?.raise(this.#position);
+    let live = (this.#live ??= this.#open()).current;
+    if (!this.#superseded) return live;
+    if (live.status === "complete" && floor?.replicaIsBefore(this.#position)) {
+      if (this.#early?.complete !== live) this.#early = { complete: live, partial: { ...live, status: "partial" } };
+      live = this.#early.partial;
+    }
+    if (!this.#superseded.has(this.#key) && !this.#isBetter(live)) return this.rendered;
+    this.leaveSnapshot();
     return live;
+  }
+
+  leaveSnapshot(): void {
+    this.#superseded?.add(this.#key);
   }
 
   #isBetter(live: T): boolean {
@@ -226,18 +242,11 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
 
   readonly subscribe = (listener: (value: T) => void) => {
     let told = this.current;
-    const tell = () => {
-      if (told === this.current) return;
-      leave?.();
-      listener((told = this.current));
-    };
-    const leave = this.#superseded && told === this.rendered ? listen(onSnapshots, tell) : undefined;
-    const stops = [
-      this.#live!.subscribe(() => (callEach(onSnapshots, () => {}), tell())),
-      leave && this.#client.status.subscribe(tell),
-      leave,
-    ];
-    return () => stops.forEach((stop) => stop?.());
+    const tell = () => void (told !== this.current && listener((told = this.current)));
+    const stops = [this.#live!.subscribe(tell)];
+    // The replica can pass the snapshot with no change to this answer, and must not show later rows elsewhere before then.
+    if (this.#superseded) stops.push(listen(firstToHear, tell), this.#client.status.subscribe(tell));
+    return () => stops.forEach((stop) => stop());
   };
 }
 

@@ -3,6 +3,7 @@
  * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
  */
 import type { FailedWrite, Problem, Status } from "./api.ts";
+import { Floor } from "./floor.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./guess.ts";
 import { LiveRecord, callEach, firstToHear, listen } from "./live.ts";
 import type { Claims, Mutators } from "./mutators.ts";
@@ -51,12 +52,13 @@ export class Screen {
   state: GroupState = firstState;
   /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
+  ended = false;
   readonly #app: App;
+  readonly #floor = new Floor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
   /** Failed writes of earlier pages, which wait for its first listener. */
   readonly #missed: FailedWrite[] = [];
   #claims: Claims;
-  #ended = false;
   /** So many pending writes are laid on the replica. */
   #laid = 0;
   /** Set while a mutator is running. */
@@ -154,7 +156,7 @@ export class Screen {
   }
 
   end(reason: Problem, wipe: boolean): void {
-    this.#ended = true;
+    this.ended = true;
     for (const write of this.pending) write.promises?.queued(false);
     this.settle(this.pending.length, () => ({ status: "unknown", ...reason }));
     this.#failureListeners.clear();
@@ -177,8 +179,8 @@ export class Screen {
       );
     }
     if (this.#replay) return;
-    const verdicts = this.sound ? this.state.verdicts : {};
-    const tell = this.watches.update({ replica, claims, verdicts, ended: this.#ended });
+    const verdicts = !this.#floor.check() && this.sound ? this.state.verdicts : {};
+    const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });
     callEach(firstToHear, () => {});
@@ -187,7 +189,7 @@ export class Screen {
     for (const [{ promises, body, inherited }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
-      if (outcome.status === "saved" || this.#ended) continue;
+      if (outcome.status === "saved" || this.ended) continue;
       if (inherited) this.reportMissed(body, outcome);
       else this.report(body, outcome);
     }

@@ -151,6 +151,7 @@ export class Watches {
   readonly #interestsChanged: () => void;
   #shown: Shown;
   #openings = 0;
+  #padding = "";
   #announcing = false;
 
   constructor(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
@@ -193,9 +194,20 @@ export class Watches {
   }
 
   get interests(): Interest[] {
-    return [...this.all]
-      .filter((watch) => !watch.refusal && !watch.ast.local)
-      .map((watch) => [watch.handle!, watch.wire]);
+    const synced = [...this.all].filter((watch) => !watch.refusal && !watch.ast.local);
+    const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
+    const wire = this.#padding && synced[0]?.wire;
+    if (wire) interests.push([`${this.#tab}.probe`, { ...wire, params: wire.params + this.#padding }]);
+    return interests;
+  }
+
+  /**
+   * Has the node send a patch, whichever tab leads, by opening one query again with other white space. That resends no row.
+   * Each probe has the next number, and 0 closes the last.
+   */
+  probe(number: number): void {
+    this.#padding = " ".repeat(number && 1 + (number % 16));
+    this.#announce();
   }
 
   /** Queries that open together are announced together, and so complete in one patch. */
