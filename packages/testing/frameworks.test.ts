@@ -201,6 +201,19 @@ describe.each(pairs)("$framework.name in $browser", ({ framework, browser }) => 
     expect(await stillThere()).toBe(true);
   });
 
+  test("a list that hydrates after its client has connected is never empty", async (context) => {
+    const { page, give, user } = await serverRendered(context);
+    await page.evaluate(() => {
+      const check = () => document.querySelector("label") ?? console.error("the list was emptied");
+      new MutationObserver(check).observe(document.body, { childList: true, subtree: true });
+    });
+    await rig.sql(`DELETE FROM todo WHERE person_id = ${user} AND title = 'b'`);
+    await rig.caughtUp();
+    give();
+    await page.evaluate(() => harness.client.catchUp().then(harness.start));
+    await texts(page, "label, li, footer").toEqual(["a", "a", "c", "d", "online, 0 unsaved"]);
+  });
+
   if (framework.types && browser === "Chromium")
     test("the examples pass the compiler", () => checkTypes(folder, framework.types));
 });

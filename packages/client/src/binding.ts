@@ -40,6 +40,8 @@ export interface Scope {
 /** Making a source has no effect. The client is first used when `current` is read or `subscribe` is called. */
 export interface Source<T> extends Live<T> {
   readonly rendered: T;
+  /** To be called by a component that hydrates. Its rows are on the page already, so they stay until there are better ones. */
+  hydrate?(): void;
 }
 
 /**
@@ -192,6 +194,8 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   /** Of the snapshot, all of whose answers were read at once. */
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
+  /** Set if the snapshot's rows are on the page. It has them as partial, for a client that is past them and has no answer yet. */
+  #outdated: T | undefined;
   #early: { readonly complete: T; readonly partial: T } | undefined;
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
@@ -220,24 +224,30 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
       if (this.#early?.complete !== live) this.#early = { complete: live, partial: { ...live, status: "partial" } };
       live = this.#early.partial;
     }
-    if (!this.#superseded.has(this.#key) && !this.#isBetter(live)) return this.rendered;
-    this.leaveSnapshot();
-    return live;
+    const kept = this.#superseded.has(this.#key) ? undefined : this.#inPlaceOf(live);
+    if (!kept) this.leaveSnapshot();
+    return kept ?? live;
+  }
+
+  hydrate(): void {
+    this.#outdated ??= { ...this.rendered, status: "partial" };
   }
 
   leaveSnapshot(): void {
     this.#superseded?.add(this.#key);
   }
 
-  #isBetter(live: T): boolean {
+  /** Returns the snapshot's answer, unless the client's is better. */
+  #inPlaceOf(live: T): T | undefined {
     const status = this.#client.status.current;
     const { epoch, version } = this.#client.inspect().position;
     const wasOnline = status.connection === "online" || this.#superseded!.size > 0;
     const hasItsOwn =
       status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
-    if (live.status !== "partial" || status.connection === "stopped" || hasItsOwn) return true;
+    if (live.status !== "partial" || status.connection === "stopped" || hasItsOwn) return undefined;
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-    return epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
+    const isPast = epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
+    return !isPast ? this.rendered : live.reason ? undefined : this.#outdated;
   }
 
   readonly subscribe = (listener: (value: T) => void) => {

@@ -88,7 +88,7 @@ function useSource<T>(source: Source<T>): T {
   return useSyncExternalStore(
     source.subscribe,
     () => source.current,
-    () => source.rendered,
+    () => (source.hydrate?.(), source.rendered),
   );
 }
 
@@ -127,7 +127,7 @@ export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: S
   const result = useQuery(query);
   const inBrowser = useSource(browser);
   if (result.status === "refused") throw new LevadaError(result.reason!);
-  if (!inBrowser || result.status === "complete") return result;
+  if (!inBrowser || result.status === "complete" || (until === "data" && !isEmpty(result))) return result;
   const live = client.watch(query);
   const ready = () =>
     live.current.status !== "partial" ||

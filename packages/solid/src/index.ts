@@ -54,6 +54,8 @@ const Context = createContext<GetScope>(null);
 // The two versions differ in these two names. They are looked up here, since a bundler rejects a missing import.
 const Provider = (Reflect.get(Context, "Provider") ?? Context) as ParentComponent<{ value: GetScope }>;
 const onMount = (Reflect.get(solid, "onMount") ?? Reflect.get(solid, "onSettled")) as (mounted: () => void) => void;
+const isHydrating = (Reflect.get(solid, "isHydrating") ??
+  (() => Reflect.get(solid, "sharedConfig").context)) as () => unknown;
 
 /** Gives the components below it a client, a snapshot, or both. */
 export const LevadaProvider: ParentComponent<Partial<Scope>> = (props) => {
@@ -84,6 +86,7 @@ function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): A
   const [live, setLive] = createSignal(startsLive(untrack(scope)));
   onMount(() => void setLive(true));
   const source = createMemo(getSource);
+  if (isHydrating()) untrack(source).hydrate?.();
   createMemo(() => {
     const followed = source();
     if (live()) onCleanup(changes.follow(followed));

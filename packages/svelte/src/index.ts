@@ -65,13 +65,17 @@ export function useClient(): Current<AppClient> {
 /** Runes need the compiler, and this package is plain JavaScript. */
 const state = <T>(first: T) => fromStore(writable(first));
 
+/** Svelte hydrates a page in one pass, and does not say when it is doing so. */
+let hydrated = false;
+
 /** The source is subscribed to for as long as a template or an effect reads the returned function. */
 function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
   const live = state(startsLive(scope()));
-  onMount(() => void (live.current = true));
+  onMount(() => void (live.current = hydrated = true));
   const trackers = new WeakMap<Source<T>, () => void>();
   return () => {
     const source = getSource();
+    if (!hydrated) source.hydrate?.();
     if (!live.current) return source.rendered;
     if (!trackers.has(source)) trackers.set(source, createSubscriber(source.subscribe));
     trackers.get(source)!();

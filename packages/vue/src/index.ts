@@ -97,6 +97,7 @@ function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedR
   const live = shallowRef(startsLive(component ? scope() : { client: scope().client }));
   if (component) onMounted(() => (live.value = true));
   const source = computed(getSource);
+  if (component?.vnode.el) source.value.hydrate?.(); // only a component that hydrates has an element so early
   watchEffect((onCleanup) => {
     if (!live.value) return;
     const followed = source.value;

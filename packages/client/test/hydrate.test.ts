@@ -19,5 +19,10 @@ test("a prefetched list that hydrates after the client has connected keeps its r
   const client = createClient({ ...options, connectOnServer: true, log() {} });
   onTestFinished(() => client.close());
   await client.fetch(q.issue.where("id", "=", 200));
-  expect(querySource({ client, snapshot }, query).current.data, "the prefetched list was emptied").toHaveLength(30);
+  const source = querySource({ client, snapshot }, query);
+  source.hydrate?.();
+  expect(source.current.data, "the prefetched list was emptied").toHaveLength(30);
+  expect(source.current.status).toBe("partial");
+  source.subscribe(() => {});
+  await expect.poll(() => source.current.status).toBe("complete");
 });
