@@ -12,6 +12,6 @@ In the first 15 s of the tester's case the node now grows by 777 MiB. The user r
 **Test.** `TestRememberedWitnessesAreChargedAndBounded`.
 
 **Cost.** A query that passes over more than `query_mib` of different witnesses copies them again and again. One of the tester's lists, which passes over 300,000 issues and 188 MiB of documents in rotation, takes 11 s by itself, so a hundred of them cannot all be answered within `wait_s`.
-Copying a witness only once its row is known to be kept would end that cost. We did not try it.
+Copying a witness only once its row is known to be kept would end that cost. [That was done later](bug-G90-witnesses-copied-again-and-again.md), which also ended what remained.
 
 **What remains.** By reading, a witness that was first dropped, and then taken from a remembered verdict for a row that is kept, is not counted from when the verdicts are forgotten until the run ends.

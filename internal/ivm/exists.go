@@ -29,14 +29,34 @@ type verdict struct {
 // matters reports whether a list has to keep a row with this verdict.
 func (v verdict) matters() bool { return v.passes || len(v.evidence) > 0 }
 
+// witness is a row that satisfies a subquery. It lies in the snapshot, and is copied only for a row that a list keeps.
+type witness struct {
+	node   *Node
+	stored store.Stored
+	// copies is set once a finding has the witness, so that all the rows which need it share one copy.
+	copies *[]*rows.Row
+}
+
+// finding is what a run remembers of a subquery for one join value.
+type finding struct {
+	found     bool
+	witnesses []witness
+	mentions  []*rows.Row
+}
+
 // judge decides the subqueries of a node's condition, for a row that passes its other tests.
 func (r *run) judge(n *Node, cells row.Row) verdict {
 	if len(n.Source.Rest) == 0 {
 		return verdict{passes: true}
 	}
 	v := verdict{passes: r.decideParts(n, n.Source.Rest, false, cells)}
-	if len(r.evidence)+len(r.mentions) > 0 {
-		v.evidence = slices.Concat(r.evidence, r.mentions)
+	if size := len(r.evidence) + len(r.mentions); size > 0 {
+		v.evidence = make([]*rows.Row, 0, size)
+		for _, w := range r.evidence {
+			v.evidence = r.appendCopies(v.evidence, w)
+			r.Spend(0) // copying is work, and may call for a pause
+		}
+		v.evidence = append(v.evidence, r.mentions...)
 		clear(r.evidence)
 		clear(r.mentions)
 		r.evidence, r.mentions = r.evidence[:0], r.mentions[:0]
@@ -44,20 +64,18 @@ func (r *run) judge(n *Node, cells row.Row) verdict {
 	return v
 }
 
-// evidenceMark is a place in the stack of evidence: how many rows are below it, and what run.copied was there.
-type evidenceMark struct{ rows, copied int }
-
-func (r *run) markEvidence() evidenceMark { return evidenceMark{len(r.evidence), r.copied} }
-
-// dropEvidence takes the rows between two marks out of the stack, and no longer counts those that were copied for it.
-func (r *run) dropEvidence(from, to evidenceMark) {
-	r.evidence = append(r.evidence[:from.rows], r.evidence[to.rows:]...)
-	r.copied -= to.copied - from.copied
-	r.dropped += to.copied - from.copied
+func (r *run) appendCopies(evidence []*rows.Row, w witness) []*rows.Row {
+	if w.copies == nil {
+		return r.appendWitness(evidence, w.node, w.stored)
+	}
+	if *w.copies == nil {
+		*w.copies = r.appendWitness(nil, w.node, w.stored)
+	}
+	return append(evidence, *w.copies...)
 }
 
-// onlyRemembered estimates the bytes of the witnesses that nothing but run.verdicts holds.
-func (r *run) onlyRemembered() int { return min(r.remembered, r.dropped) }
+// dropEvidence takes the witnesses between two places out of the stack.
+func (r *run) dropEvidence(from, to int) { r.evidence = slices.Delete(r.evidence, from, to) }
 
 // decide returns the truth of a condition, and pushes its evidence.
 func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
@@ -75,14 +93,14 @@ func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
 
 // decideParts decides an or, for which one true part is enough, or an and, for which one false part is.
 func (r *run) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.Row) bool {
-	start, firstMention, decided := r.markEvidence(), len(r.mentions), false
+	start, firstMention, decided := len(r.evidence), len(r.mentions), false
 	for _, part := range parts {
-		mark, mentioned := r.markEvidence(), len(r.mentions)
+		mark, mentioned := len(r.evidence), len(r.mentions)
 		switch truth := r.decide(n, part, cells); {
 		case truth != enough && decided:
-			r.dropEvidence(mark, r.markEvidence())
+			r.dropEvidence(mark, len(r.evidence))
 		case truth != enough:
-		case len(r.evidence) == mark.rows: // it decides without any evidence, so the others' is not needed
+		case len(r.evidence) == mark: // it decides without any evidence, so the others' is not needed
 			r.dropEvidence(start, mark)
 			r.keepMentions(firstMention, mentioned)
 			return enough
@@ -104,37 +122,40 @@ func (r *run) lookUp(n *Node, parent row.Row) bool {
 		return false
 	}
 	r.key = binary.AppendUvarint(r.key, uint64(slices.Index(r.plan.subqueries, n)))
-	if known, ok := r.verdicts[string(r.key)]; ok {
-		for _, of := range known.evidence {
-			if isMention(of) {
-				r.mentions = append(r.mentions, of)
-			} else {
-				r.evidence = append(r.evidence, of)
-			}
-		}
-		return known.passes
+	if known, ok := r.findings[string(r.key)]; ok {
+		r.evidence, r.mentions = append(r.evidence, known.witnesses...), append(r.mentions, known.mentions...)
+		return known.found
 	}
-	key, start, firstMention := string(r.key), r.markEvidence(), len(r.mentions)
+	key, start, firstMention := string(r.key), len(r.evidence), len(r.mentions)
 	r.watchJoin(n, parent)
 	found := r.search(n, parent)
-	const mostRemembered = 1 << 14
-	if r.verdicts == nil || len(r.verdicts) >= mostRemembered || r.onlyRemembered() > r.env.MaxBytes {
-		r.verdicts, r.remembered, r.dropped = map[string]verdict{}, 0, 0
-	}
-	r.remembered += r.copied - start.copied
-	r.verdicts[key] = verdict{found, slices.Concat(r.evidence[start.rows:], r.mentions[firstMention:])}
+	r.remember(key, found, r.evidence[start:], r.mentions[firstMention:])
 	return found
 }
 
+func (r *run) remember(key string, found bool, witnesses []witness, mentions []*rows.Row) {
+	const mostRemembered, perFinding = 1 << 14, 128
+	if r.findings == nil || len(r.findings) >= mostRemembered || r.remembered > r.env.MaxBytes {
+		r.findings, r.remembered = map[string]finding{}, 0
+	}
+	for i := range witnesses {
+		if witnesses[i].copies == nil {
+			witnesses[i].copies = new([]*rows.Row)
+		}
+	}
+	r.findings[key] = finding{found, slices.Concat(witnesses), slices.Concat(mentions)}
+	r.remembered += perFinding + bytesOf(witnesses) + bytesOf(mentions)
+}
+
 func (r *run) search(n *Node, parent row.Row) bool {
-	start, firstMention := r.markEvidence(), len(r.mentions)
+	start, firstMention := len(r.evidence), len(r.mentions)
 	return access.Satisfied == r.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
-		mark, mentioned := r.markEvidence(), len(r.mentions)
+		mark, mentioned := len(r.evidence), len(r.mentions)
 		if !r.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes
 		}
 		if r.dropEvidence(start, mark); !n.Hidden {
-			r.evidence = r.appendWitness(r.evidence, n, found)
+			r.evidence = append(r.evidence, witness{node: n, stored: found})
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
 			r.keepMentions(firstMention, mentioned)
 		}

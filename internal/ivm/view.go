@@ -133,19 +133,18 @@ type run struct {
 	fresh               bool      // the view is being hydrated
 	stage               stage
 	packer              rows.Packer
-	copied              int // the bytes of the rows that it has made for the view, and has not dropped
+	copied              int // the bytes of the rows that it has made for the view
 	out                 Output
 	newKeys, windowKeys []route.Key
 
 	deltas        []rows.Member   // of the result's rows
 	exports       [][]rows.Member // likewise, for each export
 	demands       [][]demand      // by Node.number
-	evidence      []*rows.Row     // a stack, for the conditions that are being judged
+	evidence      []witness       // a stack, for the conditions that are being judged
 	mentions      []*rows.Row     // likewise
 	mentionDeltas []rows.Member
-	verdicts      map[string]verdict
-	remembered    int // the bytes of the witnesses that were copied for those verdicts
-	dropped       int // the bytes of the witnesses that have left the evidence since verdicts was last empty
+	findings      map[string]finding // by join value and subquery
+	remembered    int                // the bytes of the findings
 	key           []byte
 	piece         row.Row
 }
@@ -162,10 +161,9 @@ func (r *run) size() int {
 	if r == nil {
 		return 0
 	}
-	const perVerdict = 96
-	size := r.copied + r.Reader.Held() + perVerdict*len(r.verdicts) + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
+	size := r.copied + r.Reader.Held() + r.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
 		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.evidence) + bytesOf(r.mentions) +
-		bytesOf(r.newKeys) + bytesOf(r.windowKeys) + r.onlyRemembered()
+		bytesOf(r.newKeys) + bytesOf(r.windowKeys)
 	for _, exported := range r.exports {
 		size += bytesOf(exported)
 	}
@@ -196,7 +194,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
-	v.active, r.copied, r.remembered, r.dropped = r, 0, 0, 0
+	v.active, r.copied, r.remembered = r, 0, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {
@@ -231,10 +229,10 @@ func (r *run) pause() {
 func (r *run) recycle() {
 	const largest = 1 << 15
 	clear(r.deltas)
-	if r.deltas = r.deltas[:0]; len(r.verdicts) > 64 {
-		r.verdicts = nil
+	if r.deltas = r.deltas[:0]; len(r.findings) > 64 {
+		r.findings = nil
 	}
-	clear(r.verdicts)
+	clear(r.findings)
 	r.Reader.Reset()
 	r.View, r.in, r.out = nil, Input{}, Output{}
 	if cap(r.deltas) <= largest {

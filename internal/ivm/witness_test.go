@@ -48,9 +48,12 @@ func readIssues(t *testing.T, text string, paused func(charged, remembered int))
 	env := &Env{Cache: rows.NewCache(64), MaxRows: people, MaxBytes: queryBytes}
 	out := view.Hydrate(env, Input{Snapshot: reader, Pause: func(int) bool {
 		remembered := 0
-		for _, v := range view.active.verdicts {
-			for _, witness := range v.evidence {
-				remembered += len(witness.Cells())
+		for _, f := range view.active.findings {
+			remembered += bytesOf(f.witnesses)
+			for _, w := range f.witnesses {
+				for _, copied := range *w.copies {
+					remembered += len(copied.Cells())
+				}
 			}
 		}
 		paused(view.Size(), remembered)
@@ -78,7 +81,48 @@ func TestRememberedWitnessesAreChargedAndBounded(t *testing.T) {
 			t.Fatalf("the run remembers %d bytes of witnesses, and is charged %d", remembered, charged)
 		}
 	})
-	if most < queryBytes/4 || most > 2*queryBytes {
+	if most == 0 || most > queryBytes/4 {
 		t.Errorf("the run remembered %d bytes of witnesses", most)
+	}
+}
+
+// The issues' authors come in rotation, and their rows take more than a query may be sent. No issue is in the answer.
+func TestAListCopiesNoWitnessAgainAndAgain(t *testing.T) {
+	const authors, rounds = 200, 20
+	s := &script{T: t}
+	person := storetest.IntTable("person", 1, []string{"id"})
+	person.Columns = append(person.Columns, row.Column{Name: "bio", Type: row.Type{Kind: row.Text, Name: "text"}})
+	project := storetest.IntTable("project", 1, []string{"id"})
+	issue := storetest.IntTable("issue", 1, []string{"id", "project", "author"})
+	schema := row.NewSchema([]*row.Table{row.Ledger(), person, project, issue})
+	ops := []row.Op{storetest.IntOp(row.Insert, project, 1)}
+	for i := range authors {
+		author := storetest.IntOp(row.Insert, project, i)
+		author.Table, author.Row = person.ID, author.Row.Append(make(row.Cell, personBytes))
+		ops = append(ops, author)
+	}
+	for i := range authors * rounds {
+		ops = append(ops, storetest.IntOp(row.Insert, issue, i, 1, i%authors))
+	}
+	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: ops}})
+	s.must(err)
+	rules, err := query.ParseRules(schema, []byte(`{"person": {"read": true}, "project": {"read": true}, "issue": {"read": true}}`))
+	s.must(err)
+	compiler := query.NewCompiler(schema, rules)
+	request, err := compiler.Request([]byte(`{"from": "issue", "where": {"and": [`+hasAuthor+`, {"not": {"exists":
+		{"from": "project", "on": {"id": "project"}}}}]}, "order": [["id", "asc"]], "limit": 5}`), nil)
+	s.must(err)
+	compiled, err := compiler.For(nil).Compile(request)
+	s.must(err)
+	parts, _ := compiled.Parts(nil)
+	work := func(maxBytes int) (sum int) {
+		view, reader := NewView(NewPlan(parts[0]), parts[0].Key.ArgsRow()), tick.Snapshot.Reader()
+		env := &Env{Cache: rows.NewCache(64), MaxRows: authors * rounds, MaxBytes: maxBytes}
+		out := view.Hydrate(env, Input{Snapshot: reader, Pause: func(int) bool { sum++; return true }})
+		s.must(cmp.Or(out.Err, reader.Close()))
+		return sum
+	}
+	if roomy, tight := work(8*queryBytes), work(queryBytes); tight > 2*roomy {
+		t.Errorf("its witnesses were copied again and again: %d slices of work in place of %d", tight, roomy)
 	}
 }
