@@ -12,10 +12,22 @@
 
 **Cost.** None.
 
-**Still open:** an insert, update or upsert with a column that the backend's schema lacks is rejected, and has no effect (`h2.known.ts`). The row comes from the client, and the backend cannot tell an added column from one that is kept from clients, such as `is_admin`. Three ways were weighed, and none was built:
+## A column that the backend's schema lacks
+
+The row comes from the client, and the backend cannot tell an added column from one that is kept from clients, such as `is_admin`. Three ways to save such a write at once were weighed, and none is safe:
 
 - Writing the field lets any client write any hidden column.
-- Leaving it out reports a write as saved without its effect, when a newer app has changed that column. That is worse than the rejection.
+- Leaving it out reports a write as saved without its effect, when a newer app has changed that column.
 - Leaving it out only if it equals the stored value lets a client test guesses at a hidden column.
 
-The third would be safe if the node told the backend which columns this user may read, which is a change of their contract.
+**Fix.** The write waits for the backend's next release. The backend's rejection names the column, and the node, which knows what is synced, decides (`judgeUnknown` in `internal/write/mutator.go`). If the column is synced, the node sends the write again,
+and `levada status` and both logs say to run `levada generate`. If not, it records the rejection, once it has caught up with Postgres.
+
+**What lost.** Having the backend ask Postgres whether the column exists. A column that is no longer synced exists too, so an old device's write would wait for a release that never comes.
+
+**Test.** The first case of `packages/server/test/releases.test.ts`.
+
+**Cost.** The client's later writes wait too, for as long as the backend is not released. The contract has one more optional field.
+
+**Still open.** With Drizzle, the backend's next release may know `page_count` as `pageCount`, while an older app has it under Postgres's name. That row is rejected (`h2.known.ts`). Taking either name would let a client past a mutator that
+removes a field by its name, as in `const { isAdmin, ...rest } = row`. A row with a column that has since been dropped is rejected too once the backend is released, as a row operation is: nothing tells that it was not renamed, or that its value was not changed.

@@ -10,4 +10,4 @@
 
 **Test.** `packages/server/test/renamed.test.ts`.
 
-**Cost.** H18 is open again.
+**Cost.** H18 was open again, until such a write was made to wait.

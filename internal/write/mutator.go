@@ -77,6 +77,36 @@ func exact(p pending) string {
 type mutatorAnswer struct {
 	Outcome string `json:"outcome"`
 	Message string `json:"message"`
+	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
+	Unknown *struct{ Table, Column string } `json:"unknown,omitempty"`
+}
+
+// unknownColumn is a backend's rejection of a row that may only be newer than the backend.
+type unknownColumn struct {
+	table, column string
+	rejection     *protocol.Error
+}
+
+func (u unknownColumn) Error() string {
+	return fmt.Sprintf(`the mutator backend's schema lacks column %q of table %q: run "levada generate", and release the backend`,
+		u.column, u.table)
+}
+
+// judgeUnknown makes a write wait for the backend's next release if the column is synced, since the client then had it from
+// a node. Any other column is the write's own mistake, and no release would know it.
+func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) outcome {
+	policy, err := w.policyFor(p.schema())
+	if err != nil {
+		return outcome{retry: err}
+	}
+	t := policy.schema.Table(u.table)
+	if t != nil && (t.Column(u.column) >= 0 || t.Lacks[u.column].Passing) || policy.schema.Lacks[u.table].Passing {
+		return outcome{retry: u}
+	}
+	if err := w.confirm(ctx, p, policy); err != nil {
+		return outcome{retry: err}
+	}
+	return outcome{rejection: u.rejection}
 }
 
 func newBackend(url, secret string) *backend {
@@ -130,10 +160,14 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen), r.age()}}
 	}
 	b.answered.note(r.began)
-	if answer.Outcome == "rejected" {
-		return outcome{rejection: protocol.Errorf(protocol.Mutator, "%s", answer.Message)}
+	if answer.Outcome != "rejected" {
+		return outcome{rejection: unclaimed}
 	}
-	return outcome{rejection: unclaimed}
+	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
+	if answer.Unknown != nil {
+		return outcome{retry: unknownColumn{answer.Unknown.Table, answer.Unknown.Column, rejection}}
+	}
+	return outcome{rejection: rejection}
 }
 
 var errAnswerTooLong = errors.New("the answer is longer than 1 MiB")

@@ -1,12 +1,16 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
 import type { ColumnType, Schema } from "@levada/client";
 import { holdsJson, originOf, serialColumn, writtenFields, writtenLiteral, type Stored } from "@levada/client/internal";
+import { UnknownColumn } from "./failure.ts";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { keepsSpaces, storedIn, toText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
+
+/** Postgres has no name this long, and a node reads only so much of an answer. */
+const longestName = 200;
 
 type Run = (statement: Statement) => Promise<QueryResult>;
 
@@ -44,6 +48,10 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 
   const columns = [...given.keys()];
+  const known = Object.entries(target.table.columns).flatMap(([name, { sqlName }]) => [name, sqlName]);
+  const unknown = columns.find((column) => !known.includes(column));
+  if (unknown !== undefined) throw new UnknownColumn(target.table.sqlName ?? table, unknown.slice(0, longestName));
+
   const others = columns.filter((column) => !key.includes(column));
   const origins = new Map(columns.map((column) => [column, originOf(row, column)]));
   const json = others.filter((column) => holdsJson(target.type(column)) && !origins.get(column));

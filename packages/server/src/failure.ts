@@ -12,11 +12,26 @@ export class TookTooLong extends RetryLater {}
 /** The mutator may have seen a table as empty that was not. See rewrites.ts. */
 export class TableRewritten extends RetryLater {}
 
+/** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
+export class UnknownColumn extends TypeError {
+  /** As Postgres names them. */
+  readonly names: { readonly table: string; readonly column: string };
+
+  constructor(table: string, column: string) {
+    super(`${table} has no column ${column}: if it is synced, ${regenerate}`);
+    this.names = { table, column };
+  }
+}
+
+const regenerate = 'run "levada generate" and release the backend, for which the write waits';
+
 interface PostgresError extends Error {
   readonly code: string;
   readonly severity: string;
   readonly constraint?: string;
   readonly routine?: string;
+  /** The trigger or function in which it arose. */
+  readonly where?: string;
 }
 
 function isPostgresError(error: unknown): error is PostgresError {
@@ -48,6 +63,15 @@ export function explainClaim(error: unknown): never {
     "GRANT USAGE ON SCHEMA levada TO backend; " +
     "GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend";
   throw new Error(`${error.message}: as Levada's role, and with this backend's role for "backend", run ${grants}`);
+}
+
+/**
+ * Judges an error of a statement that was made from the schema. If Postgres misses one of its names, then a migration and the
+ * backend's release are out of step, which is no fault of the write. Returns the error with which it must wait.
+ */
+export function outOfStep(error: unknown): RetryLater | undefined {
+  if (!isPostgresError(error) || !/^(42703|42P01)$/.test(error.code) || error.where) return undefined;
+  return new RetryLater(`${error.message}: unless a migration is about to add it, ${regenerate}`, { cause: error });
 }
 
 /** The SQLSTATEs that may say more about the moment than about the write. A node uses the same for row operations. */

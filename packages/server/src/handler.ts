@@ -2,7 +2,7 @@
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
-import { RetryLater, statusOf, TableRewritten, TookTooLong } from "./failure.ts";
+import { RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
@@ -82,7 +82,8 @@ export function createMutatorHandler<S extends Schema>(
       return Response.json({ outcome: "done" });
     }
     if (!isRefusal(verdict.error)) report(verdict.error, write);
-    return Response.json({ outcome: "rejected", message: verdict.message.slice(0, longestMessage) });
+    const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
+    return Response.json({ outcome: "rejected", message: verdict.message.slice(0, longestMessage), unknown });
   };
 }
 

@@ -2,11 +2,13 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
+import { outOfStep } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
+import type { Statement } from "./statement.ts";
 import { nextTurn, Trace } from "./trace.ts";
 
 /** From the weakest to the strongest. */
@@ -84,13 +86,23 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    const { text, values, styled } = select(this.#schema, ast, this.claims);
+    const { styled, ...statement } = select(this.#schema, ast, this.claims);
     return this.#start(async () => {
       const before = styled && (await this.#setStyles(nodeStyles));
-      const { rows } = await this.#session.query(text, values);
+      const { rows } = await this.#generated(statement);
       if (before) await this.#setStyles(before);
       return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
     });
+  }
+
+  /** Runs a statement that was made from the schema. */
+  async #generated({ text, values }: Statement): Promise<QueryResult> {
+    try {
+      return await this.#session.query(text, values);
+    } catch (error) {
+      this.#session.trouble ??= outOfStep(error);
+      throw error;
+    }
   }
 
   /** Returns the styles that it has replaced, which the app's own SQL and defaults must get back. */
@@ -125,7 +137,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     const { make } = change(this.#schema, verb, table, row);
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
-      return read(await make(({ text, values }) => this.#session.query(text, values)));
+      return read(await make((statement) => this.#generated(statement)));
     });
   }
 

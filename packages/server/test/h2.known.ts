@@ -1,12 +1,15 @@
 import { expect, test } from "vitest";
 import { startWorldWithBackend } from "./world-backend.ts";
 
-test("a mutator saves a whole row that has a column which is newer than its backend", async () => {
+test("an older app saves a whole row whose added column has another name in the backend", async () => {
   const sql = "CREATE TABLE book (id int PRIMARY KEY, title text); INSERT INTO book VALUES (1, 'old');";
-  const { rig, q, connect } = await startWorldWithBackend(sql, ["book"], { save: (tx, row) => tx.update("book", row) });
+  const { rig, q, connect, release } = await startWorldWithBackend(sql, ["book"], {
+    save: (tx, row) => tx.update("book", row),
+  });
   const client = connect();
-  await rig.sql("ALTER TABLE book ADD pages int DEFAULT 5");
-  await expect.poll(() => client.fetch(q.book.one())).toMatchObject({ pages: 5 });
+  await rig.sql("ALTER TABLE book ADD page_count int DEFAULT 5");
+  release("book", (columns) => ({ ...columns, pageCount: { sqlName: "page_count", kind: "int", name: "int4" } }));
+  await expect.poll(() => client.fetch(q.book.one())).toMatchObject({ page_count: 5 });
   const { status } = await client.mutate.save({ ...(await client.fetch(q.book.one())), title: "new" }).outcome;
   expect(status, "a row with an added column was rejected").toBe("saved");
 });

@@ -1,6 +1,7 @@
 /** `startWorld`, with a backend that has the same schema. */
 import { once } from "node:events";
 import { createServer } from "node:http";
+import type { Schema, TableSchema } from "@levada/client";
 import pg from "pg";
 import { onTestFinished } from "vitest";
 import { secret } from "../../client/test/rig.ts";
@@ -16,9 +17,17 @@ export async function startWorldWithBackend(
   const port = await freePort();
   const world = await startWorld(sql, tables, { mutators: { url: `http://127.0.0.1:${port}`, secret } });
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
-  const handler = createMutatorHandler({ schema: world.schema, mutators, pool, secret, onError() {} });
-  const server = createServer(toNodeHandler(handler));
+  const errors: unknown[] = [];
+  const handlerFor = (schema: Schema) =>
+    createMutatorHandler({ schema, mutators, pool, secret, onError: (error) => errors.push(error) });
+  let handler = handlerFor(world.schema);
+  const server = createServer(toNodeHandler((request) => handler(request)));
+  /** Stands for the backend's next release, whose schema has other columns in one table. */
+  function release(table: string, columns: (old: TableSchema["columns"]) => TableSchema["columns"]) {
+    const old: TableSchema = world.schema[table]!;
+    handler = handlerFor({ ...world.schema, [table]: { ...old, columns: columns(old.columns) } });
+  }
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
-  return { ...world, connect: (options = {}) => world.connect({ mutators, ...options }) };
+  return { ...world, errors, release, connect: (options = {}) => world.connect({ mutators, ...options }) };
 }
