@@ -10,6 +10,6 @@ test("a mutator that moves a row loses no value of a column that was renamed", a
     await tx.insert("doc", { ...(await tx.read(q.doc.one())), id: 2 });
     await tx.delete("doc", { id: 1 });
   });
-  expect(outcome).toBe("rejected");
+  expect(outcome).toBe(503);
   expect(await mutate((tx) => tx.read(q.doc.select("id")))).toEqual({ outcome: "done", value: [{ id: 1 }] });
 });
