@@ -16,4 +16,4 @@ The handler answers 503, even if the mutator catches the error, and tells `onErr
 
 **Test.** The last two cases of `packages/server/test/releases.test.ts`. `renamed.test.ts` now expects the write to wait.
 
-**Cost.** The write, and its client's later ones, are not saved until the backend is released. To avoid the wait, stop syncing the column and release the backend before you drop it.
+**Cost.** The write, and its client's later ones, are not saved until the backend is released. To avoid the wait, first release a backend whose schema lacks the column.

@@ -140,7 +140,6 @@ test.each<[string, Mutator<Shop, unknown>, string]>([
   ["an error that was caught", (tx) => Promise.resolve(violate(tx, {})).catch(() => {}), violation],
   ["an error that nobody waited for", (tx) => void violate(tx, {}), violation],
   ["a missing row", (tx) => tx.update("users", { id: 3, name: "" }), "there is no such row in users"],
-  ["a column that is not synced", (tx) => tx.update("users", { id: 1, password: "" } as never), bug],
   ["a value of another type", (tx) => tx.update("users", { id: 1, name: {} as string }), bug],
   ["a missing key", (tx) => tx.delete("users", {} as never), bug],
   [
@@ -152,6 +151,12 @@ test.each<[string, Mutator<Shop, unknown>, string]>([
   ],
 ])("%s rejects the write, and undoes it", async (_, mutator, message) => {
   expect(await post(countAnd(mutator))).toEqual(rejected(message));
+  expect(await state()).toEqual(untouched);
+});
+
+test("a column that is not synced rejects the write, undoes it, and is named for the node", async () => {
+  const answer = await post(countAnd((tx) => tx.update("users", { id: 1, password: "" } as never)));
+  expect(answer).toEqual({ ...rejected(bug), unknown: { table: "users", column: "password" } });
   expect(await state()).toEqual(untouched);
 });
 
