@@ -34,7 +34,7 @@ test("a mutator that reads a dropped column is saved once the backend has droppe
   const write = connect().mutate.edit();
   await expect.poll(() => errors.length).toBeGreaterThan(2);
   expect(String(errors[0])).toContain("levada generate");
-  release("book", ({ legacy: _, ...columns }) => columns);
+  release("book", ({ id, title }) => ({ id: id!, title: title! }));
   expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(await rig.saved("SELECT title FROM book")).toEqual(["older"]);
 });
