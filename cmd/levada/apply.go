@@ -3,12 +3,16 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/upstream"
 )
+
+// standbyPatience is how long levada apply waits for Postgres's standbys to have the configuration.
+const standbyPatience = 30 * time.Second
 
 func applyCommand() *cobra.Command {
 	var url, configFile string
@@ -33,7 +37,7 @@ func applyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			changed, err := db.Apply(cmd.Context(), c.CheckRules)
+			changed, err := db.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
 			switch {
 			case err != nil:
 			case len(changed) == 0:

@@ -70,6 +70,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 				return err
 			}
 			current.origin.Epoch, err = db.CurrentEpoch(ctx)
+			if had := ours.Epoch.Schema; err == nil && had != nil && !bytes.Equal(had.Stored, current.origin.Epoch.Schema.Stored) {
+				err = db.Reapply(ctx, ours.Database, had)
+			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.
 				err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())

@@ -249,6 +249,8 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
+	case !identity.Differs && s.Log == "":
+		return db.Reaffirm(ctx)
 	case !identity.Differs:
 	case s.Log == "":
 		return alone(ctx, db, func() error {

@@ -183,6 +183,8 @@ type Schema struct {
 	Queries json.RawMessage `json:"queries,omitempty"`
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
+	// Stored is that configuration, in a form with which package upstream can store it again if Postgres loses it.
+	Stored json.RawMessage `json:"stored,omitempty"`
 
 	byName     map[string]*Table
 	generation int

@@ -187,8 +187,8 @@ func explainConnect(err error) error {
 	return err
 }
 
-// install also stores the tables and rules of former notes, if there are any, before any other process can store its own.
-func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) error {
+// install also stores a former configuration, if there is one, before any other process can store its own.
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *configuration) error {
 	if err := checkRestored(ctx, conn); err != nil {
 		return err
 	}
@@ -218,7 +218,7 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former []formerNote) 
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
 		if err == nil && former != nil {
-			err = wantAgain(ctx, tx, former)
+			err = former.storeAgain(ctx, tx)
 		}
 		return err
 	})

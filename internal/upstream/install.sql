@@ -41,6 +41,10 @@ end $$;
 -- The client has been told that the ledger is behind it, and has gone on under another id. This one takes no more writes.
 alter table levada.ledger add if not exists retired boolean not null default false;
 
+-- When a configuration was last applied, in microseconds, even if it was in force already; 0 if by an earlier release.
+create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null);
+insert into levada.applied (at) values (0) on conflict do nothing;
+
 -- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.
 create table if not exists levada.written (name text primary key);
 
@@ -935,13 +939,17 @@ begin
   perform levada.set_vouched(greatest(reached, upto));
 end $$;
 
--- Stores a configuration, and returns the names of the tables for which it is another.
-create or replace function levada.want(tables jsonb) returns setof text
+-- Stores a configuration, and returns the names of the tables for which it is another. One that is only being
+-- stored again keeps the time at which it was applied.
+drop function if exists levada.want(jsonb);
+create or replace function levada.want(tables jsonb, applied_at bigint default null) returns setof text
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   t record;
 begin
   perform from levada.meta for no key update; -- or two at once could leave a mixture
+  update levada.applied set at = coalesce(applied_at, greatest(at + 1, extract(epoch from clock_timestamp()) * 1e6))
+  returning at into applied_at;
   insert into levada.synced select wanted->>'name', '{"wanted": null}' from jsonb_array_elements(tables) wanted
   on conflict do nothing;
   begin -- An open migration is waited for here, and not later, when every delivery would wait too.
@@ -959,7 +967,8 @@ begin
   end loop;
   if found then
     update levada.meta set applied = left(encode(sha256(convert_to(tables::text, 'UTF8')), 'hex'), 20);
-    perform levada.renote('levada.ledger', jsonb_build_object('applied', applied), false) from levada.meta;
+    perform levada.renote('levada.ledger', jsonb_build_object('applied', applied, 'appliedAt', applied_at), false)
+    from levada.meta;
   end if;
 end $$;
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -49,13 +47,11 @@ func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 	case last == nil || !latest:
 		return false, nil
 	}
-	var former []formerNote
+	former := last.configuration()
 	var names []string
-	for _, name := range slices.Sorted(maps.Keys(last.Entries)) {
-		if n := last.Entries[name].Note; n.Wanted != nil {
-			if former = append(former, n.former()); n.Wanted.Namespace != "levada" {
-				names = append(names, n.Wanted.quoted())
-			}
+	for _, n := range former.Notes {
+		if n.Wanted.Namespace != "levada" {
+			names = append(names, n.Wanted.quoted())
 		}
 	}
 	var keyed bool
@@ -68,36 +64,6 @@ func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 		err = db.install(ctx, conn, former)
 	}
 	return err == nil, err
-}
-
-// formerNote is what a note knew of the columns that clients must not get. The restored table may have those under older
-// names, so levada.renote treats it as it does a table that a migration has dropped and made again.
-type formerNote struct {
-	Wanted  *wantedTable `json:"wanted"`
-	Cleared []string     `json:"cleared"` // as levada.cleared
-	Renamed []string     `json:"renamed,omitempty"`
-	Strayed []strayed    `json:"strayed,omitempty"`
-	Dropped []string     `json:"dropped,omitempty"`
-}
-
-func (n *note) former() formerNote {
-	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed, Dropped: n.Dropped}
-	for _, c := range n.Shape.Columns {
-		if !slices.Contains(n.Wanted.Exclude, c.Name) && !slices.Contains(n.Renamed, c.Name) {
-			f.Cleared = append(f.Cleared, c.Name)
-		}
-	}
-	return f
-}
-
-// wantAgain stores the tables and rules of former notes. The mark makes levada.want take each for a change.
-func wantAgain(ctx context.Context, tx pgx.Tx, former []formerNote) error {
-	_, err := tx.Exec(ctx, `insert into levada.synced select note->'wanted'->>'name', jsonb_set(note, '{wanted,former}', 'true')
-		from jsonb_array_elements($1) note on conflict do nothing`, former)
-	if err == nil {
-		_, err = tx.Exec(ctx, "select levada.want(jsonb_path_query_array($1, '$[*].wanted'))", former)
-	}
-	return err
 }
 
 // rememberBackends notes the roles that may claim a mutator's write, for GrantAgain.

@@ -22,6 +22,7 @@ type note struct {
 	At         int64        // in Unix seconds
 	Wanted     *wantedTable // nil if the configuration no longer has the table
 	Applied    string       // in the ledger's note, levada.meta.applied
+	AppliedAt  int64        `json:",omitempty"` // and levada.applied as it then was
 	Shape      tableShape
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
@@ -193,6 +194,7 @@ func (s *state) assemble() *row.Schema {
 		schema.Queries, _ = json.Marshal(queries) // they came out of JSON
 	}
 	schema.Rules, _ = json.Marshal(rules) // they came out of JSON
+	schema.Stored, _ = json.Marshal(s.configuration())
 	return schema.Clone()
 }
 
