@@ -331,3 +331,7 @@ Single runs, while the bugs of [830](830-testers-at-work.md) were mended:
 ## Seed 280106 at `9eb7e974`: all 22 runs held
 
 Six runs at once had 20 cores and a network namespace. They used the seeds 280106 to 280127, and judged 856,389 states under 276 faults. No code of the product has changed since.
+
+## Seed 290106 at `5deba89b`: 21 runs of 22 held
+
+Seed 290110 (`--reloads --seconds 95 --overlap 3 --balancer least`) broke **`one-version`** in one of its 63,936 states, just after a restore. That was the client's fault, [C100](bug-C100-a-guess-outlived-its-id.md).

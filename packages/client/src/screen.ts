@@ -97,8 +97,9 @@ export class Screen {
       this.#claims = parseClaims(state.claims);
       this.rebase();
     }
+    // A group that gives up its id may give up the real ids of its rows too, which the guesses have used.
+    if (changes.length > 0 || state.client !== this.state.client) this.rebase();
     this.state = state;
-    if (changes.length > 0) this.rebase();
     if (!state.schemaId) {
       this.sound = false;
       return true;

@@ -207,3 +207,21 @@ test("after a restore, a temporary id does not stand for the row that now has it
   expect(await client.delete("note", { id: draft.id }).outcome).toMatchObject(missing);
   expect(await rig.saved(`SELECT name FROM note WHERE id = ${id}`)).toEqual(["another user's"]);
 });
+
+test("a write that has lost its id to a restore is no longer shown, even before the next patch", async () => {
+  const [{ client }, { client: other }] = [connect(), connect()];
+  const draft = client.insert("note", { name: "shown again" });
+  const drafts = client.watch(queries(schema).note.where("name", "=", "shown again"));
+  onTestFinished(drafts.subscribe(() => {}));
+  await draft.outcome;
+  await expect.poll(() => drafts.current.status).toBe("complete");
+  client.setOffline(true);
+  await client.delete("note", { id: draft.id }).queued;
+  expect(drafts.current.data).toEqual([]);
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger)`);
+  await other.catchUp();
+  client.status.subscribe(({ error }) => error?.code === "ledger_behind" && client.setOffline(true));
+  client.setOffline(false);
+  await expect.poll(() => client.realId(draft.id)).toBe(draft.id);
+  expect(drafts.current.data).toMatchObject([{ name: "shown again" }]);
+});
