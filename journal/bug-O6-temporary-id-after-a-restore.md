@@ -11,7 +11,7 @@ The Go client puts real ids into its pending writes at once, so it now notes whi
 
 **Tests.** `TestAfterARestoreATemporaryIDStandsForNoRow`, and the last test of `packages/client/test/temporary.test.ts`.
 
-The black-box check requires `missing_id` of just those writes that were unsettled at `ledger_behind` or made later, and name by its temporary id a note that was settled by then. It compares every state: such a write's guess must be gone by the next patch.
+The black-box check requires `missing_id` of just those writes that were unsettled at `ledger_behind` or made later, and name by its temporary id a note that was settled by then. It compares every state: such a write's guess must be gone at once ([C100](bug-C100-a-guess-outlived-its-id.md)).
 
 **Cost.** The client is not told how far back Postgres went, so it also rejects a write that uses the temporary id of a row that survived. So does a device that was away until its id expired. To tell those apart, the error would have to carry the ledger's last id, and each remembered id its write's.
 
