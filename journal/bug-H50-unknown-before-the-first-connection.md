@@ -14,4 +14,6 @@ If it cannot delete them, the next start sends them again. The node does not run
 **Cost.** This fix caused [H24](bug-H24-stand-ins-for-deleted-writes.md) and [H25](bug-H25-a-child-lost-its-parent.md), which are fixed. In a browser these writes are still left to another tab or a reload, as [the client's page](../docs/client.md#when-storage-fails) says.
 
 **What is left.** To mend H25, a queue in which one write uses another's temporary id is again left to the next start. Its writes are `unknown` until then, and new ones are rejected; none is lost.
-Sending it safely needs the cure of [H51](bug-H51-a-parent-sent-on-a-full-disk.md). packages/client/test/h50.known.ts shows this case.
+[H51's fix](bug-H51-a-parent-sent-on-a-full-disk.md) does not reach it, since the next start has another id, and so another ledger row.
+Postgres could search the user's other rows for a result with the write's origin. We did not build that: it would let in what is left of H51, and so trade a refusal that loses nothing for a write that can be lost.
+packages/client/test/h50.known.ts shows this case.

@@ -165,6 +165,7 @@ BEGIN
     rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
   END IF;
   verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
+  PERFORM set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
     ON CONFLICT (owner, run) DO UPDATE SET last = number;
@@ -589,12 +590,18 @@ CREATE OR REPLACE FUNCTION levada.real_id(temporary text) RETURNS bigint LANGUAG
 RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), ',' || temporary || ':', 2), ',', 1)::bigint;
 
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
--- a string, so that jsonb neither expands its numbers nor refuses its escapes.
+-- a string, so that jsonb neither expands its numbers nor refuses its escapes. It gains the write's origin, by which a
+-- device that could not store that it had sent the write knows the result for its own.
 CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  origin CONSTANT text := current_setting('levada.origin', true);
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
+  END IF;
+  IF origin <> '' THEN
+    result := regexp_replace(result, '^[[:space:]]*[{](?=[[:space:]]*")', '{"origin":' || to_json(origin) || ',');
   END IF;
   UPDATE levada.ledger SET rejected = rejected || jsonb_build_object('id', id, 'code', 'saved', 'message', result)
   WHERE client = who AND last = id AND NOT rejected @> jsonb_build_array(jsonb_build_object('id', id))

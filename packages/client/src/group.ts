@@ -348,7 +348,7 @@ export class Group {
     const { state } = this.screen;
     this.screen.status.set(failedStatus(error));
     this.#tabs!.mute();
-    this.#left = new Leftovers(this.#device!, state, this.#last);
+    this.#left = new Leftovers(this.#device!, state, this.#last, this.screen.pending);
     if (!isFull(error)) await this.#left.dropRows();
     const session = this.#session;
     // With no stored id, origins keep a later start from repeating the writes, but do not tell it the ids of their rows.

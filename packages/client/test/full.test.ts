@@ -201,6 +201,38 @@ test.each([
   expect(sent.map((message) => JSON.parse(message))).toMatchObject([{ id: 1, settled: 0 }]);
 });
 
+test.for([
+  ["nothing", /^(REPLACE|DELETE)/, ["unknown"]],
+  ["only deletions", /^REPLACE/, []],
+] as const)(
+  "a child is saved after a restart, if its parent was sent while the disk took %s",
+  async ([name, refuses, failures]) => {
+    class Losing extends WebSocket {
+      override send(message: string) {
+        if (!String(message).includes("child of")) super.send(message);
+      }
+    }
+    const { load, disk } = newDevice(70);
+    const client = load(false, Losing as typeof WebSocket);
+    await client.catchUp();
+    client.setOffline(true);
+    const [parent, bad] = [client.insert("reading", { body: name }), client.insert("reading", { body: "bad" })];
+    expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
+    disk.refuses = refuses;
+    client.setOffline(false);
+    expect([(await parent.outcome).status, (await bad.outcome).status]).toEqual(["saved", "rejected"]);
+    await client.close();
+
+    disk.refuses = /^$/;
+    const [after, failed] = [load(false), [] as string[]];
+    after.onFailedWrite(({ status }) => failed.push(status));
+    await after.catchUp();
+    const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${name}' AND c.body = 'child of ' || p.id`;
+    expect(await rig.saved(family)).toEqual(["1"]);
+    expect(failed).toEqual(failures);
+  },
+);
+
 test("a write that needs another's id survives a disk that is full before the first connection", async () => {
   class Losing extends WebSocket {
     override send(message: string) {

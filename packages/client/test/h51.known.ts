@@ -12,7 +12,7 @@ const schema = defineSchema({
   },
 });
 
-test("a queued child is saved though its parent was sent while the disk was full", async () => {
+test("a queued child is saved though more results than the ledger holds came while the disk was full", async () => {
   const rig = await startRig({ sql: "CREATE TABLE reading (id bigserial PRIMARY KEY, body text);", more: ["reading"] });
   onTestFinished(() => rig.stop());
   const db = new DatabaseSync(":memory:");
@@ -31,15 +31,18 @@ test("a queued child is saved though its parent was sent while the disk was full
   await client.catchUp();
   client.setOffline(true);
   const parent = client.insert("reading", { body: "parent" });
+  const imports = Array.from({ length: 6 }, () =>
+    client.write((rows) => Array.from({ length: 1000 }, () => rows.insert("reading", { body: "imported" }))),
+  );
   await client.insert("reading", { body: `child of ${parent.id}` }).queued;
   full = true;
   client.setOffline(false);
-  expect(await parent.outcome).toMatchObject({ status: "saved" });
+  expect(await imports.at(-1)!.outcome).toMatchObject({ status: "saved" });
   await client.close();
 
   full = false;
   const after = createClient({ ...options, schema, storage });
   onTestFinished(() => after.close());
   await after.catchUp();
-  expect(await rig.saved("SELECT count(*) FROM reading"), "the child was not saved").toEqual(["2"]);
+  expect(await rig.saved("SELECT count(*) FROM reading"), "the child was not saved").toEqual(["6002"]);
 });

@@ -218,10 +218,58 @@ test("a write that has lost its id to a restore is no longer shown, even before 
   client.setOffline(true);
   await client.delete("note", { id: draft.id }).queued;
   expect(drafts.current.data).toEqual([]);
-  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger)`);
+  await rig.sql(
+    `LOCK levada.ledger; UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger)`,
+  );
   await other.catchUp();
   client.status.subscribe(({ error }) => error?.code === "ledger_behind" && client.setOffline(true));
   client.setOffline(false);
   await expect.poll(() => client.realId(draft.id)).toBe(draft.id);
   expect(drafts.current.data).toMatchObject([{ name: "shown again" }]);
+});
+
+test("a mutator's id reaches a queued write, though the disk was full when the mutator was sent", async () => {
+  const [db, full] = [new DatabaseSync(":memory:"), { now: false }];
+  const prepare = (sql: string) => {
+    if (full.now && sql.startsWith("REPLACE")) throw new Error("database or disk is full");
+    return db.prepare(sql);
+  };
+  const { client } = connect({ db: { prepare } as typeof db, loses: "welcome, " });
+  await client.catchUp();
+  client.setOffline(true);
+  const invitation = client.mutate.invite("Edsger");
+  await client.insert("note", { name: `welcome, ${await invitation.guess}` }).queued;
+  full.now = true;
+  client.setOffline(false);
+  expect(await invitation.outcome).toMatchObject({ status: "saved" });
+  await client.close();
+  await connect({ db }).client.catchUp();
+  expect(await lastNote()).toEqual(await rig.saved("SELECT 'welcome, ' || id FROM members WHERE name = 'Edsger'"));
+});
+
+test("a backup's queued insert does not take the result of another write that has its number", async () => {
+  const [db, backup] = [new DatabaseSync(":memory:"), new DatabaseSync(":memory:")];
+  const { client } = connect({ db });
+  await client.catchUp();
+  await client.close();
+  await connect({ db: backup }).client.close(); // makes its table
+  backup.exec("DELETE FROM levada");
+  for (const row of db.prepare("SELECT * FROM levada").all()) {
+    const values = Object.values(row) as string[];
+    backup.prepare(`INSERT INTO levada VALUES (${values.map(() => "?")})`).run(...values);
+  }
+  const failures = [];
+  for (const from of [db, backup]) {
+    const { client: offline } = connect({ db: from });
+    offline.setOffline(true);
+    const parent = offline.insert("note", { name: "parent" });
+    if (from === backup) offline.insert("note", { name: `see ${parent.id}` });
+    await offline.close();
+    const { client: online, failed } = connect({ db: from });
+    await online.loaded;
+    await expect.poll(() => online.status.current.pendingWrites).toBe(0);
+    await online.close();
+    failures.push(failed.map(({ code }) => code));
+  }
+  expect(failures).toEqual([[], ["storage", "missing_id"]]);
 });

@@ -121,15 +121,26 @@ export class DeviceStorage implements Storage {
 
   /**
    * Removes the writes up to a number, which were settled after storage had failed in the state `failed`. Deleting often
-   * works when nothing else does. If there is room then, the device also learns what the remaining writes need.
+   * works when nothing else does. If there is room then, the device also learns what the remaining writes need. Otherwise
+   * the `parents` stay, whose ids those writes use, so that the next start can match them with their results.
    */
-  async dropWrites(failed: GroupState, upTo: number, needed: Pick<GroupState, "sent" | "ids">): Promise<boolean> {
+  async dropWrites(
+    failed: GroupState,
+    upTo: number,
+    needed: Pick<GroupState, "sent" | "ids">,
+    parents: readonly number[],
+  ): Promise<boolean> {
     const drop = (note: boolean) => async (tx: StorageTransaction) => {
       const stored = (await tx.get("meta", "state")) ?? firstState;
       // The database may have been cleared, and have another group's writes by now. Another leader may have stored outcomes.
       if (!isState(stored) || stored.client !== failed.client) return;
-      tx.delete("writes", stored.settled, upTo);
-      if (note && stored.commits === failed.commits) putState(tx, { ...stored, ...needed });
+      const noted = note && stored.commits === failed.commits;
+      let after = stored.settled;
+      for (const kept of [...(noted ? [] : parents), upTo + 1]) {
+        tx.delete("writes", after, kept - 1);
+        after = Math.max(after, kept);
+      }
+      if (noted) putState(tx, { ...stored, ...needed });
     };
     return (await this.#tidy(drop(true))) || this.#tidy(drop(false));
   }

@@ -2,6 +2,8 @@
  * What a tab has left on the device when its storage failed. The tab goes on in memory, and takes off the device whatever
  * its news outdates, so that a reload cannot bring that back. A deletion that fails is tried again until the tab closes.
  */
+import { blockName } from "../ids.ts";
+import type { PendingWrite } from "../screen.ts";
 import type { DeviceStorage } from "./device.ts";
 import type { GroupState } from "./storage.ts";
 
@@ -12,16 +14,19 @@ export class Leftovers {
   readonly last: number;
   readonly #device: DeviceStorage;
   readonly #state: GroupState;
+  /** The writes that were pending on the device. */
+  readonly #queue: readonly PendingWrite[];
   #rowsOutdated = false;
   /** The deletions that have yet to succeed. Each says whether it has. */
   readonly #due = new Map<"rows" | "writes", () => Promise<boolean>>();
   #deleting = Promise.resolve();
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(device: DeviceStorage, state: GroupState, last: number) {
+  constructor(device: DeviceStorage, state: GroupState, last: number, pending: readonly PendingWrite[]) {
     this.#device = device;
     this.#state = state;
     this.last = last;
+    this.#queue = pending.filter(({ number }) => number);
   }
 
   async dropRows(): Promise<void> {
@@ -36,7 +41,13 @@ export class Leftovers {
     const failed = this.#state;
     // Without a stored id, a reload would give up the writes that are marked as sent. Their origins make it safe to send them.
     sent = failed.client ? Math.max(Math.min(sent, this.last), failed.sent) : failed.sent;
-    this.#due.set("writes", () => this.#device.dropWrites(failed, Math.min(settled, this.last), { sent, ids }));
+    const used = new Set(this.#queue.flatMap(({ number, body }) => (number! > settled && body.uses) || []));
+    const parents = this.#queue.flatMap(({ number, body: { block = 0 } }) =>
+      ids?.[block] && used.has(blockName(block)) ? number! : [],
+    );
+    this.#due.set("writes", () =>
+      this.#device.dropWrites(failed, Math.min(settled, this.last), { sent, ids }, parents),
+    );
     await this.#delete();
   }
 

@@ -37,6 +37,15 @@ function readResult(text: string, body: WriteBody = {}): Settlement {
   }
 }
 
+/** The origin that a result names, if its write was sent with one. */
+function originOf({ code, message }: Problem): unknown {
+  try {
+    return code === "saved" && JSON.parse(message).origin;
+  } catch {
+    return undefined;
+  }
+}
+
 /** The stored writes, as this tab last read them. */
 export interface StoredWrites {
   last(): number;
@@ -160,7 +169,13 @@ export class Outbox {
     }
     this.#keepIds(before);
     if (reached <= state.settled) return;
-    // The ledger has ids that this state never sent. They may have gone to these writes, or to others.
+    // The ledger has ids that this state never sent. They may have gone to these writes, or to others. Only a result can
+    // say which: a run whose storage had failed sent its writes with their origins.
+    for (const [id, entry] of entries) {
+      const number = id + state.offset;
+      const name = number > state.settled && this.#write(number)?.body.name;
+      if (name && name === originOf(entry)) this.outcomes.set(number, this.#outcomeOf(number, entry));
+    }
     this.abandon(Math.min(reached, this.#writes.last()), {
       code: "storage",
       message: "the stored state was out of date",
@@ -179,6 +194,7 @@ export class Outbox {
     const state = this.#state;
     const before = state.settled;
     for (let number = Math.max(state.settled, upTo - OUTCOMES_KEPT) + 1; number <= upTo; number++) {
+      if (this.outcomes.has(number)) continue;
       this.outcomes.set(number, { status: "unknown", code: reason.code, message: reason.message });
     }
     state.settled = Math.max(state.settled, upTo);
