@@ -1,12 +1,22 @@
-# H62. After a restore, a queued write by a real id can reach another row (open)
+# H62. After a restore, a queued write by a real id could reach another row (narrowed)
 
-**How it shows.** A row gets the id 1 after the backup is taken. Offline, its user deletes it by that id. Postgres is restored, and the sequence gives 1 to a new row. The delete then removes the new row, if the rules allow it, and is reported saved.
+**How it showed.** A user's insert got the id 1 after the backup was taken. Offline, she deleted the row by that id. Postgres was restored, and the sequence gave 1 to a new row. The delete then removed the new row, if the rules allowed it, and was reported saved.
 
 **Found by.** The developer who fixed O6, which was the same for temporary ids.
 
 **Cause.** A write names a row by its key alone, and a restored sequence gives out the same keys again. [Moving the sequences on](../docs/postgres.md#restoring-a-backup) before you start prevents it.
 
-**What is left to try.** No fix has been built. A client could reject every write that it queued before it heard of a restore, but most of those are good, and a device that saved nothing after the backup is not told `ledger_behind`.
-To reject only the right ones, a write would have to carry the version that it was made at, and the node would have to know how far each sequence went back. An id in a mutator's arguments cannot be recognised at all.
+**Fix.** `ledger_behind` now says from which write on Postgres has lost the client's writes. Both clients remember which write made each id. A sequence only rises, so in a table in which an insert was lost, every row from its id up was lost, whoever made it.
+A write that updates, upserts or deletes such a row is rejected as `missing_id`, and never sent, if it was made before the patch that brought the restored rows. Writes to the rows that survived go ahead.
 
-**Test.** `packages/client/test/h62.known.ts`.
+**Tests.** packages/client/test/lost.test.ts, and `TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow`.
+The black-box check took `not_found` for a change of a lost note. It now takes `missing_id` too, for those same writes alone, and only from a device that was told of a restore.
+
+**Cost.** One more field in the error, and one more query for each client that is told of a restore. The TypeScript client stores up to 500 short entries more, and the Go client a table and a number with each id.
+Where ids do not rise, as with a sequence that has a `CACHE` or an app that picks high ids by hand, a queued write to a row that survived can be rejected too, though only after a restore.
+The TypeScript client shows the write's guess until its rejection comes, a round trip after the restored rows.
+
+**What lost.** To reject every write that was queued before a restore, or each that names one of the client's own inserts, needs no new field. But most of those writes are good.
+
+**What is left, and why.** The client must have lost an insert of its own into that table, among the last 500 (in Go, the last 10,000 ids), and be told `ledger_behind`. Otherwise nothing says where the sequence stood: a node sees it only once the app may have inserted again.
+An id in a foreign key or in a mutator's arguments is not recognised, nor in Go one in a key of several columns. packages/client/test/h62.known.ts shows a row that someone else had inserted.

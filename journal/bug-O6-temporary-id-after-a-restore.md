@@ -15,4 +15,4 @@ The black-box check requires `missing_id` of just those writes that were unsettl
 
 **Cost.** The client is not told how far back Postgres went, so it also rejects a write that uses the temporary id of a row that survived. So does a device that was away until its id expired. To tell those apart, the error would have to carry the ledger's last id, and each remembered id its write's.
 
-**What is not covered.** A write that names a lost row by its real id is like any other write to that id. docs/postgres.md now says so, and that moving the sequences on prevents it. It is open as H62.
+**What is not covered.** A write that names a lost row by its real id is like any other write to that id. docs/postgres.md now says so, and that moving the sequences on prevents it. It is open as H62, [since narrowed](bug-H62-a-real-id-that-a-restore-reused.md).

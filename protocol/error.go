@@ -75,6 +75,8 @@ type Error struct {
 	RetryMS int64  `json:"retry_ms,omitempty"`
 	// Try names a node with room, as the Host of a request. It means nothing to a client that lacks that address.
 	Try string `json:"try,omitempty"`
+	// LostFrom comes with LedgerBehind, and is the id of the client's first write that Postgres lacks.
+	LostFrom uint64 `json:"lost_from,omitempty"`
 }
 
 // Errorf makes an Error with the action that belongs to its code.

@@ -76,6 +76,8 @@ func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(ran
 type madeID struct {
 	Temporary string `json:"temporary"`
 	Real      string `json:"real,omitempty"` // empty if the row was not saved
+	Table     string `json:"table,omitempty"`
+	Write     uint64 `json:"write,omitempty"` // the id of the write that made it
 }
 
 // span is the first and the last of some temporary ids.
@@ -220,7 +222,7 @@ func (ws *writes) waits(place int) (waits bool) {
 	return waits
 }
 
-// learn remembers what became of a settled write's temporary ids, and returns the real ones by the temporary.
+// learn remembers what became of the last settled write's temporary ids, and returns the real ones by the temporary.
 func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]int64) {
 	made := map[string][]int64{}
 	for _, pair := range result.IDs {
@@ -232,7 +234,7 @@ func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]
 	}
 	for _, table := range slices.Sorted(maps.Keys(w.Temporary)) {
 		for i, temporary := range w.Temporary[table] {
-			entry := madeID{Temporary: temporary}
+			entry := madeID{Temporary: temporary, Table: table, Write: ws.settled}
 			if i < len(made[table]) {
 				if ids == nil {
 					ids = map[int64]int64{}

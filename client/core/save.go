@@ -25,15 +25,16 @@ type saved struct {
 	Rows     protocol.Items    `json:"rows,omitempty"`
 	Digest   uint32            `json:"digest"`
 
-	Settled uint64         `json:"settled"`
-	Sent    int            `json:"sent"`
-	LastRef uint64         `json:"last_ref"`
-	Pending []pendingWrite `json:"pending,omitempty"`
-	MadeIDs []madeID       `json:"made_ids,omitempty"`
-	Forgot  spans          `json:"forgotten_ids,omitempty"`
-	User    string         `json:"user,omitempty"`
-	Untold  []failure      `json:"untold,omitempty"`
-	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
+	Settled uint64           `json:"settled"`
+	Sent    int              `json:"sent"`
+	LastRef uint64           `json:"last_ref"`
+	Pending []pendingWrite   `json:"pending,omitempty"`
+	MadeIDs []madeID         `json:"made_ids,omitempty"`
+	Forgot  spans            `json:"forgotten_ids,omitempty"`
+	Lost    map[string]int64 `json:"lost_ids,omitempty"`
+	User    string           `json:"user,omitempty"`
+	Untold  []failure        `json:"untold,omitempty"`
+	Check   uint32           `json:"check,omitempty"` // zero in the state of an older client
 }
 
 // checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.
@@ -66,6 +67,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
 		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
+		Lost: c.writes.lost,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -101,7 +103,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
-	c.writes.forgotten, c.writes.takenRef = s.Forgot, s.LastRef
+	c.writes.forgotten, c.writes.takenRef, c.writes.lost = s.Forgot, s.LastRef, s.Lost
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}

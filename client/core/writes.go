@@ -53,6 +53,10 @@ type writes struct {
 	realIDs map[string]string // the same, by the temporary id
 
 	forgotten spans // of the ids that no longer fit in madeIDs
+
+	// lost has, by table, the least id among this client's inserts that a restore has lost. It is kept for as long as the
+	// replica has the rows from before that restore.
+	lost map[string]int64
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
@@ -65,7 +69,7 @@ type pendingWrite struct {
 
 	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
 	Temporary map[string][]string `json:"temporary,omitempty"`
-	// Doomed says that it uses the temporary id of a row that was not saved. It is not shown, and a barrier uses up its id.
+	// Doomed says that it uses the id of a row that was not saved, or was lost. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
 	// Resolved says that a real id has taken the place of a temporary one in it.
 	Resolved bool `json:"resolved,omitempty"`
@@ -124,6 +128,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
+	c.doomIfRowLost(&w)
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
 	c.show(&c.writes.pending[len(c.writes.pending)-1])
 	return w.Ref, nil
@@ -236,10 +241,12 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	if reason.Code == protocol.ClientExpired {
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 	}
+	ws.noteLostRows(reason.LostFrom)
 	ws.distrustRealIDs()
-	c.replayWrites()
 	for i := range ws.pending {
 		ws.pending[i].prompt = false
+		c.doomIfRowLost(&ws.pending[i])
 	}
+	c.replayWrites()
 	c.client, ws.settled, ws.sentEver, c.tracker.recorded, c.out.Save = "", 0, 0, false, true
 }

@@ -246,3 +246,12 @@ func (r *Replica) Len() (n int) {
 	}
 	return n
 }
+
+// SoleKey returns the name of a table's key column, or "" if it has several, or the replica lacks the table.
+func (r *Replica) SoleKey(table string) string {
+	t := r.whole.Table(table)
+	if t == nil || len(t.Key) != 1 {
+		return ""
+	}
+	return t.Columns[t.Key[0]].Name
+}

@@ -113,8 +113,11 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 			[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10),
 		},
 	}}})
+	var lostFrom uint64
 	if r.err == nil && r.verdict == string(protocol.LedgerBehind) {
-		r.err = w.awaitLog(ctx, s.User, func() bool { return false })
+		if r.err = w.awaitLog(ctx, s.User, func() bool { return false }); r.err == nil {
+			lostFrom, r.err = w.nextID(ctx, s)
+		}
 	}
 	switch {
 	case r.err != nil:
@@ -122,7 +125,21 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 	case r.verdict == verdictOK:
 		return protocol.Errorf(protocol.Behind, "this node has yet to hear of writes that the database has")
 	}
-	return t.refusal(r.verdict)
+	refusal := t.refusal(r.verdict)
+	refusal.LostFrom = lostFrom
+	return refusal
+}
+
+// nextID returns the id of a client's first write that the ledger lacks.
+func (w *Writer) nextID(ctx context.Context, s Socket) (uint64, error) {
+	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.expectLedger(), {
+		sql:  "SELECT coalesce((SELECT last FROM levada.ledger WHERE client = $1), 0) + 1",
+		args: [][]byte{[]byte(s.Client)},
+	}}})
+	if r.err != nil {
+		return 0, r.err
+	}
+	return strconv.ParseUint(r.verdict, 10, 64)
 }
 
 // finishedWrite is the last write of a socket that Postgres was found to have.

@@ -6,6 +6,7 @@ import type { Inspection, Outcome } from "../api.ts";
 import type { RealIds, SettledIds, Span } from "../ids.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../schema.ts";
+import type { Insert, LostRows } from "../sync/lost.ts";
 import type { Verdict } from "../sync/patch.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
@@ -39,6 +40,10 @@ export interface GroupState {
   logCost: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
+  /** The latest that were saved under this client's id, oldest first. It too is replaced, and never changed. */
+  inserts?: readonly Insert[];
+  /** Set after a restore, until the writes that were made on the old rows are settled. */
+  lost?: LostRows;
 }
 
 export const firstState: Readonly<GroupState> = {

@@ -6,8 +6,10 @@ import type { Problem } from "../api.ts";
 import { mapValues } from "../ast.ts";
 import type { WriteBody } from "../guess.ts";
 import { blockOf, idsIn, idsOf, namedBlock, wasGiven, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
+import type { Schema } from "../schema.ts";
 import type { PendingWrite } from "../screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
+import { namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 
 const MAX_IN_FLIGHT = 256;
@@ -24,13 +26,19 @@ const restored: Problem = { code: "restored", message: "it was settled before th
 
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
-/** Reads the result of a saved write. A backend may have written it, and whatever it says, the write is saved. */
-function readResult(text: string, body: WriteBody = {}): Settlement {
+/**
+ * Reads the result of a saved write, and notes in `firstIds` the first id that it made in each table. A backend may have
+ * written it, and whatever it says, the write is saved.
+ */
+function readResult(text: string, body: WriteBody = {}, firstIds: Map<string, string>): Settlement {
   const ids: Record<string, string> = {};
   try {
     const { ids: made = [], value } = JSON.parse(text);
     const next = idsOf(body);
-    for (const [table, id] of made) ids[next(table)] = String(BigInt(id));
+    for (const [table, id] of made) {
+      const real = (ids[next(table)] = String(BigInt(id)));
+      if (!firstIds.has(table)) firstIds.set(table, real);
+    }
     return { status: "saved", ids, value };
   } catch {
     return { status: "saved", ids };
@@ -64,10 +72,12 @@ export class Outbox {
   retiring: { readonly last: number; readonly settled: number } | undefined;
   readonly #state: GroupState;
   readonly #writes: StoredWrites;
+  readonly #schema: Schema;
   #sentHere = 0;
 
   /** It changes `state`, which is the session's. */
-  constructor(state: GroupState, writes: StoredWrites) {
+  constructor(state: GroupState, writes: StoredWrites, schema: Schema) {
+    this.#schema = schema;
     this.#state = state;
     this.#writes = writes;
   }
@@ -92,8 +102,10 @@ export class Outbox {
     return stored.client === this.#state.client ? Math.max((this.retiring ?? stored).settled - stored.offset, 0) : 0;
   }
 
+  /** A socket has had its first patch. */
   restart(): void {
     this.#sentHere = 0;
+    this.#state.lost &&= { upTo: this.#writes.last(), ...this.#state.lost };
   }
 
   /** The messages for a live socket. Nothing is sent before the client's id and the mark are stored. */
@@ -102,13 +114,18 @@ export class Outbox {
     if (stored.client !== this.#state.client || this.#writes.held()) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const { json = standIn(DAMAGED), body: { uses = [], block, name } = {}, sentAs } = this.#write(number) ?? {};
+      const {
+        json = standIn(DAMAGED),
+        body: { uses = [], ops = [], block, name } = {},
+        sentAs,
+      } = this.#write(number) ?? {};
       const numbers = idsIn(json).map(Number);
       // The page that made the write may not yet have read which ids earlier pages gave out.
       const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
       if (this.#awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
-      const { ids } = this.#state;
-      const body = used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
+      const { ids, lost } = this.#state;
+      const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(this.#schema, op, lost!));
+      const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
       // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
       const waited = sentAs !== stored.client && number <= this.#writes.lastOnDevice();
       const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
@@ -168,6 +185,7 @@ export class Outbox {
       if (entry) this.outcomes.set(state.settled, this.#outcomeOf(state.settled, entry));
     }
     this.#keepIds(before);
+    if (state.settled >= (state.lost?.upTo ?? Infinity)) state.lost = undefined;
     if (reached <= state.settled) return;
     // The ledger has ids that this state never sent. They may have gone to these writes, or to others. Only a result can
     // say which: a run whose storage had failed sent its writes with their origins.
@@ -184,9 +202,17 @@ export class Outbox {
   }
 
   #outcomeOf(number: number, entry: Problem): Settlement {
-    if (entry.code === "saved") return readResult(entry.message, this.#write(number)?.body);
+    if (entry.code === "saved") return this.#takeResult(number, entry.message);
     if (entry.code === "restored") return { status: "unknown", ...(entry.message ? entry : restored) };
     return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
+  }
+
+  #takeResult(number: number, text: string): Settlement {
+    const [state, firstIds] = [this.#state, new Map<string, string>()];
+    const outcome = readResult(text, this.#write(number)?.body, firstIds);
+    const made = Array.from(firstIds, ([table, id]): Insert => [number - state.offset, table, id]);
+    if (made.length > 0) state.inserts = [...(state.inserts ?? []), ...made].slice(-BLOCKS_KEPT);
+    return outcome;
   }
 
   /** Gives up writes that cannot be sent again without the risk of applying them twice. */
@@ -204,10 +230,14 @@ export class Outbox {
 
   /**
    * Makes each temporary id of a settled write stand for no row. Postgres may have been restored to before that write,
-   * and its sequence then gives the same real id to another row.
+   * and its sequence then gives the same real id to another row. If the node says from which id on writes were lost, their
+   * rows cannot be named by their real ids either.
    */
-  distrustRealIds(): void {
-    this.#state.ids &&= mapValues(this.#state.ids, () => null);
+  distrustRealIds(lostFrom = Infinity): void {
+    const state = this.#state;
+    state.ids &&= mapValues(state.ids, () => null);
+    const inserts = state.inserts?.filter(([write]) => write >= lostFrom) ?? [];
+    if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };
   }
 
   /** For a group with no id. Passes over the writes that an earlier run settled in memory, and could only delete. */
@@ -222,6 +252,7 @@ export class Outbox {
   renumber(): void {
     const state = this.#state;
     state.client = "";
+    state.inserts = undefined;
     state.offset = state.sent = state.settled;
     this.retiring = undefined;
   }

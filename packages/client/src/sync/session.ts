@@ -6,6 +6,7 @@ import type { Problem, Status } from "../api.ts";
 import { fromArray } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
+import type { Schema } from "../schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { Held } from "./held.ts";
 import { Link } from "./link.ts";
@@ -32,6 +33,7 @@ export interface SessionConfig {
   readonly Socket: typeof WebSocket;
   readonly user: string;
   readonly token: TokenSource;
+  readonly schema: Schema;
 }
 
 export interface SessionStart {
@@ -62,6 +64,7 @@ interface NodeError extends Problem {
   readonly action: "retry" | "resync" | "stop";
   readonly retry_ms: number;
   readonly try?: string;
+  readonly lost_from?: number;
 }
 
 type NodeMessage =
@@ -117,7 +120,7 @@ export class Session {
     this.#stored = start.state;
     this.#state = { ...start.state };
     this.#queries = new SyncedQueries(start.queries, () => this.#flush());
-    this.#outbox = new Outbox(this.#state, start.writes);
+    this.#outbox = new Outbox(this.#state, start.writes, config.schema);
     if (start.replica) {
       const held = (this.#held = new Held(start.replica.layout, start.state.position.step));
       start.replica.forEachConfirmed((table, row) => held.put(table, row));
@@ -375,7 +378,7 @@ export class Session {
     this.#touch();
   }
 
-  #receiveError({ code, message, action, retry_ms, try: suggested }: NodeError): void {
+  #receiveError({ code, message, action, retry_ms, try: suggested, lost_from }: NodeError): void {
     const error = { code, message };
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
@@ -386,7 +389,7 @@ export class Session {
     // The ledger is full of outcomes that the device could not store. They have been reported, so it may forget them.
     if (code === "write_gap") this.#outbox.retiring &&= { ...this.#outbox.retiring, settled: this.#stored.settled };
     if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
-    if (code === "ledger_behind" || code === "client_expired") this.#outbox.distrustRealIds();
+    if (code === "ledger_behind" || code === "client_expired") this.#outbox.distrustRealIds(lost_from);
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
     else if (error.code === "client_expired") this.#newGroup(error);

@@ -1,0 +1,41 @@
+package core
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+)
+
+// A restored sequence gives out the ids of lost rows again, so a write that was made on the old rows would reach other
+// ones. A sequence only rises: if an insert was lost, so was each row with a later id.
+
+// noteLostRows notes the inserts of the writes from an id on. Zero says that the node has named no such id.
+func (ws *writes) noteLostRows(from uint64) {
+	for _, made := range ws.madeIDs {
+		id, err := strconv.ParseInt(made.Real, 10, 64)
+		if err != nil || from == 0 || made.Write < from {
+			continue
+		}
+		if ws.lost == nil {
+			ws.lost = map[string]int64{}
+		}
+		if least, noted := ws.lost[made.Table]; !noted || id < least {
+			ws.lost[made.Table] = id
+		}
+	}
+}
+
+// doomIfRowLost dooms a write that names a lost row by its real id.
+func (c *Core) doomIfRowLost(w *pendingWrite) {
+	for _, op := range w.Ops {
+		table := cmp.Or(op.Update, op.Upsert, op.Delete)
+		least, noted := c.writes.lost[table]
+		if !noted || c.replica == nil {
+			continue
+		}
+		key := bytes.Trim(op.Row[c.replica.SoleKey(table)], `"`)
+		if id, err := strconv.ParseInt(string(key), 10, 64); err == nil && id >= least && !temporaryID.Match(key) {
+			w.Doomed = true
+		}
+	}
+}

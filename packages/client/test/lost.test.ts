@@ -1,0 +1,47 @@
+/** A restored sequence gives out the ids of lost rows again. */
+import { DatabaseSync } from "@photostructure/sqlite";
+import { expect, test } from "vitest";
+import { sqliteStorage } from "../src/sqlite.ts";
+import { startWorld } from "./world.ts";
+
+test.for(["serial", "bigserial"])(
+  "after a restore, no queued write reaches a new row by a lost row's %s id",
+  async (type) => {
+    const sql = `CREATE TABLE memo (id ${type} PRIMARY KEY, name text); CREATE TABLE tag (id serial PRIMARY KEY, name text);
+    INSERT INTO tag VALUES (9, 'tag')`;
+    const { rig, connect } = await startWorld(sql, ["memo", "tag"]);
+    const db = new DatabaseSync(":memory:");
+    const load = () => connect({ storage: sqliteStorage((text, params) => db.prepare(text).all(...params)) });
+    const before = load();
+    const kept = await before.insert("memo", { name: "kept" }).outcome;
+    const lost = await before.insert("memo", { name: "lost" }).outcome;
+    before.setOffline(true);
+    before.delete("memo", { id: lost.id });
+    before.update("memo", { id: kept.id, name: "kept, and changed" });
+    before.update("tag", { id: 9, name: "of another table" });
+    await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 1, rejected = '[]'; DELETE FROM memo WHERE id > 1;
+    ALTER SEQUENCE memo_id_seq RESTART 2; INSERT INTO memo (name) VALUES ('second'), ('third')`);
+    await connect().catchUp();
+    before.status.subscribe(({ error }: any) => error?.code === "ledger_behind" && before.setOffline(true));
+    before.setOffline(false);
+    await expect.poll(() => before.status.current.connection).toBe("offline");
+    // It has heard of the restore, but still has the old rows.
+    before.upsert("memo", { id: ++lost.id, name: "another user's lost row" });
+    before.update("memo", { id: before.insert("memo", { name: "new" }).id, name: "new, and changed" });
+    await before.close();
+
+    const [after, failed] = [load(), [] as string[]];
+    after.onFailedWrite(({ status, code }: any) => failed.push(`${status} ${code}`));
+    await after.catchUp();
+    const names = "SELECT name FROM (TABLE memo UNION ALL TABLE tag) rows ORDER BY id";
+    expect(await rig.saved(names)).toEqual([
+      "kept, and changed",
+      "second",
+      "third",
+      "new, and changed",
+      "of another table",
+    ]);
+    expect(failed).toEqual(["rejected missing_id", "rejected missing_id"]);
+    expect(await after.delete("memo", { id: lost.id }).outcome).toEqual({ status: "saved" });
+  },
+);
