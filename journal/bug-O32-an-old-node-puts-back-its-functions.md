@@ -1,6 +1,6 @@
 # O32. A node that restarted before its upgrade stopped the upgraded nodes' mutators
 
-This bug is fixed for upgrades from this release, and open for the upgrade to it.
+This bug is fixed for upgrades from `5deba89b` on, and open for those from earlier builds. A rolling upgrade from `5deba89b` was run under mutators, with an old node restarting in the middle, and every write was saved.
 
 **How it showed.** In a rolling upgrade, an old node restarted. Every mutator on the new nodes then waited until another new node started. Nothing was lost.
 

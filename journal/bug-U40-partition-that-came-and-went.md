@@ -38,3 +38,16 @@ A ghost stays until the slot and every open transaction are past it.
 
 Two other ways were considered, and not built. A tailer could commit a mark with each look, and join all commits between two marks into one version. That needs a flush for each look, and a first copy, whose position
 nobody can choose, would fall inside a version. Or an empty index `ON ONLY` the table would record an `ATTACH` for good, in its `relhassubclass`. But that changes the app's schema, and makes each `ATTACH` scan its partition.
+
+## Two attempts that failed
+
+Both were built, passed their half of that test, and were not kept.
+
+**Naming each ghost by the horizon.** A ghost can be cleared only when the oldest `xmin` of the slots and sessions moves, so that was added to its text, and a ghost that outlived a move counted as new. But the horizon moves many times before it passes a ghost.
+With another logical slot lagging behind, one dropped partition cost five needless backfills in eight steps of that slot, where there had been none. A reader that lags by an hour would keep the table hidden for that hour. `TestAPartitionThatIsOnlyAttachedBetweenTwoLooksIsNoticed` failed too.
+To ignore the moves below a ghost takes the id of the transaction that made it, which no query can read.
+
+**Looking for ghosts beside the event triggers,** from Postgres 17. While another transaction had the table locked for an `ATTACH`, only the ghosts that the note already had were counted, so that an ordinary open one was no hidden migration.
+That left the hole open for as long as any `ATTACH` was. It also broke ordinary use. The trigger looks with the snapshot from before its command, in which the command's own new row is a ghost, so a plain `CREATE TABLE ... PARTITION OF` while no tailer ran had the whole table hidden and backfilled.
+
+Neither shows that no fix is possible. A ghost's partition could be found by bisecting `pg_inherits_relid_seqno_index` with the same counter. That was not built: it takes some 32 scans for each ghost at each look, that index does not name the table, and it would still miss a partition that is attached a second time.
