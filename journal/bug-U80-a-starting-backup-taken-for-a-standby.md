@@ -1,13 +1,16 @@
 # U80. A backup that is just starting can be taken for a standby
 
-**How it shows.** `TestABackupUnderAnotherNameIsNoStandby` failed once on a loaded machine. The backup had a row in `levada.standby`, so commits would have waited for it until an operator deleted the row.
+**How it showed.** `TestABackupUnderAnotherNameIsNoStandby` failed once on a loaded machine. The backup had a row in `levada.standby`, so commits would have waited for it until an operator deleted the row.
 
 **Found by.** The developer who fixed K13.
 
 **Cause.** A role without `pg_read_all_stats` sees only a replication connection's name and its slot. A backup under another name is known by its temporary slot, which it makes some milliseconds after it connects.
 A tailer that looks in between finds what could be a standby without a slot, and remembers it.
 
-**Why it is open.** No fix has been built. Forgetting the row once a backup of that name appears could also forget a real standby of that name that is away, and so lose commits at a failover.
-Counting such a connection only when a second look finds it unchanged would narrow the race, but needs its process id to be stored, since that role cannot see when it began.
+**Fix.** A row of `levada.standby` keeps the id of its sender's process for as long as no other has been counted under that name. If that very process turns out to be a backup's, the row goes.
+To forget the row once any backup of that name appears lost: it could forget a real standby that is away, and so lose commits at a failover.
 
-**Test.** `TestABackupThatIsSeenBeforeItHasASlotIsNoStandby` looks at just that moment, and is expected to fail. The older test now stops the tailer first, and so no longer fails by chance.
+**Tests.** `TestABackupThatIsSeenBeforeItHasASlotIsNoStandby` and `TestABackupHasNoStandbyOfItsNameForgotten`.
+
+**Cost.** Commits can wait until the tailer's next look, a quarter of a second later. A backup that no later look sees, or that has no temporary slot, is still a case of [O7](bug-O7-a-named-backup-stopped-sync.md).
+The last release's tailers fail on the new column once the schema has been upgraded, so only upgraded processes can hold the slot. That also keeps two releases from making different schemas of one commit.

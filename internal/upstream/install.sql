@@ -57,6 +57,8 @@ create table if not exists levada.standby (
 );
 -- How many servers have that name.
 alter table levada.standby add if not exists servers int not null default 1;
+-- The sender's process, if only one has ever been counted under that name. It may yet turn out to be a backup's.
+alter table levada.standby add if not exists pid int;
 
 -- The connections of physical replication, each with how far the WAL had come when a tailer first saw it.
 create table if not exists levada.sender (began timestamptz primary key, seen_at pg_lsn not null);

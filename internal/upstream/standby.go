@@ -16,6 +16,7 @@ import (
 //
 // One that is still being seeded does not count, or adding a standby would stop all delivery for hours. Nor do programs
 // that take backups or archive the WAL. Those replay nothing, and a role that may not see that goes by their names.
+// A backup shows what it is only a moment after it has connected, so a row that is owed to its connection alone then goes.
 //
 // Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats. Several of those can
 // have one name, so a row says how many servers have answered under it at once. A sender that has not been answered since
@@ -29,7 +30,7 @@ const (
 	with sender as (
 		select case when not temporary then slot_name::text else r.application_name end as name,
 			coalesce(not temporary, false) as slot, coalesce(flush_lsn, restart_lsn) as flushed, r.state,
-			r.application_name,
+			r.application_name, r.pid,
 			r.application_name ~* '(base|pro|streaming_)backup|receive_?(wal|xlog)' and replay_lsn is null
 				or (temporary and slot_name ~ '^pg_basebackup_') is true
 				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
@@ -42,19 +43,20 @@ const (
 		select * from sender where may_replay and not archives
 			and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null))),
 	recorded as (
-		select name, slot, servers from levada.standby where timeline = ` + thisTimelineSQL + `
+		select name, slot, servers, pid from levada.standby r where timeline = ` + thisTimelineSQL + `
 			and (not slot or name in (select slot_name from pg_replication_slots))
-			and (name, slot) not in (select name, slot from sender where archives and slot)),
+			and not exists (select from sender s where archives and (s.name, s.slot) = (r.name, r.slot) and (s.slot or s.pid = r.pid))),
 	known as (
-		select name, slot, max(servers) as servers from (
+		select name, slot, max(servers) as servers, case when min(coalesce(pid, 0)) = max(pid) then max(pid) end as pid from (
 			select name, slot, servers - least(
 				greatest(0, servers - (select count(*) from sender s where (s.name, s.slot) = (r.name, r.slot))),
 				(select count(*) from caught_up c where c.slot and not r.slot and c.application_name = r.name
-					and c.name not in (select name from recorded where slot))) as servers
+					and c.name not in (select name from recorded where slot))) as servers, pid
 			from recorded r
-			union select name, slot, greatest(1, count(*) filter (where answered)) from caught_up group by name, slot) seen
+			union select name, slot, greatest(1, count(*) filter (where answered)), case when count(*) = 1 then min(pid) end
+			from caught_up group by name, slot) seen
 		where servers > 0 group by name, slot)
-	select name, slot, servers, coalesce(cardinality(positions), 0) >= servers as connected,
+	select name, slot, servers, pid, coalesce(cardinality(positions), 0) >= servers as connected,
 		coalesce(positions[servers] - '0/0', 0) as flushed,
 		coalesce(greatest(0, pg_current_wal_lsn() - positions[servers]), 0) as behind_bytes
 	from known left join (
@@ -89,8 +91,8 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 	defer hangUp(conn)
 	s, err := db.readStandbys(ctx, conn, standbysSQL)
 	if code := sqlState(err); code == undefinedTable || code == undefinedColumn { // not installed, or not yet upgraded
-		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, ` + thisTimelineSQL + ` as timeline ` +
-			idleSlotsSQL + `) s`
+		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, null::int as pid, ` + thisTimelineSQL + ` as timeline ` +
+			idleSlotsSQL + `)`
 		const unseen = `(select null::timestamptz as began, null::pg_lsn as seen_at) unseen`
 		return db.readStandbys(ctx, conn, strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen).Replace(standbysSQL))
 	}
@@ -107,7 +109,7 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 // recordStandbys makes levada.standby say who the standbys are now, levada.sender which connections there are, and
 // levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers from (`+standbysSQL+`) s),
+	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers, pid from (`+standbysSQL+`) s),
 		gone as (delete from levada.standby where (name, slot, timeline) not in (select name, slot, timeline from now)),
 		slots as (select slot_name::text from pg_replication_slots where slot_type = 'physical' and restart_lsn is not null),
 		dropped as (delete from levada.physical_slot where name not in (table slots)),
@@ -117,7 +119,7 @@ func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 		closed as (delete from levada.sender where began not in (table senders)),
 		opened as (insert into levada.sender select backend_start, pg_current_wal_lsn() from senders on conflict do nothing)
 		insert into levada.standby select * from now except select * from levada.standby
-		on conflict (name, slot, timeline) do update set servers = excluded.servers`)
+		on conflict (name, slot, timeline) do update set servers = excluded.servers, pid = excluded.pid`)
 	return err
 }
 

@@ -234,7 +234,7 @@ func TestABackupUnderAnotherNameIsNoStandby(t *testing.T) {
 	url := strings.Replace(primary.URL("app"), "postgres@", "app@", 1)
 	pgtest.Exec(t, url, "create table t (id int primary key)")
 	f := follow(t, url, tables("t"))
-	f.tail.Close() // or it might look before the connection has made its slot, which is the open bug U80
+	f.tail.Close()
 	conn, err := pgconn.Connect(f.ctx, primary.URL("app")+"&replication=true&application_name=cluster-2")
 	f.must(err)
 	defer hangUp(conn)
