@@ -1,4 +1,4 @@
-# H73. An unsorted list over a table with an `inet` key has no second page (open)
+# H73. An unsorted list over a table with an `inet` key had no second page
 
 **How it shows.** `client.pages(q.host.limit(3))` gives its first page, in the order of the keys' text, and is refused after `loadMore`. With an `orderBy` of another column it works ([H72](bug-H72-pages-over-an-inet-key.md)).
 
@@ -6,6 +6,11 @@
 
 **Cause.** Here the key comes first in the order, so `through` ends the page with a plain `ip <= value`. A node cannot tell that from an app's own filter, which it must refuse: by their text, 10.0.0.10 comes before 10.0.0.7, and in Postgres it comes after.
 
-**Why it is open.** A fix needs Postgres's order for each such type in every evaluator, or a field of its own for the end of a page in the protocol. Neither was tried.
+**Fix.** For such a key, `through` writes the shape of the order (ip, ip): `ip <= x and (ip is not x or ip <= x)`. No app has a reason to write that. The node, the client and `tx.read` know it as the end of a page, as they know [the other shapes](bug-H41-half-of-a-pages-end.md), and a paged declaration allows it.
+A plain `ip <= x` is still refused. So is a cursor on a text key whose locale Levada cannot reproduce, for which the refusal names a setting.
 
-**Test.** packages/client/test/h73.known.ts.
+**What lost.** A field of its own for the end of a page would change the protocol and every evaluator.
+
+**Test.** "a list without an order has pages" in packages/server/test/unordered-key.test.ts.
+
+**Cost.** None. An older node refuses the new shape, as it did the old one.

@@ -69,3 +69,17 @@ So it is hundreds of times closer, and still wrong. We did not put it in the pro
   Every stored index and checkpoint would depend on the table, and be built again when Postgres's ICU changes.
 
 This does not show that no exact fix exists. One that we have not tried is to ship ICU's own data for each of its versions, choose by the version that Postgres reports, and refuse a version that we lack. It has the costs of the last point too, but for the learning.
+
+## A last look: refuse only in doubt, or ask Postgres
+
+We built neither, for these reasons.
+
+**Refusing only a comparison that is in doubt.** A node could learn at its start which characters this Postgres places as we do, and refuse a list only where two texts first differ in another one.
+That is narrower than refusing a column, but it still refuses ordinary use: under ICU 72, the doubtful characters include 1,173 common Chinese ones, and a list of Chinese names first differs in such characters all the time. Under ICU 60 so does a list that begins with emoji.
+A list with a `limit` would also have to look beyond its last row, since a misplaced row may lie anywhere in the index. And two rows written by any user would still stop everybody's list.
+Refusing only for rare characters, and answering for the common ones, would buy that outage and leave the likelier wrong answers.
+
+**Asking Postgres.** An order does not depend on the version of the data, so a node could have Postgres rank the doubtful texts. But the device sorts too: its own pending writes, while it is offline, with texts that Postgres has never seen.
+Ranks would also have to be keys of the node's indexes, and be sent with the rows. So each such commit would wait for a query to Postgres, and the index could no longer be built from the log alone.
+
+What remains is ICU's own data for each version, as above. Until then, `byte_order` or the collation `C` gives an order that is exact.

@@ -40,3 +40,13 @@ The last could be refused. The first two are just what an honest copy needs, so 
 `insert("doc", structuredClone({...row, id: 2}))`, with a JSON `null` in `row.meta`, passes the very value that `insert("doc", {id: 2, meta: null})` does, which means SQL's NULL. So it is for a `null` or a number that is taken out of its row,
 as in `{meta: row.meta}`. The client can neither store the right value nor refuse only the wrong one, unless apps stop reading a JSON `null` as `null` and an array as a list.
 Looking for a held row with equal values would change an SQL NULL that the app meant. No digit is lost, and a mutator can copy a row exactly by reading it again. `packages/client/test/q50.known.ts` shows it.
+
+**A last look.** We weighed three more ways, and built none. A clone either shows the app something that a fresh value lacks, or it does not, so there is no fourth kind.
+
+| way | why it fails |
+|---|---|
+| Take the stored form from a held row whose values read the same. | An app fetches a row with a JSON `null`, and then inserts `{id: 2, meta: null}`. Whether that came from a clone or from a blank form, the client has seen the same calls with the same values, so one of the two is stored wrongly. The blank form is the common case. And whoever can write a row that others read would choose what their inserts store: a JSON `null` that passes `IS NOT NULL`, or an array that starts at 0. |
+| Refuse an insert that reads like such a held row. | It refuses the blank form too, so one user's row would stop the others' ordinary inserts. If all columns must match, it misses every copy whose title was changed. |
+| Put the memory in an ordinary field of the row, which clones keep. | Rows would have a field that no table has, depending on what other users have stored. `Object.keys`, strict validators and ORMs would meet it at random. It would not help `{meta: row.meta}`, and in a mutator's arguments it is the forged memory above. |
+
+A clone that is saved back to its own row is not affected, since the key says which stored value is meant.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -9,6 +10,7 @@ import (
 // pageEnds are the parts of a query's condition that say "up to and including this row". For the order (a, id) a client
 // writes: a <= x AND (a IS NOT x OR id <= y). There, as in a cursor, a key breaks ties in Levada's order, which may not be
 // Postgres's. Anything less than that whole shape is the app's own filter, and a range of such a key in it is refused.
+// If such a key comes first in the order, a client names it twice, as for the order (id, id), so that there is a shape to know.
 type pageEnds struct {
 	keyTests map[*any]bool // the tests of such keys, each by the address of its first element
 	ties     []tie
@@ -24,20 +26,22 @@ type tie struct {
 func findPageEnds(where any, q *Query) pageEnds {
 	ends := pageEnds{keyTests: map[*any]bool{}}
 	parts := conjuncts(nil, where)
+	twice := slices.Concat(q.Order[:min(1, len(q.Order))], q.Order)
 	for i := 1; i < len(parts); i++ {
-		ends.read(parts[i-1:i+1], q, 0)
+		ends.read(parts[i-1:i+1], q.Table, q.Order, 0)
+		ends.read(parts[i-1:i+1], q.Table, twice, 0)
 	}
 	return ends
 }
 
 // read reports whether the parts end a page from this place in the order on. If they do, it notes them, and refusal is
 // why a range of one of their keys would be refused elsewhere.
-func (e *pageEnds) read(parts []any, q *Query, place int) (ok bool, refusal error) {
-	if place == len(q.Order) || len(parts) == 0 || len(parts) > 2 {
+func (e *pageEnds) read(parts []any, t *row.Table, order []row.Sort, place int) (ok bool, refusal error) {
+	if place == len(order) || len(parts) == 0 || len(parts) > 2 {
 		return false, nil
 	}
-	by := q.Order[place]
-	name, of := q.Table.Columns[by.Column].Name, q.Table.Type(by.Column)
+	by := order[place]
+	name, of := t.Columns[by.Column].Name, t.Type(by.Column)
 	bound, ok := boundOn(parts[0], name, by.Desc)
 	if !ok {
 		return false, nil
@@ -47,7 +51,7 @@ func (e *pageEnds) read(parts []any, q *Query, place int) (ok bool, refusal erro
 		if len(or) != 2 || !isTest(or[0], name, "is not") {
 			return false, nil
 		}
-		if ok, refusal = e.read(conjuncts(nil, or[1]), q, place+1); !ok {
+		if ok, refusal = e.read(conjuncts(nil, or[1]), t, order, place+1); !ok {
 			return false, nil
 		}
 		if refusal != nil {
@@ -57,10 +61,10 @@ func (e *pageEnds) read(parts []any, q *Query, place int) (ok bool, refusal erro
 			e.ties = append(e.ties, tie{of, x, y, refusal})
 		}
 	}
-	if place > 0 && isTest(parts[0], name, "<=") && (of.Kind == row.Text || of.Kind == row.Other) {
+	if (place > 0 || refusal != nil && order[1] == by) && isTest(parts[0], name, "<=") && (of.Kind == row.Text || of.Kind == row.Other) {
 		if err := of.CheckRange(); err != nil {
 			e.keyTests[&parts[0].([]any)[0]] = true
-			refusal = fmt.Errorf("%s.%s %w", q.Table.Name, name, err)
+			refusal = fmt.Errorf("%s.%s %w", t.Name, name, err)
 		}
 	}
 	return true, refusal

@@ -177,14 +177,20 @@ func (r *reader) pageEnd(from any, sorts []any) []*condNode {
 		}
 	}
 	var rest []*condNode
-	for _, s := range slices.Backward(total) {
+	for i, s := range slices.Backward(total) {
 		r.pages++
 		value := map[string]any{"param": fmt.Sprint("\x00page", r.pages)} // Postgres cannot store an app's param so named
 		upTo, isNull := []any{s.column, s.upTo, value}, []any{s.column, "is", nil}
 		parts := []*condNode{r.cond(upTo), r.cond(isNull), r.cond(map[string]any{"or": []any{upTo, isNull}})}
-		if rest != nil {
+		tie := func(rest []*condNode) *condNode {
 			differs := r.cond([]any{s.column, "is not", value})
-			parts = append(parts, &condNode{kind: "or", parts: []*condNode{differs, {kind: "and", parts: rest}}})
+			return &condNode{kind: "or", parts: []*condNode{differs, {kind: "and", parts: rest}}}
+		}
+		if rest != nil {
+			parts = append(parts, tie(rest))
+		}
+		if i == 0 && len(sorts) == 0 { // a client names a key twice if Levada cannot order it as Postgres does
+			parts = append(parts, tie(slices.Clone(parts)))
 		}
 		for _, part := range parts {
 			part.optional = true

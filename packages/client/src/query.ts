@@ -324,9 +324,13 @@ export class QueryBuilder<
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
   through(cursor: Cursor<S, T>): this {
-    const { key } = this.#schema[this.ast.from]!;
+    const { key, columns } = this.#schema[this.ast.from]!;
+    const sorts = this.#cursor(cursor);
+    // A bare range of a key that Levada cannot order is refused. Named twice, it has the shape of a page's end.
+    const first = own(columns, sorts[0]![0][0]);
+    if (!this.ast.order?.length && first?.compares === "equality") sorts.unshift(sorts[0]!);
     let rest: ConditionAst = true;
-    for (const [sort, value] of this.#cursor(cursor).reverse()) {
+    for (const [sort, value] of sorts.reverse()) {
       const [column, direction] = sort;
       // The app's schema may be older than a DROP NOT NULL, so it is for the node to know which columns have no NULL.
       const orNull = (test: Test): ConditionAst =>

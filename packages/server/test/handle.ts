@@ -5,8 +5,8 @@ import { onTestFinished } from "vitest";
 import { startWorld } from "../../client/test/world.ts";
 import { createMutatorHandler } from "../src/index.ts";
 
-export async function startHandler(sql: string, tables: string[]) {
-  const world = await startWorld(sql, tables);
+export async function startHandler(sql: string, tables: string[], config?: object) {
+  const world = await startWorld(sql, tables, config);
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
   onTestFinished(() => pool.end());
   /** Runs a mutator as a new client's first write. Returns its outcome or the status, and what its last run returned. */

@@ -26,6 +26,31 @@ test("a sorted list has pages, though its key is an inet", async () => {
   expect((await mutate((tx) => tx.read(range))).outcome).toBe("rejected");
 });
 
+test.each([
+  ["ip", undefined],
+  ["ip, port", undefined],
+  ["ip", { hosts: { from: "host", limit: 3, paged: true } }],
+  ["ip, port", { hosts: { from: "host", limit: 3, paged: true } }],
+])("a list without an order has pages, though its key is (%s); declared: %j", async (key, queries) => {
+  const ddl = `CREATE TABLE host (ip inet, port int, PRIMARY KEY (${key}));
+    INSERT INTO host SELECT ('10.0.0.' || i / ${key.split(",").length})::inet, i FROM generate_series(8, 21) i`;
+  const { q, connect, mutate } = await startHandler(ddl, ["host"], { queries });
+  const all = (await mutate((tx) => tx.read(q.host))).value as any[];
+  expect(all).toHaveLength(14);
+  const pages = connect().pages(q.host.limit(3));
+  pages.subscribe(() => {});
+  for (const length of [3, 6, 9, 12, 14]) {
+    await expect.poll(() => pages.current.status).not.toBe("partial");
+    expect(pages.current).toMatchObject({ status: "complete", data: all.slice(0, length) });
+    pages.loadMore();
+  }
+  expect((await mutate((tx) => tx.read(q.host.through(all[4])))).value).toEqual(all.slice(0, 5));
+  const [column] = key.split(",") as [string];
+  const range = q.host.where(column, "<=", all[4][column]);
+  if (!queries) expect(await answerOrRefusal(connect(), range)).toBe("refused");
+  expect((await mutate((tx) => tx.read(range))).outcome).toBe("rejected");
+});
+
 test("a range of such a key is refused unless it has the whole shape of a page's end", async () => {
   const ddl = `CREATE TABLE host (ip inet, mac macaddr, rack int, PRIMARY KEY (ip, mac)); CREATE INDEX ON host (rack);
     INSERT INTO host SELECT ('10.0.0.' || i)::inet, '08:00:2b:01:02:03', nullif(i % 3, 0) FROM generate_series(7, 12) i`;
