@@ -11,11 +11,11 @@ import (
 )
 
 // The trigger would behave otherwise on a stand-in for its table.
-func TestAnInsertThatATriggerAllowsByItsTablesNameIsToldOfItsConstraint(t *testing.T) {
+func TestAnInsertThatATriggerAllowsByItsTablesIDIsToldOfItsConstraint(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
 		ddl: `CREATE TABLE post (id int PRIMARY KEY, n int UNIQUE, room int);
-			CREATE FUNCTION place() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.room := (TG_TABLE_NAME = 'post')::int; RETURN NEW; END $$;
+			CREATE FUNCTION place() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.room := (TG_RELID = 'post'::regclass)::int; RETURN NEW; END $$;
 			CREATE TRIGGER place BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION place()`,
 		config: `{"tables": {"post": {}},
 			"rules": {"post": {"write": ["room", "=", 1], "insert": {"columns": ["id", "n"]}, "update": false}}}`,

@@ -1,4 +1,4 @@
-# G5. An update was forbidden although its trigger would make the rule hold (narrowed)
+# G5. An update was forbidden although its trigger would make the rule hold
 
 **How it showed.** The rule was `after: state = 'draft'`, and a trigger put a post back to draft when its body changed. The author's edit of an approved post was always `forbidden`.
 
@@ -13,11 +13,10 @@ The row is then judged as it is stored, and every failure reads `forbidden`. Two
 - An upsert may meet its row only as a conflict, where the stored row was judged by the rule for inserts alone. It must now pass the rule for updates too. By reading, that gap was already open for a rule that reads a generated column or one that a trigger changes.
   To run such an upsert again would not do: if a trigger changes its key, it meets the conflict every time.
 
-**What is left.** If the operation gives every column that the rule reads, those values must meet the rule before a trigger normalises them or their column rounds them. The client can give the normal form.
+**What that left,** which [has since been fixed](bug-G5-a-given-value-was-judged-before-its-trigger.md). If the operation gives every column that the rule reads, those values must meet the rule before a trigger normalises them or their column rounds them. The client can give the normal form.
 We did not build the fix for that. It would run the triggers and the unique checks of any forbidden insert, by anybody, on each table that has a `BEFORE` trigger, and how long those take tells of hidden rows.
 Also, an update that was left unchecked and breaks a constraint is told `forbidden`, as in D6.
 
 **Tests.** `TestAnUpdateIsJudgedByWhatItsTriggersMakeOfTheOtherColumns` fails without the fix. `TestAnUpsertIsJudgedByTheRuleForUpdatesIfItsRowComesMeanwhile` fails without the second guard.
-`TestAGivenValueIsJudgedAsItsTriggerLeavesIt` shows what is left, and is expected to fail.
 
 **Cost.** Such an update that is forbidden in the end has run twice, with its `BEFORE` triggers.

@@ -36,20 +36,46 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 			columns = append(columns, column)
 		}
 	}
-	args := b.arg([]byte(b.name)) + "::text::regclass, " + b.packed(s, columns) + ", " + b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))
-	okIfHolds := func(function, args string) {
+	target, wantedArg := b.target(), b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))
+	okIfHolds := func(function string, known []int, more string) {
 		b.add(" WHEN EXISTS (SELECT")
-		made := b.fromPacked(b.table, function+"("+args+", pg_catalog.current_setting('search_path'))")
+		made := b.fromPacked(b.table, function+"("+target+", "+b.packed(s, known)+", "+wantedArg+", "+more+")")
 		b.add(" WHERE ")
 		b.cond(rule, made)
 		b.add(") THEN ", sqlOK)
 	}
+	const path = "pg_catalog.current_setting('search_path')"
 	b.add("CASE")
-	okIfHolds("levada.with_defaults", args+", "+strconv.FormatBool(!inserts || b.givable))
-	if inserts && b.number == b.grants.failedOp {
-		okIfHolds("levada.with_triggers", args)
+	okIfHolds("levada.with_defaults", columns, strconv.FormatBool(!inserts || b.givable)+", "+path)
+	switch {
+	case b.number != b.grants.failedOp || !b.checking:
+	case inserts:
+		okIfHolds("levada.with_triggers", given, path)
+	default:
+		okIfHolds("levada.with_triggers", given, path+", ROW(r.*)::text")
 	}
 	b.add(" ELSE '", verdictUnchecked, "' END")
+}
+
+// target returns the SQL of the operation's table, as a regclass.
+func (b *opBuilder) target() string { return b.arg([]byte(b.name)) + "::text::regclass" }
+
+// triggerSets returns the test of whether a BEFORE trigger may set a column that a rule reads. An operation that is left
+// to its triggers meets the table's constraints before its rule, so a given value is left only to one that may change it.
+func (b *opBuilder) triggerSets(rule *query.Cond, inserts bool) string {
+	var names []row.Cell
+	for _, column := range columnsRead(rule, b.table) {
+		names = append(names, row.Cell(b.table.Columns[column].Name))
+	}
+	return "levada.trigger_sets(" + b.target() + ", " + strconv.FormatBool(inserts) + ", " + b.arg(arrayText(&row.Type{Kind: row.Text}, names)) + ")"
+}
+
+// leaveToTriggers adds the arm of a CASE for a row that fails its rule as proposed, if the test says that a trigger may
+// mend that. The note is for checkSkipped.
+func (b *opBuilder) leaveToTriggers(test, note string, verdict func()) {
+	b.add(" WHEN ", test, " THEN CASE WHEN ", noteRow(note), ne, "'' THEN ")
+	verdict()
+	b.add(" END")
 }
 
 // givable reports whether a client could give each column that an insert leaves out and its rule reads. It then learns

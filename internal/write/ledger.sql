@@ -482,37 +482,74 @@ BEGIN
   RETURN pg_catalog.set_config('search_path', path, true) IS NOT NULL;
 END $$;
 
--- before_insert returns the triggers that may change a new row of a table: BEFORE INSERT FOR EACH ROW.
-CREATE OR REPLACE FUNCTION levada.before_insert(target regclass)
-RETURNS TABLE (oid oid, tgrelid oid, tgparentid oid, tgfoid oid, tgenabled "char")
+-- rounded returns a value as a column would store it, or as it is if it does not fit: an error would tell a stranger
+-- that no hidden row has ended the check before.
+CREATE OR REPLACE FUNCTION levada.rounded(INOUT value anyelement, target regclass, name text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF (SELECT typtype = 'c' FROM pg_type WHERE oid = pg_typeof(value)) THEN
+    RETURN; -- it has no precision, and INTO would fill its fields
+  END IF;
+  EXECUTE (SELECT 'SELECT $1::' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = target AND attname = name)
+  INTO value USING value;
+EXCEPTION WHEN OTHERS THEN
+  NULL;
+END $$;
+
+-- before_row returns the triggers that may change a table's row as it is inserted, or else as it is updated.
+CREATE OR REPLACE FUNCTION levada.before_row(target regclass, inserts boolean)
+RETURNS TABLE (oid oid, tgrelid oid, tgparentid oid, tgenabled "char", language name, source text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT oid, tgrelid, tgparentid, tgfoid, tgenabled FROM pg_trigger WHERE tgtype & 7 = 7 AND tgenabled <> 'D'
-    AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_partition_tree(target)))
+  SELECT t.oid, tgrelid, tgparentid, tgenabled, lanname, prosrc
+  FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
+  WHERE tgtype & 3 = 3 AND tgtype & CASE WHEN inserts THEN 4 ELSE 16 END <> 0 AND tgenabled <> 'D'
+    AND tgrelid = ANY(ARRAY(SELECT relid::oid FROM pg_partition_tree(target)) || target::oid)
 $$;
 
--- before_update says whether a trigger may change an updated row of a table: BEFORE UPDATE FOR EACH ROW.
-CREATE OR REPLACE FUNCTION levada.before_update(target regclass) RETURNS boolean
+CREATE OR REPLACE FUNCTION levada.before_update(target regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM levada.before_row(target, false));
+
+-- trigger_sets says whether such a trigger may set one of some columns. One in PL/pgSQL cannot, unless its source assigns to
+-- that column of NEW or to all of NEW, or returns another row. A wrong yes only makes a rejection slower.
+CREATE OR REPLACE FUNCTION levada.trigger_sets(target regclass, inserts boolean, names text[]) RETURNS boolean
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT EXISTS (SELECT FROM pg_trigger WHERE tgtype & 19 = 19 AND tgenabled <> 'D'
-    AND (tgrelid = target OR tgrelid IN (SELECT relid FROM pg_partition_tree(target))))
+  SELECT EXISTS (
+    SELECT FROM levada.before_row(target, inserts), unnest(names) name,
+      concat(E'new(\\."?', regexp_replace(name, '[^[:alnum:]]', '.', 'g'), E'(?!\\w)"?|(?![\\w.]))') assigned
+    WHERE language <> 'plpgsql' OR source ~* ANY(ARRAY[
+      E'([;\n/]|\\m(begin|then|else|loop))\\s*' || assigned || E'\\s*[=:.\\[]',
+      E'\\m(into|for|foreach)\\s+(strict\\s+)?([\\w."]+\\s*,\\s*)*' || assigned,
+      E'([;\n/]|\\m(begin|then|else|loop))\\s*(call|get)\\M[^;]*' || assigned,
+      E'\\m(alias\\s+for|return)\\M(?!\\s+(new|null)\\s*;)']))
 $$;
 
 -- with_triggers returns the texts of the wanted columns as a table's defaults and BEFORE triggers make them of the given
--- ones. Postgres does not show a row that it refuses, so this inserts it into a stand-in that has no constraints, and
--- undoes all that. It returns no row if there is no trigger, if that fails, or if a trigger could tell the
--- stand-in from the table.
-CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text)
+-- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
+-- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
+-- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
+DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass);
+CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text, stored text = NULL)
 RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  stand_in CONSTANT text := 'pg_temp."levada stand-in"';
+  inserts  CONSTANT boolean := stored IS NULL;
+  stand_in text := 'pg_temp."levada stand-in"';
   command  text;
   made     jsonb;
 BEGIN
-  IF NOT EXISTS (SELECT FROM levada.before_insert(target)) OR EXISTS (
-    SELECT FROM levada.before_insert(target) t JOIN pg_proc p ON p.oid = t.tgfoid
-    WHERE p.prosrc ~* E'(tg_|td\\W+)(relid|relname|table_)' OR t.tgrelid <> target AND t.tgparentid = 0)
+  IF NOT EXISTS (SELECT FROM levada.before_row(target, inserts)) OR EXISTS (
+    SELECT FROM levada.before_row(target, inserts) t
+    WHERE source ~* E'(tg_|td\\W+)(relid|table_schema)'
+      OR t.tgrelid <> target AND (t.tgparentid = 0 OR source ~* E'(tg_|td\\W+)(relname|table_name)'))
+    OR NOT inserts AND EXISTS (SELECT FROM levada.before_row(target, true) t WHERE t.tgrelid <> target)
   THEN
     RETURN;
+  END IF;
+  -- Under the table's own name, a temporary table would hide the real one from the triggers. No path has this schema.
+  IF NOT has_database_privilege(current_database(), 'TEMPORARY') OR EXISTS (
+    SELECT FROM levada.before_row(target, inserts) WHERE source ~* E'(tg_|td\\W+)(relname|table_name)')
+  THEN
+    EXECUTE format('CREATE SCHEMA "levada stand-in %s"', pg_backend_pid());
+    SELECT format('"levada stand-in %s".%I', pg_backend_pid(), relname) INTO stand_in FROM pg_class WHERE oid = target;
   END IF;
   EXECUTE format('CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED)', stand_in, target);
   FOR command IN
@@ -520,13 +557,17 @@ BEGIN
       WHEN '' THEN '' ELSE format(', ALTER %I SET DEFAULT nextval(%L)', attname, pg_get_serial_sequence(target::text, attname)) END, ', ')
     FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attnotnull AND NOT attisdropped HAVING count(*) > 0
     UNION ALL
+    SELECT format('INSERT INTO %s (%s) SELECT %2$s FROM unnest(ARRAY[$1::%s])', stand_in, string_agg(quote_ident(attname), ', '), target)
+    FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attgenerated = '' AND NOT attisdropped HAVING NOT inserts
+    UNION ALL
     SELECT replace(pg_get_triggerdef(t.oid), format(' ON %s FOR EACH ROW', target), format(' ON %s FOR EACH ROW', stand_in))
-    FROM levada.before_insert(target) t WHERE t.tgrelid = target AND t.tgenabled <> 'R'
+    FROM levada.before_row(target, inserts) t WHERE t.tgrelid = target AND t.tgenabled <> 'R'
   LOOP
-    EXECUTE command;
+    EXECUTE command USING stored;
   END LOOP;
 
-  SELECT format('INSERT INTO %s %s SELECT %s', stand_in, '(' || string_agg(quote_ident(attname), ', ') || ')',
+  SELECT format(CASE WHEN inserts THEN 'INSERT INTO %s %s SELECT %s' ELSE 'UPDATE %s SET %s = ROW(%s)' END,
+    stand_in, '(' || string_agg(quote_ident(attname), ', ') || ')',
     string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s', attname, format_type(atttypid, -1)), ', '))
   INTO command FROM pg_attribute WHERE attrelid = target AND packed ? attname;
   SELECT format('%s RETURNING pg_catalog.jsonb_object(ARRAY[%s])', command, string_agg(format('%L, %1$I::text', name), ', '))
@@ -540,41 +581,41 @@ EXCEPTION WHEN OTHERS THEN
   END IF;
 END $$;
 
--- with_defaults adds to the texts of a new row's given columns those that Postgres would make for the wanted ones.
--- It returns no row if one of those fails, or if a trigger may make others.
+-- with_defaults returns the texts of a new row's wanted columns, as Postgres would make them of the given ones and the defaults.
+-- It returns no row if one of those fails, or if a trigger may make others. What it returns fits its column.
 CREATE OR REPLACE FUNCTION levada.with_defaults(
   target regclass, packed jsonb, wanted text[], despite_triggers boolean, apps_path text)
 RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  missing  record;
+  needed   record;
   known    text;
   made     text;
   complete boolean := false;
 BEGIN
-  IF NOT despite_triggers AND EXISTS (SELECT FROM levada.before_insert(target)) THEN
+  IF NOT despite_triggers AND EXISTS (SELECT FROM levada.before_row(target, true)) THEN
     RETURN;
   END IF;
-  FOR missing IN
+  FOR needed IN
     SELECT attname, format_type(atttypid, atttypmod) AS type, coalesce(
-      pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0),
+      CASE WHEN packed ? attname THEN quote_ident(attname) END, pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0),
       CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(target::text, attname)) END, 'NULL') AS source
     FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
       LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-    WHERE attrelid = target AND attname = ANY(wanted) AND NOT packed ? attname ORDER BY attgenerated <> ''
+    WHERE attrelid = target AND attname = ANY(wanted) ORDER BY attgenerated <> ''
   LOOP
     SELECT string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s AS %1$I', attname, format_type(atttypid, atttypmod)), ', ') INTO known
     FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY(wanted) AND packed ? attname;
     EXECUTE format('SELECT CASE WHEN levada.use_path($2) THEN (%s)::%s::text END FROM (SELECT %s) known',
-      missing.source, missing.type, known)
+      needed.source, needed.type, known)
     INTO made USING packed, apps_path;
     SET LOCAL search_path = pg_catalog, pg_temp;
-    packed := packed || jsonb_build_object(missing.attname, made);
+    packed := packed || jsonb_build_object(needed.attname, made);
   END LOOP;
   complete := true;
   RAISE no_data_found; -- undoes what the defaults have done, such as counting in a table
 EXCEPTION WHEN OTHERS THEN
   IF complete THEN
-    RETURN NEXT packed;
+    RETURN NEXT packed - ARRAY(SELECT name FROM jsonb_object_keys(packed) name WHERE name <> ALL(wanted));
   END IF;
 END $$;
 

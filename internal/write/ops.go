@@ -25,6 +25,9 @@ const (
 	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
 	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
+	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one, or a stored row has kept an
+	// upsert from being one.
+	verdictBlind = "blind"
 	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
 	verdictRefusal = "refusal "
 )
@@ -262,10 +265,20 @@ func (b *opBuilder) proposed(rule *query.Cond, columns []int) subject {
 	values := make([]string, len(b.given))
 	for _, column := range columns {
 		if needs(rule, func(read int) bool { return read == column }) {
-			values[column] = b.value(column)
+			values[column] = b.rounded(column)
 		}
 	}
 	return subject{table: b.table, alias: b.row.alias, values: values}
+}
+
+// rounded is a given column's value as the column's precision leaves it. A varchar(n) cuts off nothing but spaces.
+func (b *opBuilder) rounded(column int) string {
+	t := b.table.Type(column)
+	spaced := t.Name == "varchar" && bytes.HasSuffix(b.values[slices.Index(b.columns, column)], []byte(" "))
+	if !spaced && !slices.Contains([]row.Kind{row.Numeric, row.Timestamp, row.Array, row.Other}, t.Kind) {
+		return b.value(column)
+	}
+	return "(SELECT levada.rounded(" + b.value(column) + ", " + b.target() + ", " + b.arg([]byte(b.table.Columns[column].Name)) + "))"
 }
 
 func (b *opBuilder) list(columns []int, separator string, item func(column int) string) {
@@ -295,7 +308,10 @@ func (b *opBuilder) verdict(rule *query.Cond, s subject, then string) {
 	b.add(" ELSE 'forbidden' END")
 }
 
-const sqlOK = "'" + verdictOK + "'"
+const (
+	sqlOK    = "'" + verdictOK + "'"
+	sqlBlind = "'" + verdictBlind + "'"
+)
 
 // refusal returns the SQL of a verdict that rejects the write for this reason.
 func (b *opBuilder) refusal(why *protocol.Error) string {
@@ -348,15 +364,19 @@ func (b *opBuilder) fromRow() {
 
 // checkFresh adds the verdict on inserting the given values. unwanted, if set, is why their columns do not suit an insert.
 func (b *opBuilder) checkFresh(unwanted *protocol.Error) {
+	onceMade := func() { b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, true) }
 	switch decidable := !needs(b.fresh, b.lacks); {
 	case decidable && unwanted != nil:
 		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), b.refusal(unwanted))
 	case decidable:
-		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), sqlOK)
+		b.add("CASE")
+		b.whenGranted(b.fresh, b.proposed(b.fresh, b.columns), func() { b.add(sqlOK) })
+		b.leaveToTriggers(b.triggerSets(b.fresh, true), freshUnchecked, onceMade)
+		b.add(" ELSE 'forbidden' END")
 	case unwanted != nil:
 		b.add("'forbidden'")
 	default:
-		b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, true)
+		onceMade()
 	}
 }
 
@@ -387,6 +407,9 @@ func (b *opBuilder) checkStored() {
 	b.add("CASE")
 	b.whenGranted(b.stored.Before, b.row, b.checkChange)
 	if b.verb == upsert {
+		if b.mayInsert() {
+			b.add(" WHEN ", b.triggerSets(b.fresh, true), " THEN ", sqlBlind)
+		}
 		b.add(" ELSE 'forbidden' END")
 	} else {
 		b.add(" WHEN ")
@@ -405,12 +428,17 @@ func (b *opBuilder) checkChange() {
 		b.add(" ELSE ")
 	}
 	after := b.stored.After
-	if needs(after, b.regenerates) {
+	onceMade := func() {
 		b.checkOnceMade(after, b.changed, func(column int) bool { return !b.regenerates(column) }, false)
+	}
+	if needs(after, b.regenerates) {
+		onceMade()
 	} else if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
 		b.add("CASE")
 		b.whenGranted(after, b.proposed(after, b.changed), func() { b.add(sqlOK) })
-		b.leaveToTriggers()
+		if b.changes() {
+			b.leaveToTriggers(b.triggerMayMend(), rowUnchecked, onceMade)
+		}
 		b.add(" ELSE 'forbidden' END")
 	} else {
 		b.add(sqlOK)
@@ -420,13 +448,12 @@ func (b *opBuilder) checkChange() {
 	}
 }
 
-// leaveToTriggers adds the arm of a CASE for an update that fails its rule as proposed, if a BEFORE trigger may yet set a
-// column that the rule reads and the update does not give.
-func (b *opBuilder) leaveToTriggers() {
-	if b.changes() && needs(b.stored.After, func(column int) bool { return !slices.Contains(b.changed, column) }) {
-		b.add(" WHEN levada.before_update(", b.arg([]byte(b.name)), "::text::regclass) THEN CASE WHEN ",
-			noteRow(rowUnchecked), ne, "'' THEN '", verdictUnchecked, "' END")
+// triggerMayMend returns the test of whether a trigger may make an update meet its rule. Any may set a column that is not given.
+func (b *opBuilder) triggerMayMend() string {
+	if needs(b.stored.After, func(column int) bool { return !slices.Contains(b.changed, column) }) {
+		return "levada.before_update(" + b.target() + ")"
 	}
+	return b.triggerSets(b.stored.After, false)
 }
 
 // refuseFixed adds the arms of a CASE that refuse a new value for a column that may not be changed. Only a user who
@@ -574,7 +601,7 @@ func (b *opBuilder) upsert() {
 	b.add(" WHERE (levada.expect(")
 	b.onceNoted(b.checkFound)
 	b.add(") IS NULL)", ne, strconv.FormatBool(b.changes()))
-	b.add(" RETURNING levada.expect(CASE WHEN ", notedRow, eq, "'' THEN ", sqlOK, " ELSE ") // it has met no stored row
+	b.add(" RETURNING levada.expect(CASE WHEN ", notedRow, eq, "ANY(ARRAY['', ", freshUnchecked, "]) THEN ", sqlOK, " ELSE ") // it has met no stored row
 	b.verdict(b.stored.After, b.row, sqlOK)
 	b.add(" END), ")
 	b.judgeWritten(b.fresh)

@@ -46,10 +46,7 @@ func judge(statements []statement, r result) outcome {
 		}
 		return outcome{retry: r.err}
 	}
-	verdict := ""
-	if failure.Code == verdictState {
-		verdict = strings.TrimPrefix(failure.Message, "levada: ")
-	}
+	verdict := raisedVerdict(r.err)
 	if r.failed == 0 {
 		if verdict == "" {
 			return outcome{retry: r.err} // the ledger's own trouble is never the write's fault
@@ -72,7 +69,7 @@ func judge(statements []statement, r result) outcome {
 		}
 	}
 	switch {
-	case verdict == string(protocol.Forbidden), r.verdict == verdictUnchecked:
+	case verdict == string(protocol.Forbidden), verdict == verdictBlind, r.verdict == verdictUnchecked:
 		return outcome{rejection: forbidden(op)}
 	case verdict == verdictSkipped:
 		return outcome{rejection: rejectOp(op, protocol.Constraint, "a trigger skipped it")}
@@ -82,6 +79,14 @@ func judge(statements []statement, r result) outcome {
 		return outcome{rejection: rejectOp(op, protocol.NotFound, "there is no such row")}
 	}
 	return outcome{rejection: explain(op, failure)}
+}
+
+// raisedVerdict returns the verdict for which levada.expect has ended a transaction, or "".
+func raisedVerdict(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == verdictState {
+		return strings.TrimPrefix(failure.Message, "levada: ")
+	}
+	return ""
 }
 
 // transient reports whether an error may say more about the moment than about the write.

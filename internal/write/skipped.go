@@ -11,14 +11,16 @@ import (
 // trigger may have refused the change, found it redundant, or done something in its place, as a soft delete does.
 // An operation's statements tell these apart by a setting, which says how far the operation has come: it is empty while
 // no row has been found, then has the place of the stored row, and at last is rowWritten. It is rowUnchecked instead of
-// the place if only a trigger can make the row meet the rule. A trigger that skips such a row has not done so.
+// the place if only a trigger can make the row meet the rule, or freshUnchecked for a new row. A trigger that skips such a
+// row has not done so.
 const (
-	rowSetting   = "'levada.row'"
-	rowWritten   = "'written'"
-	rowUnchecked = "'unchecked'"
-	notedRow     = "pg_catalog.current_setting(" + rowSetting + ")"
-	rowPlace     = "r.ctid::text"
-	sqlSkipped   = "'" + verdictSkipped + "'"
+	rowSetting     = "'levada.row'"
+	rowWritten     = "'written'"
+	rowUnchecked   = "'unchecked'"
+	freshUnchecked = "'fresh'"
+	notedRow       = "pg_catalog.current_setting(" + rowSetting + ")"
+	rowPlace       = "r.ctid::text"
+	sqlSkipped     = "'" + verdictSkipped + "'"
 
 	// rowTouched tests whether this transaction has written the row r since its place was noted.
 	rowTouched = rowPlace + ne + notedRow + " AND levada.own(r.xmin)"
@@ -50,7 +52,7 @@ func (b *opBuilder) noteStart() {
 // row in its place. The row must then pass the rule.
 func (b *opBuilder) checkSkipped() {
 	b.add("SELECT levada.expect(CASE WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
-	b.add(" WHEN ", notedRow, eq, rowUnchecked, " THEN 'forbidden'")
+	b.add(" WHEN ", notedRow, eq, "ANY(ARRAY[", rowUnchecked, ", ", freshUnchecked, "]) THEN ", sqlBlind)
 	if b.verb == upsert {
 		b.add(" WHEN ", notedRow, eq, "'' THEN ")
 		b.judgeSkippedFresh()
@@ -72,7 +74,7 @@ func (b *opBuilder) checkSkipped() {
 func (b *opBuilder) judgeSkippedFresh() {
 	switch {
 	case needs(b.fresh, b.lacks):
-		b.add("'forbidden'") // the rule was never tested, so the trigger has worked for anybody
+		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
 	case slices.ContainsFunc(b.table.Key, b.lacks):
 		b.add(sqlSkipped)
 	default:

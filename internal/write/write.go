@@ -250,7 +250,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 			collisions[failed.op]++
 		case failed.early:
 			t.atCommit = true
-		case failed.op > 0 && t.failedOp == 0 && (r.verdict == verdictUnchecked || failed.blind && refused):
+		case failed.op > 0 && t.failedOp == 0 && (r.verdict == verdictUnchecked || failed.blind && refused || raisedVerdict(r.err) == verdictBlind):
 			t.failedOp = failed.op
 		default:
 			return o, refused && t.failedOp > 0 || o.rejection != nil && misfits(r.err)
