@@ -1,6 +1,6 @@
-# H15. A long offline queue freezes the client as it drains (open)
+# H15. A long offline queue froze the client as it drained
 
-**How it shows.** On a busy machine, of 10,000 queued inserts with serial ids 3,689 were left after 40 s, and the client's thread stood still for up to 12.6 s. Of 10,000 mutators 6,282 were left after 46 s, with stalls of up to 24 s.
+**How it showed.** On a busy machine, of 10,000 queued inserts with serial ids 3,689 were left after 40 s, and the client's thread stood still for up to 12.6 s. Of 10,000 mutators 6,282 were left after 46 s, with stalls of up to 24 s.
 That misses the promise that writes are settled within 30 s once faults stop. Nothing is lost. The same inserts with ids of the client's own took 12.9 s, with stalls of 0.4 s.
 
 **Found by.** A tester of the clients.
@@ -8,6 +8,15 @@ That misses the promise that writes are settled within 30 s once faults stop. No
 **Cause.** Each patch makes the client replay all its pending writes on the new rows. A node runs one client's mutators one at a time, so there is about one patch for each write, and the work grows with the square of the queue:
 1,000 queued mutators were each run 467 times on the device. Once the client knows any real id, each replay also prints, searches and parses the write's body.
 
-**Why it is open.** The square comes from the design, and not from one mistake. Skipping the search would only lower the constant. A fix must show patches less often while replays are costly, or replay only the writes that a patch can affect. Neither was tried.
+**Fix.** While over 64 writes are unsettled and the node has some to work on, the session lets patches gather before it commits them: for a millisecond for each write in the queue, and at most a second. It commits at once when the node
+has settled all that it was sent, so writes that wait for each other's ids do not wait for the timer.
 
-**Test.** packages/server/test/h15.known.ts counts the replays.
+With 10,000 writes on a busy machine, and the backend in the client's process, 30 s settled 8,903 inserts with serial ids in place of 3,679, and the longest stall fell from 12 s to 0.26 s. They settled 1,568 mutators in place of 99, with stalls of 0.4 s either way.
+1,500 inserts of which every second used the id of the one before took 18 s, and 16 s before.
+
+**Test.** `packages/server/test/long-queue.test.ts` counts the replays.
+
+**Cost.** While such a queue drains, or is stuck, the device shows others' changes, new queries' rows and outcomes up to a second late.
+
+**Still open.** A node runs one client's writes one at a time, and a mutator takes a request and several round trips to Postgres. So 10,000 mutators still take far over 30 s (`h15.known.ts`).
+Writes that each wait for an id still replay the queue once for each. Replaying only the writes that a patch can affect was not tried.

@@ -97,6 +97,12 @@ export class Outbox {
     return Math.min(this.retiring?.last ?? this.#writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
   }
 
+  /** How many writes are unsettled, as long as the node has some of them to work on; otherwise 0. */
+  get draining(): number {
+    const { settled } = this.#state;
+    return this.#sentHere > settled ? this.#writes.last() - settled : 0;
+  }
+
   /** The id up to which outcomes are on the device, so that the ledger may forget them. */
   acknowledged(stored: GroupState): number {
     return stored.client === this.#state.client ? Math.max((this.retiring ?? stored).settled - stored.offset, 0) : 0;

@@ -21,6 +21,10 @@ const LOG_ENTRY_COST = 1000;
 const LEAST_LOG_COST = 256 << 10;
 // A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
 const MAX_UNSTORED_BYTES = 64 << 20;
+// Each commit makes every tab replay all pending writes, and a node may send a patch for each write. So while a long queue
+// drains, patches gather for a millisecond for each write in it, or until the node has settled all that it was sent.
+const LONG_QUEUE = 64;
+const LONGEST_GATHER_MS = 1000;
 // A leader that wakes may read that it was replaced before it learns that another tab leads, and may even replace that
 // one. So the first time, a session only waits. It stops if that happens again soon, as it does between two copies.
 const REPLACED_WAIT_MS = 1000;
@@ -94,6 +98,7 @@ export class Session {
   #changes: Change[] = [];
   #unstoredBytes = 0;
   #dirty = false;
+  #gathering: ReturnType<typeof setTimeout> | undefined;
   /** Unset if the rows cannot be trusted, which asks for a reset. */
   #held: Held | undefined;
   /** Until the first patch, the verdicts of the session before still describe the rows. */
@@ -152,6 +157,7 @@ export class Session {
 
   stop(): void {
     this.#stopped = true;
+    clearTimeout(this.#gathering);
     this.#link.stop();
     this.#tokens.stop();
     this.#queries.stop();
@@ -216,6 +222,8 @@ export class Session {
 
   /** Returns what is to be stored, together with so many new writes. `stored` must be called before the next. */
   take(adding: number): Commit | undefined {
+    clearTimeout(this.#gathering);
+    this.#gathering = undefined;
     const reserved = this.#link.live && this.#outbox.reserve(adding);
     if (!reserved && !this.#dirty) return undefined;
     const state = this.#state;
@@ -238,13 +246,19 @@ export class Session {
     this.#stored = state;
     this.#flush();
     this.#link.dial();
-    if (this.#link.live && this.#outbox.waiting) this.#host.wake();
+    if (this.#link.live && this.#outbox.waiting) this.#wake();
     if (state.commits === this.#onlineFrom && !this.#stopped) this.#report();
   }
 
   #touch(): void {
     this.#dirty = true;
-    this.#host.wake();
+    this.#wake();
+  }
+
+  #wake(): void {
+    const queued = this.#outbox.draining;
+    if (queued > LONG_QUEUE) this.#gathering ??= setTimeout(this.#host.wake, Math.min(queued, LONGEST_GATHER_MS));
+    else this.#host.wake();
   }
 
   #report(): void {
