@@ -25,10 +25,14 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error, 
 	if err != nil {
 		return err
 	}
+	// Whoever uses one of the app's tables waits behind a statement that queues for it.
+	if _, err := conn.Exec(ctx, "set lock_timeout = '"+tablePatience+"'"); err != nil {
+		return err
+	}
 	// The log and the slot cannot be brought back, so they go only after a trial of the rest.
 	if _, err := conn.Exec(ctx, "begin; "+drop+"; rollback"); err != nil {
 		_, _ = conn.Exec(ctx, "rollback")
-		return explainDependents(err)
+		return explainDrop(err)
 	}
 	identity, err := readIdentity(ctx, conn)
 	if err == nil {
@@ -42,7 +46,7 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error, 
 	if err == nil {
 		_, err = conn.Exec(ctx, drop)
 	}
-	return explainDependents(err)
+	return explainDrop(err)
 }
 
 var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if (?:not )?exists)? levada\.(\w+)`)
@@ -75,11 +79,15 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 	return sql, err
 }
 
-func explainDependents(err error) error {
+func explainDrop(err error) error {
 	const dependentObjects = "2BP01"
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == dependentObjects {
 		return fmt.Errorf("objects that are not Levada's would go with it; move them to another schema, or drop them, "+
 			"and try again:\n%s", failure.Detail)
+	}
+	if sqlState(err) == lockNotAvailable {
+		return fmt.Errorf("a long transaction, such as pg_dump's or a report's, uses a table that must be changed; "+
+			"try again once it has ended: %w", err)
 	}
 	return err
 }

@@ -1,0 +1,35 @@
+package upstream
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+// The app's queries of a table wait for as long as a statement queues for it.
+func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
+	t.Parallel()
+	for name, ddl := range map[string]string{
+		"with a trigger":   "create table t (id int primary key, twice int generated always as (id * 2) stored)",
+		"with an identity": "create table t (id int not null unique)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, ddl), tables("t"))
+			f.tail.Close()
+			reader := pgtest.Connect(t, f.url)
+			_, err := reader.Exec(f.ctx, "begin; table t")
+			f.must(err)
+			err = f.db.Uninstall(f.ctx, func(string) error { t.Error("the log was removed"); return nil })
+			if err == nil || !strings.Contains(err.Error(), "try again once it has ended") {
+				t.Fatalf("beside a reader, got %v", err)
+			}
+			f.wantSameEpoch()
+			f.tail.Close()
+			_, err = reader.Exec(f.ctx, "commit")
+			f.must(err)
+			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+		})
+	}
+}
