@@ -113,8 +113,17 @@ func whyUnreadable(err error) string {
 		return "a commit has a row that is too long to read, or a value that is over 1 GB as text"
 	case unconvertible(err):
 		return "a commit has a text that Postgres cannot convert to UTF-8: correct that row, and whatever wrote it"
+	case lacksWAL(err):
+		return "WAL that the slot needs has been removed"
 	}
 	return ""
+}
+
+// lacksWAL is the only sign of WAL that was removed behind Postgres's back: the slot still looks well.
+func lacksWAL(err error) bool {
+	const undefinedFile = "58P01"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == undefinedFile && failure.Routine == "WalSndSegmentOpen"
 }
 
 // hideTables gives up the tables that have a relation's rows, at a change of it that was too long to read.

@@ -129,7 +129,7 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	// That each connection sees our stream as the holder also shows that all of them reached one server.
 	for _, conn := range append([]*pgx.Conn{conn}, t.guard.conns...) {
 		if s, err = readSlot(ctx, conn, nameSQL); err == nil && s.Holder != t.stream.pid {
-			err = ErrSlotBusy
+			err = t.whyNotHolder(ctx)
 		}
 		if err != nil {
 			t.abandon()
@@ -145,6 +145,18 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		t.abandon()
 	}
 	return err
+}
+
+// whyNotHolder ends a stream that Postgres does not list as the slot's holder. It may have failed as soon as it began.
+func (t *Tail) whyNotHolder(ctx context.Context) error {
+	t.stream.release()
+	for {
+		if _, err := t.stream.next(false); sqlState(err) != "" {
+			return t.streamFailed(ctx, err)
+		} else if err != nil {
+			return ErrSlotBusy
+		}
+	}
 }
 
 // abandon undoes takeSlot.
@@ -267,27 +279,36 @@ func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
 	return t.receive(d.spool.large())
 }
 
-// receive ends the epoch at a commit that cannot be read. The DDL poller may call it, so it has its own connection.
 func (t *Tail) receive(bulk bool) ([]byte, error) {
 	message, err := t.stream.next(bulk)
+	if err != nil {
+		return nil, t.streamFailed(t.running, err)
+	}
+	if message[0] == 'C' {
+		t.db.passed(message)
+	}
+	return message, nil
+}
+
+// streamFailed keeps the next Tail from failing in the same way, if need be by ending the epoch. The DDL poller may call
+// it, so it has its own connection.
+func (t *Tail) streamFailed(ctx context.Context, err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.db.silences.Add(1)
-	} else if err == nil && message[0] == 'C' {
-		t.db.passed(message)
 	} else if sqlState(err) == undefinedFunction && !t.db.metText.Swap(true) {
 		// An array or a composite type has a binary form even if its parts have none, and Postgres encodes every column.
-		return nil, errors.Join(errNeedsText, err)
+		return errors.Join(errNeedsText, err)
 	}
 	reason := whyUnreadable(err)
 	if reason == "" || t.second {
-		return message, err
+		return err
 	}
-	conn, failure := t.db.connect(t.running, "control", nil)
+	conn, failure := t.db.connect(ctx, "control", nil)
 	if failure != nil {
-		return nil, errors.Join(err, failure)
+		return errors.Join(err, failure)
 	}
 	defer hangUp(conn)
-	return nil, errors.Join(ended("%s", reason), err, endEpoch(t.running, conn, t.epoch.ID, reason))
+	return errors.Join(ended("%s", reason), err, endEpoch(ctx, conn, t.epoch.ID, reason))
 }
 
 // passed takes note of a commit's message.
