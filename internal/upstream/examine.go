@@ -76,6 +76,8 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	version, err := installedVersion(ctx, conn)
 	if err == nil && version > 0 {
 		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&e.Database)
+	} else if err == nil {
+		err = checkSchemaIsFree(ctx, conn)
 	}
 	if err != nil {
 		return nil, explainOwnership(err)

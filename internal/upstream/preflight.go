@@ -12,13 +12,16 @@ import (
 func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	var version, slots, senders int
 	var role, database, walLevel, standbys, walKept string
-	var mayCreate bool
+	var mayCreate, othersPublication bool
 	err := conn.QueryRow(ctx, `select current_setting('server_version_num')::int,
 		current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int,
 		quote_ident(current_user), quote_ident(current_database()), current_setting('wal_level'),
 		current_setting('synchronous_standby_names'), coalesce(current_setting('max_slot_wal_keep_size', true), ''),
-		has_database_privilege(current_database(), 'create')`).
-		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate)
+		has_database_privilege(current_database(), 'create'),
+		exists (select from pg_publication where pubname = 'levada' and not pg_has_role(pubowner, 'usage')) and not exists (
+			select from pg_namespace where nspname = 'levada' and not pg_has_role(nspowner, 'usage')) -- see explainOwnership
+		`).
+		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate, &othersPublication)
 	if err != nil {
 		return err
 	}
@@ -35,6 +38,10 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if !mayCreate {
 		problems.add("this role may not create a publication: run GRANT CREATE ON DATABASE %s TO %s", database, role)
+	}
+	if othersPublication {
+		problems.add("a new epoch replaces the publication, which is another role's: "+
+			"run ALTER PUBLICATION levada OWNER TO %s", role)
 	}
 	if countsAsStandby(standbys) {
 		problems.add("%s", standbyProblem(standbys))
@@ -63,6 +70,10 @@ func checkSchemaIsFree(ctx context.Context, conn *pgx.Conn) error {
 			and not exists ( -- records and a ledger are Levada's own, and can be there without the rest
 				select from pg_attribute
 				where attrelid = c.oid and (relname, attname) in (('record', 'fence'), ('ledger', 'rejected')))
+			and not exists ( -- the whole schema is Levada's, and has no rows, as after pg_dump --schema-only
+				select from pg_class m join pg_attribute on attrelid = m.oid
+				where (m.relnamespace, m.relname, attname) = (c.relnamespace, 'meta', 'secret')
+					and exists (select from pg_proc where (pronamespace, proname) = (c.relnamespace, 'footing')))
 		having count(*) > 0
 		union all
 		select format('the role levada owns %s, and would take the schema levada for its own: '

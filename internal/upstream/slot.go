@@ -109,8 +109,11 @@ type slotClaim struct {
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
-	// Just after a promotion, idle slots are those that a cluster manager has made for servers that have yet to come.
-	if errors.Is(err, ErrNoEpoch) || err == nil && e.timeline == e.nowTimeline {
+	if err == nil && e.timeline != e.nowTimeline {
+		// Just after a promotion, idle slots are those that a cluster manager has made for servers that have yet to come.
+		// They are recorded as seen now, since the next steps remove the sign of the promotion, and may then fail.
+		err = recordStandbys(ctx, c.conn)
+	} else if err == nil || errors.Is(err, ErrNoEpoch) {
 		err = presumeStandbys(ctx, c.conn)
 	}
 	if err == nil && e != nil {
@@ -246,6 +249,18 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	return err
 }
 
+// handOverSQL gives the publication to the owner of the schema levada, so that any login that has that role can drop it.
+const handOverSQL = `; do $$
+	declare
+		heir regrole := (select nspowner from pg_namespace where nspname = 'levada');
+	begin
+		if pg_get_userbyid(heir) <> current_user and pg_has_role(heir, 'usage') then
+			execute format('alter publication levada owner to %s', heir);
+		end if;
+	exception when insufficient_privilege then
+		null; -- checkServer tells the next login
+	end $$`
+
 // publish checks the tables first, since publishing one without a key makes the app's own updates fail.
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
@@ -270,7 +285,7 @@ func (c *slotClaim) publish(ctx context.Context) (*state, error) {
 			return nil, err
 		}
 	}
-	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")); err != nil {
+	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")+handOverSQL); err != nil {
 		return nil, err
 	}
 	if notes, err = c.freshNotes(ctx); err != nil { // again, since a shape covers the publication

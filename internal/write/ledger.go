@@ -89,10 +89,13 @@ func Install(ctx context.Context, url string) error {
 		if superseded, err := upstream.Superseded(ctx, conn); err != nil || superseded {
 			return err
 		}
-		var installed string
-		err := tx.QueryRow(ctx, `SELECT coalesce(obj_description(to_regprocedure('levada.claim(text)'), 'pg_proc'), '')`).
-			Scan(&installed)
-		if err != nil || installed == stamp {
+		var installed bool
+		err := tx.QueryRow(ctx, `SELECT obj_description(to_regprocedure('levada.claim(text)'), 'pg_proc') IS NOT DISTINCT FROM $1`,
+			stamp).Scan(&installed)
+		if installed { // a dump of only the definitions has the stamp, but not this row
+			err = tx.QueryRow(ctx, "SELECT EXISTS (TABLE levada.horizon)").Scan(&installed)
+		}
+		if err != nil || installed {
 			return err
 		}
 		_, err = tx.Exec(ctx, sql+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
