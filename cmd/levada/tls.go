@@ -77,6 +77,7 @@ type renewable struct {
 	mu       sync.Mutex
 	pair     *tls.Certificate
 	modified [2]time.Time // the files, when they were last read
+	failedAt time.Time    // zero unless that failed, which can be mended without modifying them, as by chown
 }
 
 func (r *renewable) latest(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -88,14 +89,15 @@ func (r *renewable) latest(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if modified == r.modified {
+	changed := modified != r.modified
+	if !changed && (r.failedAt.IsZero() || time.Since(r.failedAt) < time.Second) {
 		return r.pair, nil
 	}
-	r.modified = modified
-	if pair, err := tls.LoadX509KeyPair(r.cert, r.key); err != nil {
+	r.modified, r.failedAt = modified, time.Now()
+	if pair, err := tls.LoadX509KeyPair(r.cert, r.key); err == nil {
+		r.pair, r.failedAt = &pair, time.Time{}
+	} else if changed {
 		slog.Warn("keeping the old certificate until --listen-cert and --listen-key hold a pair", "error", err)
-	} else {
-		r.pair = &pair
 	}
 	return r.pair, nil
 }
