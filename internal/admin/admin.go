@@ -39,7 +39,7 @@ var page embed.FS
 // Config is the node that a Server looks at.
 type Config struct {
 	Name     string
-	Settings string // a digest of the configuration file
+	Settings string // a digest of the configuration file and its secrets
 	Token    string // opens everything but /metrics
 
 	Stats    func() map[string]int64

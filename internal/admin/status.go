@@ -205,6 +205,6 @@ func (s *Status) judgeNodes() {
 		}
 	}
 	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Settings != s.Nodes[0].Settings }) {
-		s.problem("the nodes run with different configuration files, so their budgets and limits may differ")
+		s.problem("the nodes run with different configuration files or secrets, so their limits or the tokens that they take may differ")
 	}
 }

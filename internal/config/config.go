@@ -261,8 +261,11 @@ func (c *Config) CheckRules(schema *row.Schema) error {
 	return fmt.Errorf("%s: %w", c.file.place(c.file.offset(path)), err)
 }
 
-// Digest tells whether two processes were given the same file.
-func (c *Config) Digest() string { return fmt.Sprintf("%.3x", sha256.Sum256(c.file.text)) }
+// Digest tells whether two processes were given the same file and the same secrets. A URL that comes from the
+// environment is left out, since each node may have its own way to a service.
+func (c *Config) Digest() string {
+	return fmt.Sprintf("%.3x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", c.Auth.Secret, c.Mutators.Secret, c.file.text)))
+}
 
 // Grace is how long a closed query stays synced. It is never zero, which others take to mean their default.
 func (c *Config) Grace() time.Duration {

@@ -87,3 +87,25 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTheDigestCoversSecretsFromTheEnvironment(t *testing.T) {
+	digest := func(other string) string {
+		const text = `{"auth": {"secret": "${AUTH}"}, "tables": {"t": {}}, "rules": {"t": {"read": true}},
+			"mutators": {"url": "${URL}", "secret": "${MUTATORS}"}}`
+		c, err := Parse("f", []byte(text), func(name string) (string, bool) {
+			if name == other {
+				return "https://other.example", true
+			}
+			return "https://same.example", true
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.Digest()
+	}
+	for name, counts := range map[string]bool{"AUTH": true, "MUTATORS": true, "URL": false} {
+		if differs := digest(name) != digest(""); differs != counts {
+			t.Errorf("with another %s, the digest differs: %t", name, differs)
+		}
+	}
+}
