@@ -367,7 +367,7 @@ export class Group {
     // The writes that were made since the failure are this tab's alone, and it has sent none of them.
     const { state } = this.screen;
     const sent = Math.max(this.#left!.last, state.settled);
-    this.#storage = new MemoryStorage({ ...state, client: "", sent, offset: state.settled });
+    this.#storage = new MemoryStorage({ ...state, client: "", inserts: undefined, sent, offset: state.settled });
     this.#leading = true;
   }
 
