@@ -335,3 +335,4 @@ Six runs at once had 20 cores and a network namespace. They used the seeds 28010
 ## Seed 290106 at `5deba89b`: 21 runs of 22 held
 
 Seed 290110 (`--reloads --seconds 95 --overlap 3 --balancer least`) broke **`one-version`** in one of its 63,936 states, just after a restore. That was the client's fault, [C100](bug-C100-a-guess-outlived-its-id.md).
+That seed held after its fix, and again after those of H51 and H62. So did seed 290201, with four restores and failovers.
