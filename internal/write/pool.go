@@ -160,7 +160,16 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 		}
 	}
 
-	c, err := p.take(ctx, a.schema)
+	r := p.runOn(ctx, p.takeIdle(), a)
+	if mayBeStale(r.err) {
+		r = p.runOn(ctx, nil, a)
+	}
+	return r
+}
+
+// runOn runs an attempt on an idle connection if that is given and still fit, and otherwise on a new one.
+func (p *pool) runOn(ctx context.Context, idle *conn, a attempt) result {
+	c, err := p.ready(ctx, idle, a.schema)
 	if err != nil {
 		return result{err: err, failed: -1}
 	}
@@ -177,6 +186,8 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 	}
 	if c.IsClosed() {
 		p.closeIdle(time.Now()) // whatever ended this one has probably ended them all
+	} else if c == idle && mayBeStale(r.err) {
+		c.close()
 	}
 	return r
 }
@@ -214,14 +225,27 @@ func spoilsConnection(failure *pgconn.PgError) bool {
 	return !raised(failure) && slices.Contains([]string{"26000", "42P05", "25006"}, failure.Code)
 }
 
-func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
-	var c *conn
+// mayBeStale reports whether an error may come from a function that its connection compiled before a migration.
+// PL/pgSQL keeps the types that it first saw for the life of a session, whether or not they are in the synced schema.
+// Only a new connection can tell that from a function which is broken.
+func mayBeStale(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && nested(failure) && !raised(failure) && failure.Code != "42501" &&
+		slices.Contains([]string{"0A", "42", "XX"}, class(failure))
+}
+
+// takeIdle returns the connection that was used last, or nil.
+func (p *pool) takeIdle() (c *conn) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	if last := len(p.idle) - 1; last >= 0 {
 		c, p.idle = p.idle[last], p.idle[:last]
 	}
-	p.mu.Unlock()
+	return c
+}
 
+// ready returns c if that is fit for a schema, and otherwise a new connection.
+func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (*conn, error) {
 	history := p.history()
 	if c != nil && c.history != 0 && c.history != history {
 		c.close()

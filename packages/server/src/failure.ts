@@ -44,6 +44,10 @@ export function isConflict(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
 
+/** PL/pgSQL keeps its plans for the life of a connection, and fails in this way once a type that they read has changed. */
+export const mayBeStalePlan = (error: unknown) =>
+  isPostgresError(error) && error.code === "42804" && !!error.where && error.routine !== "exec_stmt_raise";
+
 export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 
 /**

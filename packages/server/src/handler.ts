@@ -1,7 +1,7 @@
 /** The backend's half of the contract in docs/writes.md. */
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
-import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout } from "./failure.ts";
+import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, mayBeStalePlan } from "./failure.ts";
 import { RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
@@ -159,9 +159,15 @@ async function decide<S extends Schema>(
       restartClock();
       return await attempt(options, call, session, claimed, rewrites);
     } catch (error) {
-      if (!isConflict(error)) throw error;
+      const stale = mayBeStalePlan(error) && !session.replans;
+      if (!stale && !isConflict(error)) throw error;
       await session.query("ROLLBACK");
-      [conflict, session.trouble] = [error, undefined];
+      session.trouble = undefined;
+      if (stale) {
+        session.replans = true;
+        return run(plan);
+      }
+      conflict = error;
       return undefined;
     }
   }
@@ -230,6 +236,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
   const locks = plan.tables
     ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
     : "";
+  const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
   // Postgres keeps the time too, in case this process freezes.
   await session.query(
@@ -237,7 +244,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
      SET LOCAL statement_timeout = ${timeout};
      SET LOCAL idle_in_transaction_session_timeout = ${timeout};
      SET LOCAL levada.timeout_ms = ${timeout};
-     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}`,
+     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}${discard}`,
   );
   const { rows } = await session
     .query(

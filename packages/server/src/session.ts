@@ -1,5 +1,5 @@
 /** One borrowed connection, for one write. */
-import { isMomentary, RetryLater } from "./failure.ts";
+import { isMomentary, mayBeStalePlan, RetryLater } from "./failure.ts";
 
 export interface QueryResult {
   readonly command: string;
@@ -38,6 +38,8 @@ export class Session {
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
   claimed = false;
+  /** Each transaction begins by discarding the connection's plans, so that none of them can be stale. */
+  replans = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   readonly #began = Date.now();
@@ -68,7 +70,7 @@ export class Session {
       return result;
     } catch (error) {
       this.lastError ??= error;
-      if (isMomentary(error)) this.trouble ??= error;
+      if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;
     } finally {
       this.#busyMs += Date.now() - this.#busySince;

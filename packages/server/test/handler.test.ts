@@ -235,3 +235,24 @@ test("a backend with a role of its own is told the grants that it lacks, and wor
   expect(await post(count, request(), { pool: own })).toEqual(done);
   await own.end();
 });
+
+test("a migration that retypes what a trigger reads rejects no mutator", async () => {
+  const one = new pg.Pool({ connectionString: dev.upstream, max: 1, idleTimeoutMillis: 0 });
+  await pool.query(`CREATE TABLE quota AS SELECT 1000 AS most;
+    CREATE FUNCTION within_quota() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE q record; BEGIN
+      SELECT * INTO q FROM quota; IF NEW.large > q.most THEN RAISE 'too many'; END IF; RETURN NEW; END $$;
+    CREATE TRIGGER within_quota BEFORE UPDATE ON users FOR EACH ROW EXECUTE FUNCTION within_quota()`);
+  try {
+    expect(await post(count, request(), { pool: one })).toEqual(done);
+    await pool.query("ALTER TABLE quota ALTER most TYPE bigint");
+    expect(await post(count, request(), { pool: one })).toEqual(done);
+    expect(await state()).toEqual({ counted: 2, claimed: 2 });
+
+    await pool.query(`CREATE OR REPLACE FUNCTION within_quota() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+      UPDATE quota SET most = now(); RETURN NEW; END $$`);
+    expect(await post(count, request(), { pool: one })).toEqual(rejected("Postgres refused it (SQLSTATE 42804)"));
+  } finally {
+    await pool.query("DROP FUNCTION within_quota CASCADE; DROP TABLE quota");
+    await one.end();
+  }
+});

@@ -1,0 +1,40 @@
+package write
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// None of these migrations changes the synced schema, so nothing tells the node that its connections' plans are stale.
+func TestAMigrationThatRetypesWhatATriggerReadsRejectsNoWrite(t *testing.T) {
+	f := newFixture(t, `
+		CREATE TABLE quota AS SELECT 1000 AS most;
+		CREATE TYPE stage AS ENUM ('new');
+		ALTER TABLE event ADD edits int NOT NULL DEFAULT 0;
+		CREATE FUNCTION count_edits() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE q record; s stage; BEGIN
+		  SELECT * INTO q FROM quota;
+		  IF NEW.n > q.most THEN RAISE 'too many'; END IF;
+		  s := 'new';
+		  NEW.edits := NEW.edits + 1;
+		  RETURN NEW; END $$;
+		CREATE TRIGGER count_edits BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION count_edits()`)
+	w, id := f.node(Config{}), uint64(0)
+	insertAfter := func(migration string) {
+		f.exec(migration)
+		id++
+		f.settle(w, "a", time.Now(), ops(id, fmt.Sprintf(`{"insert": "event", "row": {"id": %d, "n": 1}}`, id)))
+	}
+	insertAfter("SELECT")
+	insertAfter("ALTER TABLE quota ALTER most TYPE bigint")
+	insertAfter("ALTER TABLE event ALTER edits TYPE bigint")
+	f.want("SELECT rejected FROM levada.ledger", "[]")
+	if t.Failed() {
+		return
+	}
+	insertAfter("DROP TYPE stage; CREATE TYPE stage AS ENUM ('old', 'new')")
+	f.want("SELECT count(*) FROM event", "4")
+
+	insertAfter("ALTER TABLE quota RENAME most TO least") // which breaks the trigger on any connection
+	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "bad_write")
+}
