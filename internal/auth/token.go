@@ -28,7 +28,7 @@ const anyAudience = "*"
 const clockLeeway = time.Minute
 
 var (
-	// ErrExpired is returned for a token that is right but for its age.
+	// ErrExpired is returned for a token that is right but for its age, or has expired and may be of a retired key.
 	ErrExpired = errors.New("the token has expired")
 	// ErrNoKeys is returned when a token cannot be judged yet, so that the client should try again.
 	ErrNoKeys = errors.New("the token's key could not be fetched from auth.jwks_url")
@@ -55,7 +55,8 @@ type Identity struct {
 // Verifier checks tokens.
 type Verifier struct {
 	parser *jwt.Parser
-	key    func(context.Context, *jwt.Token) (any, error)
+	key    jwt.Keyfunc
+	keys   *keySet // nil with a secret
 }
 
 // NewVerifier returns a Verifier, which keeps the keys of a JWKS URL fresh until ctx ends.
@@ -74,7 +75,7 @@ func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, 
 		secret := []byte(cfg.Secret)
 		return &Verifier{
 			parser: jwt.NewParser(append(options, jwt.WithValidMethods([]string{"HS256"}))...),
-			key:    func(context.Context, *jwt.Token) (any, error) { return secret, nil },
+			key:    func(*jwt.Token) (any, error) { return secret, nil },
 		}, nil
 	}
 	keys, err := fetchKeys(ctx, cfg.JWKSURL, log)
@@ -82,7 +83,7 @@ func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, 
 		return nil, err
 	}
 	options = append(options, jwt.WithValidMethods(publicMethods))
-	return &Verifier{parser: jwt.NewParser(options...), key: keys.find}, nil
+	return &Verifier{parser: jwt.NewParser(options...), key: keys.find, keys: keys}, nil
 }
 
 // Verify checks a token's signature, algorithm, expiry, issuer and audience.
@@ -90,8 +91,7 @@ func (v *Verifier) Verify(ctx context.Context, token string) (Identity, error) {
 	if len(token) > MaxTokenBytes {
 		return Identity{}, fmt.Errorf("the token is longer than %d bytes", MaxTokenBytes)
 	}
-	var c claims
-	_, err := v.parser.ParseWithClaims(token, &c, func(t *jwt.Token) (any, error) { return v.key(ctx, t) })
+	c, err := v.parse(ctx, token)
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return Identity{}, ErrExpired
@@ -105,6 +105,30 @@ func (v *Verifier) Verify(ctx context.Context, token string) (Identity, error) {
 		return Identity{}, errors.New("the token needs a sub claim that is a string or an integer")
 	}
 	return Identity{User: user, Claims: c.all, Token: token, Expires: c.ExpiresAt.Time}, nil
+}
+
+// parse allows for an issuer that adds and retires keys.
+func (v *Verifier) parse(ctx context.Context, token string) (c claims, err error) {
+	wellFormed := false // and of an accepted algorithm
+	signed := func() bool {
+		c = claims{}
+		_, err = v.parser.ParseWithClaims(token, &c, func(t *jwt.Token) (any, error) {
+			wellFormed = true
+			return v.key(t)
+		})
+		return !errors.Is(err, errUnknownKey) && !errors.Is(err, jwt.ErrTokenSignatureInvalid)
+	}
+	if signed() || !wellFormed || v.keys == nil {
+		return c, err
+	}
+	// A key is retired when its tokens have expired, but a device that was away still has one, and needs a fresh one.
+	if c.ExpiresAt != nil && !time.Now().Before(c.ExpiresAt.Time) {
+		return c, ErrExpired
+	}
+	if doubt := v.keys.lookAgain(ctx, signed); doubt != nil {
+		return c, doubt
+	}
+	return c, err
 }
 
 // claims keeps every claim as raw JSON, beside those that the parser validates.

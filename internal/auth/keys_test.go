@@ -1,0 +1,106 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// newKey returns a key as an issuer lists it, with further members, and a function that signs tokens with it.
+func newKey(t *testing.T, id, members string) (listed string, sign func(life time.Duration) string) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	if id != "" {
+		members += fmt.Sprintf(`,"kid":%q`, id)
+	}
+	listed = fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","x":%q%s}`, base64.RawURLEncoding.EncodeToString(public), members)
+	return listed, func(life time.Duration) string {
+		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": 7, "exp": time.Now().Add(life).Unix()})
+		if id != "" {
+			token.Header["kid"] = id
+		}
+		text, err := token.SignedString(private)
+		if err != nil {
+			t.Error(err)
+		}
+		return text
+	}
+}
+
+func (i *issuer) list(keys ...string) {
+	i.keys.Store(new(`{"keys":[` + strings.Join(keys, ",") + `]}`))
+}
+
+func TestAnExpiredTokenOfARetiredKeyIsOnlyExpired(t *testing.T) {
+	for _, ids := range [][2]string{{"old", "new"}, {"same", "same"}, {"", ""}} {
+		_, signOld := newKey(t, ids[0], "")
+		present, _ := newKey(t, ids[1], "")
+		i := newIssuer(t)
+		i.list(present)
+		v := verifier(t, Config{JWKSURL: i.url})
+		if _, err := v.Verify(t.Context(), signOld(-time.Second)); !errors.Is(err, ErrExpired) {
+			t.Errorf("key ids %q: %v", ids, err)
+		}
+		who, err := v.Verify(t.Context(), signOld(time.Hour))
+		if err == nil || who.User != "" || errors.Is(err, ErrExpired) || errors.Is(err, ErrNoKeys) {
+			t.Errorf("key ids %q, before its expiry: %v", ids, err)
+		}
+	}
+}
+
+func TestANewKeyNeedsNoIDOfItsOwn(t *testing.T) {
+	for _, id := range []string{"", "same"} {
+		old, signOld := newKey(t, id, "")
+		added, signAdded := newKey(t, id, "")
+		i := newIssuer(t)
+		i.list(old)
+		v, unaware := verifier(t, Config{JWKSURL: i.url}), verifier(t, Config{JWKSURL: i.url})
+		i.list(old, added)
+		for _, token := range []string{signAdded(time.Hour), signOld(time.Hour)} {
+			if _, err := v.Verify(t.Context(), token); err != nil {
+				t.Errorf("key id %q: %v", id, err)
+			}
+		}
+		i.keys.Store(nil)
+		if _, err := unaware.Verify(t.Context(), signAdded(time.Hour)); !errors.Is(err, ErrNoKeys) {
+			t.Errorf("key id %q, during an outage: %v", id, err)
+		}
+	}
+}
+
+func TestAChangeOfKeysRefusesNoneOfACrowd(t *testing.T) {
+	old, _ := newKey(t, "", "")
+	added, sign := newKey(t, "", "")
+	i := newIssuer(t)
+	i.list(old)
+	v := verifier(t, Config{JWKSURL: i.url})
+	i.list(old, added)
+	var crowd sync.WaitGroup
+	for range 50 {
+		crowd.Go(func() {
+			if _, err := v.Verify(t.Context(), sign(time.Hour)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	crowd.Wait()
+}
+
+func TestOneMalformedKeyLeavesTheOthersInUse(t *testing.T) {
+	good, signGood := newKey(t, "good", "")
+	odd, signOdd := newKey(t, "odd", `,"x5t":"no thumbprint","x5c":["no certificate"]`)
+	i := newIssuer(t)
+	i.list(`{"kty":"RSA","n":"?","e":"AQAB"}`, `{"kty":7}`, `{"kty":"OKP","crv":"Ed25519","x":"AA"}`, odd, good)
+	v := verifier(t, Config{JWKSURL: i.url})
+	for _, token := range []string{signGood(time.Hour), signOdd(time.Hour)} {
+		if _, err := v.Verify(t.Context(), token); err != nil {
+			t.Error(err)
+		}
+	}
+}
