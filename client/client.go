@@ -20,7 +20,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,12 +65,16 @@ func SignedOut(context.Context) (string, error) { return protocol.SignedOut, nil
 // results and snapshots but must not open, close or write.
 type Observer struct {
 	// Sent and Received see the frames of the socket that serves the client, and not those that prepare a hand-over.
-	Hello        func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
-	Sent         func(frame []byte)
-	Received     func(frame []byte, binary bool)
-	Applied      func(patch *protocol.Patch, to protocol.Position)
-	Shown        func(s *Snapshot, changed []uint32) // after each patch, and whenever else a result changes
-	Settled      func(Outcome)                       // also for an earlier Client's writes; after a crash, a failure may come twice
+	Hello    func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
+	Sent     func(frame []byte)
+	Received func(frame []byte, binary bool)
+
+	// Applied sees each patch. While it is set, each is stored and shown by itself, so a large replica may fall behind.
+	// Otherwise the patches that have come while the client was at work are stored and shown together.
+	Applied func(patch *protocol.Patch, to protocol.Position)
+
+	Shown        func(s *Snapshot, changed []uint32) // after patches, and whenever else a result changes
+	Settled      func(Outcome)                       // also for an earlier Client's writes; after a crash, one may come twice
 	Disconnected func(addr string, reason error)     // not for a hand-over
 }
 
@@ -197,9 +200,9 @@ func (c *Client) step(input func(now time.Time) error) error {
 	c.core.Tick(now)
 	err := input(now)
 	effects := c.core.Take()
-	// Only an observer hears of the writes of an earlier Client, so only for one are failures kept until they are told.
+	// Only an observer hears of the writes of an earlier Client, so only for one are outcomes kept until they are told.
 	var untold []Outcome
-	if c.options.Observer.Settled != nil && slices.ContainsFunc(effects.Settled, func(o Outcome) bool { return o.Err != nil }) {
+	if c.options.Observer.Settled != nil {
 		untold = effects.Settled
 	}
 	if effects.Save && !c.save(untold) {

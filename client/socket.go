@@ -142,25 +142,47 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 	conn.SetReadLimit(maxFrameBytes)
 	c.tell(func(now time.Time) { c.core.Connected(now, s.number) })
 	c.workers.Go(func() { c.write(ctx, s, conn) })
+	in, applied := newInbox(maxInboxFrames), make(chan struct{})
+	if c.options.Observer.Applied != nil {
+		in.most = 1
+	}
+	go func() { c.apply(ctx, s, in); close(applied) }()
+	err = c.read(ctx, s, conn, in)
+	close(in.batches)
+	<-applied // the node's last frames come before the news that it has gone
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (c *Client) read(ctx context.Context, s *socket, conn *websocket.Conn, in *inbox) error {
 	for {
 		kind, body, err := conn.Reader(ctx)
-		var frame []byte
-		if err == nil {
-			frame, err = io.ReadAll(&progress{body, time.Now(), func() {
-				c.tell(func(now time.Time) { c.core.Receiving(now, s.number) })
-			}})
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
 		if err != nil {
 			return err
 		}
+		data, err := io.ReadAll(&progress{body, time.Now(), func() {
+			c.tell(func(now time.Time) { c.core.Receiving(now, s.number) })
+		}})
+		if err != nil {
+			return err
+		}
+		in.put(frame{data, kind == websocket.MessageBinary})
+	}
+}
+
+// apply gives the core a socket's frames until its inbox is closed.
+func (c *Client) apply(ctx context.Context, s *socket, in *inbox) {
+	observer := &c.options.Observer
+	for frames := range in.batches {
+		if ctx.Err() != nil {
+			continue // the reader may be waiting for room
+		}
 		c.tell(func(now time.Time) {
-			if received := c.options.Observer.Received; received != nil && s == c.present && ctx.Err() == nil {
-				received(frame, kind == websocket.MessageBinary)
+			for _, f := range frames {
+				if observer.Received != nil && s == c.present && ctx.Err() == nil {
+					observer.Received(f.data, f.binary)
+				}
+				c.core.Receive(now, s.number, f.data, f.binary)
 			}
-			c.core.Receive(now, s.number, frame, kind == websocket.MessageBinary)
 		})
 	}
 }

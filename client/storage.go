@@ -12,8 +12,8 @@ import (
 type Storage interface {
 	// Load returns what was last saved, or nil.
 	Load() ([]byte, error)
-	// Save replaces the state, all or nothing, and returns when that is durable. It is called for every patch and
-	// every write, before either is shown. If it fails, the Client ends.
+	// Save replaces the state, all or nothing, and returns when that is durable. It is called before a patch or a
+	// write is shown. If it fails, the Client ends.
 	Save(state []byte) error
 }
 

@@ -122,7 +122,7 @@ func (c *Client) track(add func() (uint64, error)) (*Write, error) {
 	w := &Write{client: c, done: make(chan struct{})}
 	err := c.step(func(time.Time) (err error) {
 		if c.core.IsSignedOut() {
-			return protocol.Errorf(protocol.Forbidden, "a signed-out client cannot write")
+			return core.ErrSignedOut
 		}
 		if w.ref, err = add(); err == nil {
 			c.writes[w.ref] = w
@@ -184,11 +184,12 @@ func (w *Write) ID(ctx context.Context, temporary TemporaryID) (int64, error) {
 }
 
 // Value waits as Wait does, and decodes what the mutator returned on the backend. If that was nothing, into is unchanged.
+// A bigint is decoded as an integer. If the value has one, each number that goes into an any is a json.Number.
 func (w *Write) Value(ctx context.Context, into any) error {
 	if err := w.Wait(ctx); err != nil || w.outcome.Value == nil {
 		return err
 	}
-	return json.Unmarshal(w.outcome.Value, into)
+	return decodeValue(w.outcome.Value, into)
 }
 
 // Mutator guesses what a named mutator will do, so that it can be shown at once. It runs again after every patch, so it

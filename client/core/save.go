@@ -33,7 +33,7 @@ type saved struct {
 	Forgot  spans            `json:"forgotten_ids,omitempty"`
 	Lost    map[string]int64 `json:"lost_ids,omitempty"`
 	User    string           `json:"user,omitempty"`
-	Untold  []failure        `json:"untold,omitempty"`
+	Untold  []untold         `json:"untold,omitempty"`
 	Check   uint32           `json:"check,omitempty"` // zero in the state of an older client
 }
 
@@ -42,26 +42,32 @@ func (s *saved) checksum() uint32 {
 	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %d %d", s.Client, s.Settled, s.Sent))
 }
 
-// failure is the Outcome of a write that was not saved.
-type failure struct {
+// untold is an Outcome that may not have been reported. If it is neither saved nor a rejection, it is unknown.
+type untold struct {
 	Ref       uint64          `json:"ref"`
 	Client    string          `json:"client"`
 	ID        uint64          `json:"id"`
-	Rejection *protocol.Error `json:"rejection,omitempty"` // nil if the outcome is unknown
+	Saved     bool            `json:"saved,omitempty"`
+	Rejection *protocol.Error `json:"rejection,omitempty"`
+	IDs       map[int64]int64 `json:"ids,omitempty"`
+	Value     json.RawMessage `json:"value,omitempty"`
 }
 
-func (f failure) outcome() Outcome {
-	if f.Rejection == nil {
-		return Outcome{Ref: f.Ref, Client: f.Client, ID: f.ID, Err: ErrUnknown}
+func (u untold) outcome() Outcome {
+	o := Outcome{Ref: u.Ref, Client: u.Client, ID: u.ID, IDs: u.IDs, Value: u.Value}
+	if u.Rejection != nil {
+		o.Err = u.Rejection
+	} else if !u.Saved {
+		o.Err = ErrUnknown
 	}
-	return Outcome{Ref: f.Ref, Client: f.Client, ID: f.ID, Err: f.Rejection}
+	return o
 }
 
 // Save returns the client's id, replica, position and pending writes, for Restore.
 func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 
 // SaveUntold is Save for a driver that has yet to report some outcomes. A client that is restored from this state has
-// the failures among them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
+// them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
 func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
@@ -71,10 +77,9 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
-		if f := (failure{Ref: o.Ref, Client: o.Client, ID: o.ID}); o.Err != nil {
-			errors.As(o.Err, &f.Rejection)
-			s.Untold = append(s.Untold, f)
-		}
+		u := untold{Ref: o.Ref, Client: o.Client, ID: o.ID, Saved: o.Err == nil, IDs: o.IDs, Value: o.Value}
+		errors.As(o.Err, &u.Rejection)
+		s.Untold = append(s.Untold, u)
 	}
 	for item, data := range c.Confirmed() {
 		s.Rows = s.Rows.Append(item.Table, data)
@@ -98,8 +103,8 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c := New(config, now)
 	c.token.user = s.User
-	for _, f := range s.Untold {
-		c.out.Settled = append(c.out.Settled, f.outcome())
+	for _, u := range s.Untold {
+		c.out.Settled = append(c.out.Settled, u.outcome())
 	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}

@@ -43,6 +43,9 @@ func (c *Core) SetToken(now time.Time, text string) {
 		c.TokenFailed(now)
 		return
 	}
+	if text == protocol.SignedOut {
+		c.rejectOwnerless()
+	}
 	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
 	user := strings.Trim(string(claimsOf(text)["sub"]), `"`)
 	if !c.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {

@@ -21,6 +21,8 @@ var (
 	ErrTooManyWrites = errors.New("too many writes are pending; wait for some to be settled")
 	// ErrUnknown is the outcome of a write that may or may not have been applied, and will not be sent again.
 	ErrUnknown = errors.New("the write may or may not have been applied")
+	// ErrSignedOut rejects the writes of a client that has no user.
+	ErrSignedOut = protocol.Errorf(protocol.Forbidden, "a signed-out client cannot write")
 )
 
 // Mutator guesses what a named mutator will do. It runs again after every patch, so it must have no other effect.
@@ -31,7 +33,7 @@ type Mutator func(tx *Guess, args json.RawMessage) error
 type Outcome struct {
 	Ref    uint64 // as Write returned it
 	Client string
-	ID     uint64 // in that client's ledger
+	ID     uint64 // in that client's ledger; 0 for ErrSignedOut
 	Err    error  // nil if saved, a *protocol.Error if rejected, or one that wraps ErrUnknown
 
 	IDs   map[int64]int64 // those that Postgres made, by the temporary ids that stood for them
@@ -233,6 +235,21 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 	if len(ws.madeIDs) > remembered {
 		ws.passOnIDs()
 	}
+}
+
+// rejectOwnerless rejects the writes that were made before the app first said who its user is, when there is none.
+// They have never been sent, so they use up no ids.
+func (c *Core) rejectOwnerless() {
+	ws := &c.writes
+	if c.token.user != "" || ws.sentEver > 0 || len(ws.pending) == 0 {
+		return
+	}
+	for _, w := range ws.pending {
+		ws.learn(&w, protocol.Result{})
+		c.out.Settled = append(c.out.Settled, Outcome{Ref: w.Ref, Client: c.client, Err: ErrSignedOut})
+	}
+	ws.pending, ws.restored, c.out.Save = nil, 0, true
+	c.replayWrites()
 }
 
 // newGroup gives up the client's id. The writes that are known not to be applied go to the next one.

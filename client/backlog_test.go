@@ -1,0 +1,48 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// slowStorage counts its saves, each of which takes far longer than a patch takes to arrive.
+type slowStorage struct{ saves atomic.Int64 }
+
+func (*slowStorage) Load() ([]byte, error) { return nil, nil }
+
+func (s *slowStorage) Save([]byte) error {
+	s.saves.Add(1)
+	time.Sleep(10 * time.Millisecond)
+	return nil
+}
+
+func TestPatchesThatWaitShareOneSave(t *testing.T) {
+	const patches = 1000
+	addrs, peers := listen(t, 1)
+	storage := new(slowStorage)
+	c := start(t, Options{Addrs: addrs, Storage: storage})
+	q, _ := c.Open(`{"from": "note"}`, nil)
+	node := <-peers
+	node.load(600_000)
+	digest := protocol.Hash(1, row.Row{}.Append(row.Cell{1}))
+	for i := range uint64(patches) {
+		note := row.Row{}.Append(row.AppendInt(nil, int64(1000+i)))
+		digest += protocol.Hash(1, note)
+		node.patch(protocol.Patch{
+			FromVersion: 5 + i, FromStep: 1 + i, Version: 6 + i,
+			Puts: protocol.Items{}.Append(1, note), PutCount: 1, Digest: digest,
+		})
+	}
+	node.say(protocol.Errorf(protocol.Unauthorized, "it comes after all the patches"))
+	s, _ := c.Wait(deadline(t), func(s *Snapshot) bool { return s.Stopped != nil })
+	if rows := len(q.Result().Rows); rows != 1+patches || s.Position.Version != 5+patches {
+		t.Errorf("it shows %d rows at %v", rows, s.Position)
+	}
+	if saves := storage.saves.Load(); saves > patches/2 {
+		t.Errorf("%d saves for %d patches", saves, patches)
+	}
+}
