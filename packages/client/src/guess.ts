@@ -9,6 +9,7 @@ import { storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
+import { setReplaced, standInsOf } from "./replica/standins.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
 import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "./schema.ts";
@@ -96,11 +97,12 @@ function storedBefore(replica: Replica, name: string, row: object, column: strin
   }
 }
 
-/** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
+/** An app may pass a whole result row, with its related rows, generated columns and stand-ins, and for a delete with more than its key. */
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
+  const standIns = standInsOf(row);
   return Object.entries(row).filter(([name, value]) => {
     const column = own(table?.columns, name);
-    const computed = column ? column.generated : own(table?.relations, name);
+    const computed = column ? column.generated || standIns.includes(name) : own(table?.relations, name);
     return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));
   });
 }
@@ -180,17 +182,25 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));
   const old = table.rows.get(id);
   if (old && op.insert) throw new Error(`${name} already has a row with this key`);
-  if (!old && (op.update || op.delete)) return;
-  if (op.delete) return replica.guess(table, id, undefined);
+  if (op.delete) return old && replica.guess(table, id, undefined);
   // An equal key can be spelled differently, and the row keeps its own.
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
+  const declared = own(schema, name)?.columns;
+  const standIns = columns.flatMap((column, at) => {
+    if (own(declared, column.name)?.default !== true) return [];
+    const changed = given.has(at) && given.get(at) !== before?.[at];
+    const inserted = !old && !op.update;
+    if (changed || inserted) setReplaced(table.cellName(id, at), changed);
+    return !changed && (inserted || old?.standIns?.includes(at)) ? at : [];
+  });
+  if (!old && op.update) return;
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
-    return before ? before[at]! : parseLiteral(column.type, standIn(own(own(schema, name)?.columns, column.name), now));
+    return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
-  replica.guess(table, id, table.parse(cells.map(cell).join("")));
+  replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
@@ -199,7 +209,7 @@ function copyOf(value: unknown): unknown {
   if (Array.isArray(value)) return value.map(copyOf);
   if (!value || typeof value !== "object") return value;
   const digits = longNumber(value);
-  return digits ? parseJson(digits) : mapValues(value as Record<string, unknown>, copyOf);
+  return digits ? parseJson(digits) : { ...value, ...mapValues(value as Record<string, unknown>, copyOf) }; // with its marks
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */

@@ -1,0 +1,22 @@
+# H120. A stand-in without its mark is still saved (open)
+
+**How it shows.** As [H107](bug-H107-stand-ins-were-saved.md) did, in four cases:
+
+- The row has been through JSON or `structuredClone`, or its fields were copied one by one. That loses its symbols.
+- The row is in a mutator's arguments.
+- A trigger sets the column. The schema does not say so, and the NULL that is shown has no mark.
+- The client is Go's, which shows NULL for every column that was left out, and whose `Values` the app fills one by one.
+
+A stand-in is also saved from an old copy of the row, if another write on the device has changed that cell since.
+
+**Found by.** A tester of the clients, by reading, and the developer who fixed H107.
+
+**What was tried.** A row in a mutator's arguments listed its stand-ins in a field `$standIns`, from which the backend made the marks again. That was taken out before it landed, because arguments cannot be trusted.
+With `tx.update("post", { ...args, reviewers: [] })`, a user could send `reviewers: []` as a stand-in, and the column that the mutator meant to clear would have been left alone.
+
+**What was not built.** Leaving the fields out of the arguments breaks a mutator that reads one, such as `row.tags.length`. Refusing such a row refuses every offline edit of a new row that has `created_at DEFAULT now()`.
+Going by the value alone, which is all that Go has, would drop an update that sets the column to NULL on purpose.
+
+**What could work.** An update could say in the protocol which values the device was showing, and a node could leave those columns alone. That would not cover a mutator.
+
+**Test.** packages/client/test/h120.known.ts.

@@ -1,0 +1,59 @@
+/** What a pending insert shows for a default that Postgres computes is made up, and is never saved. */
+import { expect, test } from "vitest";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+const sql = `CREATE TABLE doc (id int PRIMARY KEY, title text, token uuid NOT NULL DEFAULT gen_random_uuid(), number bigserial,
+  roles text[] NOT NULL DEFAULT string_to_array('a,b', ','), expires timestamptz NOT NULL DEFAULT now() + '30 days',
+  slug text DEFAULT md5(random()::text))`;
+
+const hasDefaults = `token::text !~ '^[0-]*$' AND number > 0 AND roles = '{a,b}' AND expires > now() + '29 days' AND slug IS NOT NULL`;
+
+async function start() {
+  const world = await startWorldWithBackend(sql, ["doc"], {
+    async copy(tx, { from, to }) {
+      await tx.insert("doc", { ...(await tx.read(q.doc.where("id", "=", from).one())), id: to });
+    },
+  });
+  const { rig, connect } = world;
+  const q: any = world.q;
+  const client = connect();
+  const live = client.watch(q.doc);
+  live.subscribe(() => {});
+  await client.fetch(q.doc);
+  const read = (id: number) => live.current.data.find((row: any) => row.id === id);
+  const insert = (id: number) => (client.insert("doc", { id }), read(id));
+  return { rig, client, read, insert };
+}
+
+test("a row that was read while its insert was pending can be saved whole, or copied", async () => {
+  const { rig, client, read, insert } = await start();
+  client.setOffline(true);
+  client.update("doc", { ...insert(1), title: "once" });
+  client.upsert("doc", { ...read(1), title: "twice" });
+  client.insert("doc", { ...read(1), id: 2, title: "copy" });
+  client.update("doc", { ...read(2), title: "edited copy" });
+  const form = insert(4);
+  client.mutate.copy({ from: 4, to: 3 });
+  await expect.poll(() => read(3)).toBeDefined();
+  client.update("doc", { ...read(3), title: "mutator's copy" });
+  client.setOffline(false);
+  await client.catchUp();
+  await client.update("doc", { ...form, title: "later" }).outcome;
+  expect(await rig.saved(`SELECT title FROM doc WHERE ${hasDefaults} ORDER BY id`)).toEqual([
+    "twice",
+    "edited copy",
+    "mutator's copy",
+    "later",
+  ]);
+});
+
+test("a value that the app has chosen is saved, even if it is that of the stand-in", async () => {
+  const { rig, client, insert } = await start();
+  const [form, undo] = [insert(1), insert(2), insert(3)];
+  client.update("doc", { id: 3, roles: [], slug: null });
+  await client.update("doc", { ...form, roles: ["c"], slug: "s" }).outcome;
+  await client.update("doc", { ...form, roles: [], slug: null }).outcome;
+  await client.update("doc", { id: 2, roles: ["c"], slug: "s" }).outcome;
+  await client.update("doc", undo).outcome;
+  expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND slug IS NULL AND number > 0")).toEqual(["3"]);
+});
