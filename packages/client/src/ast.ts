@@ -78,6 +78,28 @@ export function own<V>(object: Readonly<Record<string, V>> | undefined, name: st
   return object && Object.hasOwn(object, name) ? object[name] : undefined;
 }
 
+/**
+ * Reads a field of an app's object, which may be a getter of its class, as Svelte makes of `$state`. It reads even a missing one:
+ * Vue's `reactive({})` tracks a read but not `Object.hasOwn`, and a query must follow a filter that is set for the first time.
+ */
+export function fieldOf(object: object | undefined, name: string): unknown {
+  const value = (object as Record<string, unknown> | undefined)?.[name];
+  return value === undefined || Object.hasOwn(object!, name) || !(name in {} || typeof value === "function")
+    ? value
+    : undefined;
+}
+
+/** An object as a plain one, if its class has fields that are a getter and a setter, which JSON would lose. Any other value as it is. */
+export function withClassFields(value: unknown): unknown {
+  const fields: [string, unknown][] = [];
+  for (let from = Object(value); (from = Object.getPrototypeOf(from)) && Object.getPrototypeOf(from);) {
+    if (from === Array.prototype || typeof value !== "object") break;
+    for (const [name, { get, set }] of Object.entries(Object.getOwnPropertyDescriptors(from)))
+      if (get && set) fields.push([name, fieldOf(value!, name)]);
+  }
+  return fields.length > 0 ? { ...(value as object), ...Object.fromEntries(fields) } : value;
+}
+
 /** The name in `{auth: NAME}` or `{param: NAME}`, if the operand is that, and not some other object with such a field. */
 export function reference(operand: Operand, source: "auth" | "param"): string | undefined {
   const name = (operand as Record<string, Json> | null)?.[source];

@@ -1,5 +1,5 @@
 /** An app's declared queries and its rules. `levada declare` writes them into the configuration. */
-import { mapValues, own, type ConditionAst } from "./ast.ts";
+import { fieldOf, mapValues, type ConditionAst } from "./ast.ts";
 import { sqlColumn, sqlCondition, sqlQuery, sqlTable } from "./names.ts";
 import { Param } from "./param.ts";
 import { Conditions, queries, type AnyQuery, type Queries, type Query } from "./query.ts";
@@ -48,19 +48,11 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
     const build = (param: (name: string) => Param<unknown>) =>
       declaration(new Proxy({}, { get: (_, name) => param(String(name)) }) as never).ast;
     const call = (values?: Record<string, unknown>) => ({
-      ast: build((name) => new Param({ name, call: { value: givenValue(values, name) } })),
+      ast: build((name) => new Param({ name, call: { value: fieldOf(values, name) } })),
     });
     const declared = () => build((name) => new Param({ name }));
     return Object.assign(call, { toJSON: () => sqlQuery(schema, declared()) });
   }) as never;
-}
-
-/**
- * Reads the field even if it is missing. A reactive object, such as Vue's `reactive({})`, tracks a read but not
- * `Object.hasOwn`, so without the read a query would not follow a filter that is set for the first time.
- */
-function givenValue(values: Record<string, unknown> | undefined, name: string): unknown {
-  return values?.[name] === undefined ? undefined : own(values, name);
 }
 
 type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);

@@ -1,6 +1,6 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "./api.ts";
-import { mapValues, own, toLiteral } from "./ast.ts";
+import { fieldOf, mapValues, own, toLiteral } from "./ast.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
@@ -88,7 +88,7 @@ function storedBefore(replica: Replica, name: string, row: object, column: strin
   try {
     const table = replica.table(name);
     const key = table.layout.key.map((at) =>
-      cell(parseLiteral(table.types[at]!, toLiteral(own(row as Op["row"], table.layout.columns[at]!.name)))),
+      cell(parseLiteral(table.types[at]!, toLiteral(fieldOf(row, table.layout.columns[at]!.name)))),
     );
     const at = table.column(column);
     return storedIn(table.types[at]!, table.lastKnown(table.idOfKey(key.join("")), at));
@@ -100,7 +100,8 @@ function storedBefore(replica: Replica, name: string, row: object, column: strin
 /** An app may pass a whole result row, with its related rows, generated columns and stand-ins, and for a delete with more than its key. */
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
   const standIns = standInsOf(row);
-  return Object.entries(row).filter(([name, value]) => {
+  const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
+  return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
     const column = own(table?.columns, name);
     const computed = column ? column.generated || standIns.includes(name) : own(table?.relations, name);
     return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));

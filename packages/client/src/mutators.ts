@@ -1,4 +1,5 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
+import { withClassFields } from "./ast.ts";
 import type { AnyQuery } from "./query.ts";
 import { checkJson } from "./replica/json.ts";
 import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "./schema.ts";
@@ -67,7 +68,7 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
 export function encodeArgs(args: unknown): Json {
   function encode(this: Record<string, unknown>, field: string, v: unknown) {
     [this[field], v].forEach(checkJson); // before its `toJSON`, and after
-    return typeof v === "bigint" ? { $bigint: String(v) } : escaping(v, (name) => `$${name}`);
+    return typeof v === "bigint" ? { $bigint: String(v) } : escaping(withClassFields(v), (name) => `$${name}`);
   }
   return JSON.parse(JSON.stringify(args ?? null, encode));
 }

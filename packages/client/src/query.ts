@@ -1,5 +1,6 @@
 /** The typed query builder. A query is an immutable value: build it anywhere, as often as you like. */
 import {
+  fieldOf,
   mapValues,
   nullsFirst,
   own,
@@ -405,7 +406,7 @@ export class QueryBuilder<
 
   #cursor(cursor: object) {
     const order: Order = totalOrder(this.ast.order, this.#schema[this.ast.from]!.key);
-    const values = order.map(([column]) => own(cursor as Record<string, unknown>, column));
+    const values = order.map(([column]) => fieldOf(cursor, column));
     const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
     if (given === 0) throw new TypeError(`a cursor needs ${order[0]![0]}, the first column of the order`);
     return order.slice(0, given).map((sort, i) => [sort, toLiteral(values[i])] as const);

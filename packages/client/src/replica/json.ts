@@ -2,7 +2,7 @@
  * JSON values between Postgres's text and the app. JavaScript keeps less than the text says: not every digit of a number,
  * nor the zero of 19.90, nor the difference between `null` and SQL's NULL. None of that may be lost by saving what was read.
  */
-import { own } from "../ast.ts";
+import { own, withClassFields } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 
 /** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
@@ -105,7 +105,7 @@ function spell(given: unknown, tagged: Json | undefined, around = new Set<unknow
   if (typeof given === "bigint") return String(given);
   checkJson(given);
   const { toJSON } = Object(given);
-  const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : given;
+  const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : withClassFields(given);
   if (value !== given) checkJson(value);
   if (!value || typeof value !== "object") {
     const before = typeof tagged === "string" && tagged[0] === "n" ? tagged.slice(1) : "";

@@ -1,0 +1,35 @@
+/** An app's objects may keep their fields in accessors of a class, as Svelte compiles `$state` fields. */
+import { defineQueries } from "@levada/client";
+import { expect, test } from "vitest";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+function instance(values: Record<string, unknown>): any {
+  const prototype = {};
+  for (const name in values)
+    Object.defineProperty(prototype, name, { get: () => values[name], set: (value) => (values[name] = value) });
+  return Object.create(prototype);
+}
+
+test("the fields of a class count as params, cursors, columns, arguments and JSON", async () => {
+  const sql = `CREATE TABLE todo (id int PRIMARY KEY, title text, done bool, meta jsonb, "constructor" text);
+    INSERT INTO todo VALUES (1, 'a', true), (2, 'b', false), (3, 'c', false)`;
+  const { rig, schema, q, connect } = await startWorldWithBackend(sql, ["todo"], {
+    save: (tx, row) => tx.update("todo", row),
+  });
+  const client = connect();
+  const ids = async (query: unknown) => (await client.fetch(query)).map((row: any) => row.id);
+  const declared: any = defineQueries(schema, (q: any) => ({
+    todos: (p: any) => q.todo.whereGiven("done", "=", p.done),
+  }));
+  expect(await ids(declared.todos(instance({ done: true })))).toEqual([1]);
+  expect(await ids(q.todo.after(instance({ id: 2 })))).toEqual([3]);
+
+  client.update("todo", Object.assign(instance({ title: "row", editing: true }), { id: 1 }));
+  client.mutate.save(Object.assign(instance({ title: "argument" }), { id: 2 }));
+  await client.update("todo", { id: 3, meta: [instance({ a: 1 })] }).outcome;
+  expect(await rig.saved(`SELECT concat(title, meta, "constructor") FROM todo ORDER BY id`)).toEqual([
+    "row",
+    "argument",
+    'c[{"a": 1}]',
+  ]);
+});
