@@ -242,7 +242,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       const { decided, release } = hold(group, screen.watches.get(query.ast, false));
       return { complete: decided.then(({ status }) => status === "complete"), release };
     },
-    pages: (query) => new PagedList(schema, query.ast, (ast) => client.watch({ ast })) as never,
+    pages: (query) => new PagedList(schema, query.ast, screen.watches) as never,
 
     ...(writer(group, schema, (options.mutators ?? {}) as never) as never as Pick<
       Client,

@@ -8,12 +8,13 @@ import { callEach, listen } from "./live.ts";
 import { QueryBuilder } from "./query.ts";
 import type { Schema } from "./schema.ts";
 import { sameItems } from "./view/view.ts";
+import type { Watches } from "./watches.ts";
 
 type Page = Live<Result<readonly object[]>>;
 
 export class PagedList implements Pages<object> {
   readonly #schema: Schema;
-  readonly #watch: (ast: QueryAst) => Page;
+  readonly #watches: Watches;
   readonly #size: number;
   readonly #listeners = new Set<(value: PagedResult<object>) => void>();
   #moreWanted = false;
@@ -24,13 +25,13 @@ export class PagedList implements Pages<object> {
   #result: PagedResult<object> = { data: [], status: "partial", hasMore: false };
   #told: PagedResult<object> | undefined;
 
-  constructor(schema: Schema, ast: QueryAst, watch: (ast: QueryAst) => Page) {
+  constructor(schema: Schema, ast: QueryAst, watches: Watches) {
     if (!ast.limit) throw new TypeError("a paged query needs a limit, which is the size of a page");
     this.#schema = schema;
-    this.#watch = watch;
+    this.#watches = watches;
     this.#size = ast.limit;
     this.#lastQuery = ast;
-    this.#pages = [watch(ast)];
+    this.#pages = [this.#watch(ast)];
   }
 
   get current(): PagedResult<object> {
@@ -56,18 +57,27 @@ export class PagedList implements Pages<object> {
     };
   };
 
-  /** It waits for the last page to be complete: a partial one may end far past the true one, and fix too many rows. */
+  /**
+   * A page is fixed where it ends on the node, so it must be complete, and its pending writes must not count. Otherwise its last
+   * row could be any that the device holds, far past the true one.
+   */
   readonly loadMore = () => {
     const { data, status } = this.#pages.at(-1)!.current;
     this.#moreWanted = data.length === this.#size && status === "partial";
     if (data.length < this.#size || this.#moreWanted) return;
+    const confirmed = status === "complete" ? this.#watches.confirmedRows(this.#lastQuery) : [];
+    const last = (confirmed[this.#size - 1] ?? data.at(-1)) as never;
     const query = new QueryBuilder(this.#schema, this.#lastQuery);
-    const fixed = { ...query.through(data.at(-1) as never).ast, limit: undefined };
-    this.#lastQuery = query.after(data.at(-1) as never).ast;
+    const fixed = { ...query.through(last).ast, limit: undefined };
+    this.#lastQuery = query.after(last).ast;
     this.#pages = [...this.#pages.slice(0, -1), this.#watch(fixed), this.#watch(this.#lastQuery)];
     this.#follow();
     this.#tell();
   };
+
+  #watch(ast: QueryAst): Page {
+    return this.#watches.get(ast, true) as Page;
+  }
 
   #follow(): void {
     const old = this.#stops;

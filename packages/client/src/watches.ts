@@ -169,6 +169,13 @@ export class Watches {
     return watch;
   }
 
+  /** A list's rows without the pending writes, and without their related rows. */
+  confirmedRows(ast: QueryAst): readonly object[] {
+    const { replica, claims } = this.#shown;
+    const view = replica.asConfirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
+    return view.answer as readonly object[];
+  }
+
   open(watch: Watch): void {
     watch.handle = `${this.#tab}.${++this.#openings}`;
     watch.update(this.#shown);
