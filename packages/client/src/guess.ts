@@ -3,7 +3,7 @@ import type { WriteContents } from "./api.ts";
 import { fieldOf, mapValues, own, toLiteral } from "./ast.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
-import { sqlTable } from "./names.ts";
+import { relatedFields, sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
 import { storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
@@ -103,7 +103,9 @@ export function writtenFields(table: TableSchema | undefined, verb: string, row:
   const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
   return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
     const column = own(table?.columns, name);
-    const computed = column ? column.generated || standIns.includes(name) : own(table?.relations, name);
+    const computed = column
+      ? column.generated || standIns.includes(name)
+      : own(table?.relations, name) || relatedFields.get(table!)?.has(name);
     return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));
   });
 }

@@ -118,3 +118,6 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
     return { ...table, name, columns };
   });
 }
+
+/** The names of their own that queries have given to each table's relations. A row that is saved whole has such fields. */
+export const relatedFields = new WeakMap<object, Set<string>>();

@@ -16,6 +16,7 @@ import {
   type Subject,
   type Test,
 } from "./ast.ts";
+import { relatedFields } from "./names.ts";
 import { Param } from "./param.ts";
 import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
 
@@ -397,6 +398,8 @@ export class QueryBuilder<
     field?: F,
   ): QueryBuilder<S, T, Flat<Omit<R, F> & { readonly [K in NoInfer<F>]: Answer<Q> }>, One> {
     const child = follow(this.#schema, this.ast.from, relation, refine, true);
+    const table = this.#schema[this.ast.from]!;
+    if (field) relatedFields.set(table, (relatedFields.get(table) ?? new Set<string>()).add(field));
     return this.#with({ related: { ...this.ast.related, [field ?? relation]: child } }) as never;
   }
 

@@ -33,3 +33,17 @@ test("an identity column outside the key is left as it is", async () => {
     expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(await rig.saved("SELECT number || title FROM book ORDER BY id")).toEqual(["1b", "2copy"]);
 });
+
+test("a relation under a name of the query's own is left out too", async () => {
+  const sql = `CREATE TABLE shelf (id int PRIMARY KEY); CREATE TABLE book (id int PRIMARY KEY, shelf_id int REFERENCES shelf, title text);
+    INSERT INTO shelf VALUES (1); INSERT INTO book VALUES (1, 1, 'old');`;
+  const { q, connect } = await startWorldWithBackend(sql, ["shelf", "book"], {
+    save: async (tx) => tx.update("book", { ...(await tx.read(placed("spot"))), title: "b" }),
+  });
+  const placed = (field: string): unknown => q.book.related("shelf", undefined, field).one();
+  const client = connect();
+  const book = await client.fetch(placed("place"));
+  for (const write of [client.update("book", { ...book, title: "a" }), client.mutate.save()])
+    expect(await write.outcome).toMatchObject({ status: "saved" });
+  expect(await client.update("book", { ...book, titel: "c" }).outcome).toMatchObject({ status: "rejected" });
+});
