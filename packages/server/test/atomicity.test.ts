@@ -328,13 +328,16 @@ const unsendable = {
   },
 };
 
+const failInPrisma = (message: string) => () => Promise.reject(Object.assign(new Error(message), { code: "P2028" }));
+
 test.each<[string, It, unknown]>([
   ["a missing value", (tx) => sql(tx, "SELECT $1::int, $2::int", [1]), "rejected"],
   ["class 28", (tx) => sql(tx, raise("28000")), "rejected"],
   ["a trigger's own conflict", (tx) => sql(tx, raise("40001")), 500],
   ["an internal error", (tx) => sql(tx, raise("XX000")), 500],
   ["an error of the driver", (tx) => sql(tx, "SELECT $1::text", [unsendable]), 500],
-  ["Prisma's limit on a transaction", () => Promise.reject(Object.assign(new Error(), { code: "P2028" })), 504],
+  ["Prisma's limit on a transaction", failInPrisma("A query cannot be executed on an expired transaction"), 504],
+  ["Prisma's wait for a transaction", failInPrisma("Unable to start a transaction in the given time."), 504],
 ])("%s can end a write", async (_, it, expected) => {
   const answer = await post(it);
   expect(answer.outcome ?? answer).toBe(expected);
