@@ -52,12 +52,14 @@ export const isDeadlock = (error: unknown) => isPostgresError(error) && error.co
 
 /**
  * Postgres may end a statement or a transaction just before the handler's own timer rings. Prisma has a timer too, for
- * its transactions. An operator's `pg_cancel_backend` is no timeout.
+ * its transactions, and one code for all their errors. An operator's `pg_cancel_backend` is no timeout.
  */
 export function isTimeout(error: unknown): boolean {
   if (isPostgresError(error))
     return /^(57014|25P03|25P04)$/.test(error.code) && !error.message.includes("user request");
-  return error instanceof TookTooLong || (error instanceof Error && "code" in error && error.code === "P2028");
+  if (error instanceof TookTooLong) return true;
+  const ofPrismaTransaction = error instanceof Error && "code" in error && error.code === "P2028";
+  return ofPrismaTransaction && /on an expired transaction|in the given time/.test(error.message);
 }
 
 /** Adds the fix to a failure of `levada.claim` that is for want of a privilege. Until that is mended, every mutator waits. */

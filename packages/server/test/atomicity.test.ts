@@ -338,6 +338,11 @@ test.each<[string, It, unknown]>([
   ["an error of the driver", (tx) => sql(tx, "SELECT $1::text", [unsendable]), 500],
   ["Prisma's limit on a transaction", failInPrisma("A query cannot be executed on an expired transaction"), 504],
   ["Prisma's wait for a transaction", failInPrisma("Unable to start a transaction in the given time."), 504],
+  [
+    "a late use of Prisma's transaction",
+    failInPrisma("A query cannot be executed on a committed transaction"),
+    "rejected",
+  ],
 ])("%s can end a write", async (_, it, expected) => {
   const answer = await post(it);
   expect(answer.outcome ?? answer).toBe(expected);
