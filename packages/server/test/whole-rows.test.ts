@@ -1,4 +1,5 @@
 /** A row that was read can be saved whole. */
+import { queries } from "@levada/client";
 import { expect, test } from "vitest";
 import { startWorldWithBackend } from "./world-backend.ts";
 
@@ -37,12 +38,12 @@ test("an identity column outside the key is left as it is", async () => {
 test("a relation under a name of the query's own is left out too", async () => {
   const sql = `CREATE TABLE shelf (id int PRIMARY KEY); CREATE TABLE book (id int PRIMARY KEY, shelf_id int REFERENCES shelf, title text);
     INSERT INTO shelf VALUES (1); INSERT INTO book VALUES (1, 1, 'old');`;
-  const { q, connect } = await startWorldWithBackend(sql, ["shelf", "book"], {
-    save: async (tx) => tx.update("book", { ...(await tx.read(placed("spot"))), title: "b" }),
+  const { schema, q, connect } = await startWorldWithBackend(sql, ["shelf", "book"], {
+    save: async (tx) => tx.update("book", { ...(await tx.read(placed(queries(schema), "spot"))), title: "b" }),
   });
-  const placed = (field: string): unknown => q.book.related("shelf", undefined, field).one();
+  const placed = (from: any, field: string): unknown => from.book.related("shelf", undefined, field).one();
   const client = connect();
-  const book = await client.fetch(placed("place"));
+  const book = await client.fetch(placed(q, "place"));
   for (const write of [client.update("book", { ...book, title: "a" }), client.mutate.save()])
     expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(await client.update("book", { ...book, titel: "c" }).outcome).toMatchObject({ status: "rejected" });
