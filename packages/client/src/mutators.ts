@@ -1,7 +1,9 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
-import { withClassFields } from "./ast.ts";
+import { toLiteral, withClassFields } from "./ast.ts";
 import type { AnyQuery } from "./query.ts";
+import { toArray } from "./replica/bytes.ts";
 import { checkJson } from "./replica/json.ts";
+import { hexBytes } from "./replica/literal.ts";
 import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "./schema.ts";
 
 /** The claims of the user's token. An integer that a double cannot hold is a string. */
@@ -42,7 +44,7 @@ export interface Transaction<S extends Schema> extends RowChanger<S, Promise<voi
 /**
  * On the client a mutator runs again after each patch, so it must wait for nothing but `tx` and have no other effect:
  * pass ids and times as arguments. If it throws there, it shows nothing but is still sent. If it throws on the
- * backend, the write is rejected. `args` may hold JSON and bigints, and on the backend cannot be trusted.
+ * backend, the write is rejected. `args` may hold JSON, bigints and bytes, and on the backend cannot be trusted.
  * What it returns on the backend is sent to the client that made the write, and may hold the same kinds of values.
  */
 export type Mutator<S extends Schema, Args = never> = (tx: Transaction<S>, args: Args) => unknown;
@@ -54,19 +56,21 @@ export function defineMutators<S extends Schema, M extends Mutators<S>>(_schema:
   return mutators;
 }
 
-/** Renames the fields `$bigint`, `$$bigint` and so on, if a value has any. */
+/** Renames the fields `$bigint`, `$bytes`, `$$bigint` and so on, if a value has any. */
 function escaping(value: unknown, rename: (name: string) => string): unknown {
-  const special = (name: string) => /^\$+bigint$/.test(name);
+  const special = (name: string) => /^\$+(bigint|bytes)$/.test(name);
   if (!value || typeof value !== "object" || Array.isArray(value) || !Object.keys(value).some(special)) return value;
   return Object.fromEntries(Object.entries(value).map(([name, v]) => [special(name) ? rename(name) : name, v]));
 }
 
 /**
- * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a field
- * of the app's own that is named so gets a further `$`. It throws for what JSON would lose, such as `NaN` or a `Map`.
+ * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a `Uint8Array`
+ * `{"$bytes": "\\x01ff"}`. A field of the app's own that is named so gets a further `$`.
+ * It throws for what JSON would lose, such as `NaN` or a `Map`.
  */
 export function encodeArgs(args: unknown): Json {
   function encode(this: Record<string, unknown>, field: string, v: unknown) {
+    if (this[field] instanceof Uint8Array) return { $bytes: toLiteral(this[field]) };
     [this[field], v].forEach(checkJson); // before its `toJSON`, and after
     return typeof v === "bigint" ? { $bigint: String(v) } : escaping(withClassFields(v), (name) => `$${name}`);
   }
@@ -75,9 +79,9 @@ export function encodeArgs(args: unknown): Json {
 
 /** Undoes `encodeArgs`. */
 export function decodeArgs(args: Json | undefined): unknown {
-  return JSON.parse(JSON.stringify(args ?? null), (_, v) =>
-    typeof v?.$bigint === "string" && /^-?\d+$/.test(v.$bigint)
-      ? BigInt(v.$bigint)
-      : escaping(v, (name) => name.replace("$$", "$")),
-  );
+  return JSON.parse(JSON.stringify(args ?? null), (_, v) => {
+    if (typeof v?.$bigint === "string" && /^-?\d+$/.test(v.$bigint)) return BigInt(v.$bigint);
+    const bytes = typeof v?.$bytes === "string" && v.$bytes.startsWith("\\x") ? hexBytes(v.$bytes.slice(2)) : undefined;
+    return bytes === undefined ? escaping(v, (name) => name.replace("$$", "$")) : toArray(bytes);
+  });
 }

@@ -48,3 +48,14 @@ test("a relation under a name of the query's own is left out too", async () => {
     expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(await client.update("book", { ...book, titel: "c" }).outcome).toMatchObject({ status: "rejected" });
 });
+
+test("bytes stay bytes in a mutator's arguments and in its result", async () => {
+  const sql = `CREATE TABLE file (id int PRIMARY KEY, data bytea); INSERT INTO file VALUES (1, '\\x00ff')`;
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["file"], {
+    copy: async (tx, args) => (await tx.insert("file", { ...args.row, id: 2 }), args),
+  });
+  const client = connect();
+  const args = { row: await client.fetch(q.file.one()), none: new Uint8Array(), own: { $bytes: "\\x01" } };
+  expect(await client.mutate.copy(args).outcome).toEqual({ status: "saved", value: args });
+  expect(await rig.saved("SELECT encode(data, 'hex') FROM file")).toEqual(["00ff", "00ff"]);
+});

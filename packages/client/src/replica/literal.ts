@@ -33,7 +33,7 @@ function floatBytes(value: number): Bytes {
   return fromArray(array);
 }
 
-function hexBytes(digits: string): Bytes | undefined {
+export function hexBytes(digits: string): Bytes | undefined {
   if (digits.length % 2 || /[^\da-f]/i.test(digits)) return undefined;
   return digits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16)));
 }
