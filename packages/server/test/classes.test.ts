@@ -6,7 +6,12 @@ import { startWorldWithBackend } from "./world-backend.ts";
 function instance(values: Record<string, unknown>): any {
   const prototype = {};
   for (const name in values)
-    Object.defineProperty(prototype, name, { get: () => values[name], set: (value) => (values[name] = value) });
+    Object.defineProperty(prototype, name, {
+      get: () => values[name],
+      set(value) {
+        values[name] = value;
+      },
+    });
   return Object.create(prototype);
 }
 
