@@ -5,11 +5,11 @@ import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds }
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { relatedFields, sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
-import { storedIn } from "./replica/decode.ts";
+import { appValue, storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
-import { setReplaced, standInsOf } from "./replica/standins.ts";
+import { setReplaced, standInMark, standInsOf } from "./replica/standins.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
 import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "./schema.ts";
@@ -190,18 +190,20 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
   const declared = own(schema, name)?.columns;
-  const standIns = columns.flatMap((column, at) => {
-    if (own(declared, column.name)?.default !== true) return [];
-    const changed = given.has(at) && given.get(at) !== before?.[at];
-    const inserted = !old && !op.update;
-    if (changed || inserted) setReplaced(table.cellName(id, at), changed);
-    return !changed && (inserted || old?.standIns?.includes(at)) ? at : [];
-  });
-  if (!old && op.update) return;
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
     return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
   });
+  const inserted = !old && !op.update;
+  const standIns = columns.map(({ name: column, type }, at) => {
+    if (own(declared, column)?.default !== true) return undefined;
+    const cellName = `${name} ${column} ${id}`;
+    const changed = given.has(at) && given.get(at) !== before?.[at];
+    if (changed || inserted) setReplaced(cellName, changed);
+    if (changed) return undefined;
+    return inserted ? standInMark(column, appValue(type, cells[at]!), cellName) : old?.standIns?.[at];
+  });
+  if (!old && op.update) return;
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
 }

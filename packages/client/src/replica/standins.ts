@@ -24,11 +24,9 @@ export function setReplaced(cell: string, is: boolean): void {
 const spelling = (value: unknown) =>
   JSON.stringify(toLiteral(value ?? null), (_, part) => (typeof part === "bigint" ? String(part) : part));
 
-/** The field that marks a column's value as a stand-in. */
-export const standInMark = (column: string, value: unknown, cell: string): [symbol, undefined] => [
-  Symbol(MARK + JSON.stringify([column, spelling(value), cell])),
-  undefined,
-];
+/** The name of the field that marks a column's value as a stand-in. */
+export const standInMark = (column: string, value: unknown, cell: string) =>
+  Symbol(MARK + JSON.stringify([column, spelling(value), cell]));
 
 /** The columns in which a row still has the stand-in that it was read with. */
 export function standInsOf(row: object): string[] {

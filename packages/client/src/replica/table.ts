@@ -8,7 +8,6 @@ import type { ColumnType } from "../schema.ts";
 import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
-import { standInMark } from "./standins.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
 /** A row never changes; an update makes another. */
@@ -19,8 +18,8 @@ export interface Row {
   value: object | undefined;
   /** The app has read it, or some of its columns. */
   read: boolean;
-  /** The columns that have stand-ins, if its insert is pending. */
-  readonly standIns?: readonly number[] | undefined;
+  /** By column, the marks of its stand-ins, if its insert is pending. */
+  readonly standIns?: readonly (symbol | undefined)[];
 }
 
 /** One value that is equal for two rows just if these cells are. */
@@ -119,10 +118,6 @@ export class Table {
     return { bytes, cells: readCells(this.types, bytes), value: undefined, read: false };
   }
 
-  cellName(id: Sortable, column: number): string {
-    return `${this.layout.name} ${this.layout.columns[column]!.name} ${id}`;
-  }
-
   idOf(row: Row): Sortable {
     return combine(row.cells, this.layout.key);
   }
@@ -148,9 +143,8 @@ export class Table {
         const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
         if (!shown) return [];
         const type = this.types[i]!;
-        const value = appValue(type, bytes);
-        const fields = fieldsOf(name, type, value, storedIn(type, bytes));
-        if (row.standIns?.includes(i)) fields.push(standInMark(name, value, this.cellName(this.idOf(row), i)));
+        const fields = fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
+        if (row.standIns?.[i]) fields.push([row.standIns[i], undefined]);
         return fields;
       }),
     );
