@@ -14,6 +14,6 @@ An app can mean the stand-in's value: a form adds a tag to the empty list, saves
 
 **Test.** packages/server/test/stand-ins.test.ts.
 
-**Cost.** A pending row with a computed default has symbols, which `devalue` and strict tests of equality notice. A column whose stand-in is saved back unchanged cannot be set to that value by the same write.
+**Cost.** A pending row with a computed default has symbols, which `devalue` and deep tests of equality notice. A column whose stand-in is saved back unchanged cannot be set to that value by the same write.
 
 **What is left** is [H120](bug-H120-stand-ins-without-their-marks.md).

@@ -144,7 +144,7 @@ export class Table {
         if (!shown) return [];
         const type = this.types[i]!;
         const fields = fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
-        if (row.standIns?.[i]) fields.push([row.standIns[i], undefined]);
+        if (row.standIns?.[i]) fields.push([row.standIns[i], true]);
         return fields;
       }),
     );
