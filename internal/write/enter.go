@@ -15,6 +15,7 @@ var errLapsed = errors.New("another commit took away its right while it was unde
 var passingVerdicts = map[string]error{
 	verdictRaced:  errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
 	verdictLapsed: errLapsed,
+	verdictClosed: errors.New("its delete cascades into a table that a migration has closed to writes for now"),
 	"retyped":     errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
 	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
 		"give Levada's role BYPASSRLS, and let the rules hide them"),

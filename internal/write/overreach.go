@@ -2,6 +2,7 @@ package write
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"strconv"
 	"strings"
@@ -14,9 +15,18 @@ import (
 // deleteBounds is what a delete may destroy when only the table's "write" rule grants it: nothing that the client could
 // not write. A node's schema has neither the unsynced columns nor the unsynced tables, so Postgres's catalog is asked.
 type deleteBounds struct {
-	columns   int    // the most that the table may have, not counting generated ones
-	deletable []byte // see deletableTables
+	columns int // the most that the table may have, not counting generated ones
+	cascades
 }
+
+// cascades is where a delete may cascade. Each field is a JSON object with the mostColumns of some tables.
+type cascades struct {
+	deletable []byte // a cascade into any other table is refused
+	closed    []byte // those among them whose writes wait for a later schema, so a cascade does too; nil if there are none
+}
+
+// verdictClosed makes a delete wait, since it cascades into one of cascades.closed.
+const verdictClosed = "closed"
 
 const anyColumns = math.MaxInt16
 
@@ -28,7 +38,7 @@ func (p *policy) boundDelete(o *operation) *protocol.Error {
 	if names := p.rules.Writes.Resets(o.table); names != nil {
 		return o.overreaches("deleting the row and inserting it again would reset its " + strings.Join(names, ", "))
 	}
-	o.bounds = &deleteBounds{columns: mostColumns(p.rules.Writes, o.table), deletable: p.deletable}
+	o.bounds = &deleteBounds{columns: mostColumns(p.rules.Writes, o.table), cascades: p.cascades}
 	return nil
 }
 
@@ -45,16 +55,29 @@ func mostColumns(rules *query.WriteRules, t *row.Table) (most int) {
 	return most
 }
 
-// deletableTables returns a JSON object with the mostColumns of each table into which a delete may cascade.
-func deletableTables(schema *row.Schema, rules *query.Rules) []byte {
-	tables := map[string]int{}
+// cascadesOf goes by the table that each name stands for, which during a backfill is the hidden one.
+func cascadesOf(schema *row.Schema, rules *query.WriteRules) (c cascades) {
+	deletable, closed := map[string]int{}, map[string]int{}
 	for _, t := range schema.Tables[row.LedgerTable+1:] {
-		if !t.Hidden && rules.Writes.TakesCascades(t) {
-			tables[tableName(t)] = mostColumns(rules.Writes, t)
+		switch {
+		case schema.Table(t.Name) != t:
+		case rules.Migrating(t) != nil:
+			closed[tableName(t)] = anyColumns
+		case rules.TakesCascades(t):
+			deletable[tableName(t)] = mostColumns(rules, t)
 		}
 	}
-	text, _ := json.Marshal(tables) // cannot fail
-	return text
+	for name, absence := range schema.Lacks {
+		if absence.Passing && schema.Table(name) == nil {
+			closed[tableName(&row.Table{Name: name})] = anyColumns
+		}
+	}
+	maps.Copy(deletable, closed)
+	c.deletable, _ = json.Marshal(deletable) // cannot fail
+	if len(closed) > 0 {
+		c.closed, _ = json.Marshal(closed)
+	}
+	return c
 }
 
 func (o *operation) overreaches(how string) *protocol.Error {
@@ -77,11 +100,17 @@ func (b *opBuilder) withinBounds() string {
 		verdict += " WHEN " + columnsOf(table) + builtin(">") + strconv.Itoa(b.bounds.columns) + " THEN " +
 			b.refusal(b.overreaches("deleting the row and inserting it again would reset its unsynced columns"))
 	}
-	return verdict + " WHEN EXISTS (WITH RECURSIVE reached (id) AS (SELECT " + table +
+	whenReached := " WHEN EXISTS (WITH RECURSIVE reached (id) AS (SELECT " + table +
 		" UNION SELECT tgconstrrelid FROM pg_catalog.pg_trigger JOIN reached ON tgrelid" + eq + "id" +
-		" WHERE tgfoid" + eq + `'pg_catalog."RI_FKey_cascade_del"'::regproc)` +
-		" SELECT FROM reached WHERE NOT EXISTS (SELECT FROM pg_catalog.json_each_text(" + b.arg(b.bounds.deletable) +
-		") WHERE pg_catalog.to_regclass(key)::oid" + eq + "id AND " + columnsOf("id") + builtin("<=") + "value::int)) THEN " +
-		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete, or would reset its columns")) +
-		" ELSE " + sqlOK + " END"
+		" WHERE tgfoid" + eq + `'pg_catalog."RI_FKey_cascade_del"'::regproc) SELECT FROM reached WHERE `
+	among := func(tables []byte) string {
+		return "EXISTS (SELECT FROM pg_catalog.json_each_text(" + b.arg(tables) +
+			") WHERE pg_catalog.to_regclass(key)::oid" + eq + "id AND " + columnsOf("id") + builtin("<=") + "value::int)"
+	}
+	verdict += whenReached + "NOT " + among(b.bounds.deletable) + ") THEN " +
+		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete, or would reset its columns"))
+	if b.bounds.closed != nil {
+		verdict += whenReached + among(b.bounds.closed) + ") THEN '" + verdictClosed + "'"
+	}
+	return verdict + " ELSE " + sqlOK + " END"
 }

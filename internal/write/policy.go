@@ -16,7 +16,7 @@ type policy struct {
 	of, schema *row.Schema
 	rules      *query.Rules
 	lookups    query.Lookups
-	deletable  []byte // as in deleteBounds
+	cascades   cascades
 }
 
 func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
@@ -28,7 +28,7 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 	}
 	p := &policy{of: schema, schema: schema.Backfilled()}
 	p.rules, _ = query.RulesOf(p.schema) // the engine tells the operator of any that do not fit
-	p.deletable, p.lookups = deletableTables(p.schema, p.rules), p.rules.Writes.Lookups()
+	p.cascades, p.lookups = cascadesOf(p.schema, p.rules.Writes), p.rules.Writes.Lookups()
 	w.policy.Store(p)
 	return p, nil
 }
