@@ -65,6 +65,35 @@ func TestAStrayNodeLeavesTheRulesInForceAlone(t *testing.T) {
 	}
 }
 
+func TestALoneNodeAppliesItsFileOnlyIfThatHasChanged(t *testing.T) {
+	t.Parallel()
+	upTo := func(id string) app {
+		return app{
+			"CREATE TABLE todo (id int PRIMARY KEY); INSERT INTO todo SELECT generate_series(1, 9)",
+			`{"tables": {"todo": {}}, "rules": {"todo": {"read": ["id", "<=", ` + id + `]}}}`,
+		}
+	}
+	w := start(t, upTo("9"), devcluster.Options{})
+	for _, step := range []struct{ applied, file, want string }{
+		{"1", "9", "1"}, // the apply came from elsewhere
+		{"", "9", "1"},
+		{"", "2", "2"},
+		{"3", "3", "3"},
+		{"", "2", "2"}, // a release is rolled back
+	} {
+		if step.applied != "" {
+			w.apply(upTo(step.applied))
+		}
+		w.must(os.WriteFile(w.ConfigFile, upTo(step.file).configText(), 0o600))
+		w.restart(w.Nodes[0])
+		u := w.connect(1, client.Options{})
+		u.agree(u.complete(`{"from": "todo"}`, nil), "SELECT * FROM todo WHERE id <= "+step.want+" ORDER BY id")
+		if stored := w.value("SELECT note->'wanted'->>'rules' FROM levada.synced WHERE name = 'todo'"); !strings.Contains(stored, step.want) {
+			t.Fatalf("after %+v the rules are %s", step, stored)
+		}
+	}
+}
+
 func TestANodeThatIsRefusedForItsFolderInstallsNothing(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{"CREATE TABLE item (id int PRIMARY KEY)", openItems.config}, devcluster.Options{})

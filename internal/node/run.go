@@ -187,6 +187,9 @@ func (s Shared) install(
 		if err == nil {
 			err = s.configure(ctx, db, identity)
 		}
+		if err == nil && s.Log == "" && !identity.Restarted {
+			err = db.NoteStart(ctx)
+		}
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
@@ -243,8 +246,9 @@ func (s Shared) checkRules(schema *row.Schema) error {
 	return nil
 }
 
-// configure settles whose tables and rules hold. A node with its own log must be the only process, and then its file is
-// the truth. In a cluster the stored ones stay, or nodes with old and new files would take turns.
+// configure settles whose tables and rules hold. A node with its own log must be the only process, and then applies its
+// file. If that is the file of its last start, the stored ones come from a later levada apply, and stay. In a cluster
+// they always stay, or nodes with old and new files would take turns.
 func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
 	switch {
 	case identity.Schema != nil:
@@ -252,7 +256,7 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 	case !identity.Differs && s.Log == "":
 		return db.Reaffirm(ctx)
 	case !identity.Differs:
-	case s.Log == "":
+	case s.Log == "" && !identity.Restarted:
 		return alone(ctx, db, func() error {
 			changed, err := db.Apply(ctx, s.checkRules)
 			if err == nil {

@@ -67,8 +67,9 @@ type Identity struct {
 
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
-	Schema  *row.Schema
-	Differs bool
+	// Restarted says that NoteStart was last called with this process's configuration.
+	Schema             *row.Schema
+	Differs, Restarted bool
 }
 
 // Install makes the schema levada if it is missing. Any number of processes may run it at once. It stores and publishes
@@ -91,7 +92,8 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	}
 	var stored, triggered bool
 	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
-		err = conn.QueryRow(ctx, "select (levada.footing()->'triggered')::bool").Scan(&triggered)
+		err = conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool,
+			exists (select from levada.applied where started_with = $1)`, db.sources).Scan(&triggered, &identity.Restarted)
 	}
 	if err != nil {
 		return Identity{}, err

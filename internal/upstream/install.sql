@@ -42,7 +42,8 @@ end $$;
 alter table levada.ledger add if not exists retired boolean not null default false;
 
 -- When a configuration was last applied, in microseconds, even if it was in force already; 0 if by an earlier release.
-create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null);
+-- started_with is the configuration with which a node that has its own log last started, which need not be in force.
+create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null, started_with jsonb);
 insert into levada.applied (at) values (0) on conflict do nothing;
 
 -- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.

@@ -125,6 +125,17 @@ func (db *DB) Reaffirm(ctx context.Context) error {
 	return err
 }
 
+// NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.
+func (db *DB) NoteStart(ctx context.Context) error {
+	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	_, err = conn.Exec(ctx, "update levada.applied set started_with = $1", db.sources)
+	return err
+}
+
 // ApplyDurably is Apply, but also waits until a failover could not take the configuration back. No node hears of it sooner.
 func (db *DB) ApplyDurably(
 	ctx context.Context, check func(*row.Schema) error, patience time.Duration,
