@@ -18,7 +18,7 @@ func (c *clock) compare(theirs, now time.Time) {
 	c.skew.Store(int64(now.Sub(c.start)) - theirs.UnixNano())
 }
 
-// reached notes the copy's latest commit, and returns its age.
+// reached notes a commit whose time is by Postgres's clock for sure, as a heartbeat's is, and returns its age.
 func (c *clock) reached(commit, now time.Time) time.Duration {
 	if commit.UnixNano()+c.skew.Load() > int64(now.Sub(c.start)) { // no commit comes from the future
 		c.compare(commit, now)
@@ -27,8 +27,17 @@ func (c *clock) reached(commit, now time.Time) time.Duration {
 	return c.behind(now)
 }
 
+// passed is reached for any other commit. One that a logical subscriber has applied has the time of its origin, which may
+// be days off. So it can only move the copy forward, at most to now, and the next heartbeat puts that right.
+func (c *clock) passed(commit, now time.Time) time.Duration {
+	age := c.age(commit, now)
+	c.current.Store(int64(now.Sub(c.start) - age))
+	return age
+}
+
+// age is for a commit that comes after the copy's version, and so cannot be older than that.
 func (c *clock) age(commit, now time.Time) time.Duration {
-	return max(0, now.Sub(c.start)-time.Duration(commit.UnixNano()+c.skew.Load()))
+	return min(c.behind(now), max(0, now.Sub(c.start)-time.Duration(commit.UnixNano()+c.skew.Load())))
 }
 
 func (c *clock) behind(now time.Time) time.Duration {

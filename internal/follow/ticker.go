@@ -163,5 +163,8 @@ func (t *ticker) reached(tick store.Tick) time.Duration {
 		return 0
 	}
 	t.version.Store(int64(tick.Version))
-	return t.clock.reached(tick.Time, time.Now())
+	if !tick.Heartbeat.IsZero() {
+		t.clock.reached(tick.Heartbeat, time.Now())
+	}
+	return t.clock.passed(tick.Time, time.Now())
 }

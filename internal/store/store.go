@@ -105,6 +105,8 @@ type Tick struct {
 	Oldest  time.Time // when its first transaction did
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
 
+	Heartbeat time.Time // when its last transaction without ops committed; zero if it has none
+
 	// Schema is set if this tick is the first under another schema, or with a further index built. The tables
 	// that it leaves alone are the very ones of the schema before; for the others, see SchemaAdapter.
 	Schema *row.Schema
