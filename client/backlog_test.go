@@ -20,11 +20,13 @@ func (s *slowStorage) Save([]byte) error {
 	return nil
 }
 
-func TestPatchesThatWaitShareOneSave(t *testing.T) {
+func TestPatchesThatWaitShareOneSave(t *testing.T) { patchesShareSaves(t, Observer{}) }
+
+func patchesShareSaves(t *testing.T, observer Observer) {
 	const patches = 1000
 	addrs, peers := listen(t, 1)
 	storage := new(slowStorage)
-	c := start(t, Options{Addrs: addrs, Storage: storage})
+	c := start(t, Options{Addrs: addrs, Storage: storage, Observer: observer})
 	q, _ := c.Open(`{"from": "note"}`, nil)
 	node := <-peers
 	node.load(600_000)

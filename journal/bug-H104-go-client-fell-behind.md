@@ -14,5 +14,5 @@ The inbox holds up to 4,096 patches or 4 MB. Other messages keep a step of their
 
 **Cost.** One more goroutine for each socket. `Observer.Shown` may see several patches as one snapshot.
 
-**What is left.** `Observer.Applied` is promised each patch with the snapshot after it, which the lab's checks rely on. A client that sets it still takes a step for each patch, and its comment says so.
+**What is left** is [H132](bug-H132-observed-patches.md). `Observer.Applied` is promised each patch with the snapshot after it, which the lab's checks rely on. A client that sets it still takes a step for each patch, and its comment says so.
 Each step still stores the whole replica, so a replica that takes over half a second to store is over a second behind.
