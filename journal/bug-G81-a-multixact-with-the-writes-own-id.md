@@ -15,3 +15,4 @@ To count every reading that names anybody would not do. Where the multixacts' co
 **Test.** `TestAMultixactIsNotTakenForTheTransactionWithItsNumber` makes the two counters meet, and fails without the fix.
 
 **Cost.** The function always makes both readings. A write whose `BEFORE` trigger changes its granting row may run again needlessly, while the two counters are no further apart than the age of the oldest open transaction.
+That proved to be every run, which was [G121](bug-G121-an-open-transaction-stalled-a-write.md).

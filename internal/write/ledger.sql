@@ -444,17 +444,22 @@ BEGIN
   RETURN found_row;
 END $$;
 
--- concurrent says whether a transaction may have changed a version that the statement's snapshot shows: it has begun, has
--- not rolled back, and is no older than all that were under way. The snapshot does not list subtransactions.
+-- concurrent says whether a transaction may have changed a version that the statement's snapshot shows: it is under way,
+-- or has committed since. The snapshot does not list subtransactions, each of which commits with a parent that has a lower id.
 CREATE OR REPLACE FUNCTION levada.concurrent(changer xid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  id CONSTANT int8 := pg_current_xact_id()::text::int8 - age(changer);
+  id    CONSTANT int8 := pg_current_xact_id()::text::int8 - age(changer);
+  shown CONSTANT pg_snapshot := pg_current_snapshot();
 BEGIN
-  IF id < pg_snapshot_xmin(pg_current_snapshot())::text::int8 THEN
+  IF id < pg_snapshot_xmin(shown)::text::int8 THEN
     RETURN false;
   END IF;
-  RETURN pg_xact_status(id::text::xid8) <> 'aborted';
+  RETURN CASE pg_xact_status(id::text::xid8)
+    WHEN 'in progress' THEN true
+    WHEN 'committed' THEN id >= pg_snapshot_xmax(shown)::text::int8 OR EXISTS (
+      SELECT FROM pg_snapshot_xip(shown) parent WHERE parent::text::int8 <= id AND pg_xact_status(parent) = 'committed')
+    ELSE false END;
 EXCEPTION WHEN invalid_parameter_value THEN
   RETURN false;
 END $$;
