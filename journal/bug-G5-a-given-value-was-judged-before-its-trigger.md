@@ -14,7 +14,8 @@ And an update that only its trigger made allowed was told `forbidden` for a brok
 - `levada.trigger_sets` says no for a trigger in PL/pgSQL whose source neither assigns to that column of `NEW` nor returns another row. So a table whose triggers only stamp a time or count in a parent refuses a stranger as before, at once and ahead of its constraints.
 - An unchecked update that fails gets [a stand-in](bug-D6-a-trigger-made-the-insert-allowed.md), which holds a copy of the stored row. If the rule holds for what the triggers make of that, the failure is told as it is.
 
-An upsert that a hidden row refuses must take as long as one that is left unchecked ([G46](bug-G46-an-upserts-wait-told-of-a-hidden-row.md)). Only Postgres knows whether it would have been, so its check says so, by the verdict `blind`.
+An upsert that a hidden row refuses must take as long as one that is left unchecked ([G46](bug-G46-an-upserts-wait-told-of-a-hidden-row.md)). Only Postgres knows whether it would have been, so its check said so, by the verdict `blind`.
+That still leaked, and [G120](bug-G120-a-sequence-told-of-an-upserts-hidden-row.md) replaced it.
 
 **Tests.** `TestAGivenValueIsJudgedAsItsTriggerLeavesIt` and `TestARowIsJudgedAsItIsStored` fail without the fix. `TestAStrangerWhoIsLeftToTriggersLearnsNothingOfAHiddenRow` compares the outcome, the runs and the wait for right and wrong guesses.
 `TestOnlyATriggerThatAssignsToAColumnIsTakenToSetIt` has the forms of an assignment.

@@ -25,8 +25,7 @@ const (
 	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
 	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
-	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one, or a stored row has kept an
-	// upsert from being one.
+	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one.
 	verdictBlind = "blind"
 	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
 	verdictRefusal = "refusal "
@@ -210,13 +209,12 @@ func (o *operation) appendStatements(statements []statement) []statement {
 	if o.readsOwnTable() {
 		steps = append(steps, (*opBuilder).checkAfter)
 	}
-	blind := o.verb == upsert && o.mayInsert() && needs(o.fresh, o.lacks)
 	for _, step := range steps {
 		b := o.newBuilder()
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts, blind: blind})
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts})
 	}
 	return statements
 }
@@ -309,8 +307,10 @@ func (b *opBuilder) verdict(rule *query.Cond, s subject, then string) {
 }
 
 const (
-	sqlOK    = "'" + verdictOK + "'"
-	sqlBlind = "'" + verdictBlind + "'"
+	sqlOK        = "'" + verdictOK + "'"
+	sqlBlind     = "'" + verdictBlind + "'"
+	sqlForbidden = "'" + string(protocol.Forbidden) + "'"
+	sqlNotFound  = "'" + string(protocol.NotFound) + "'"
 )
 
 // refusal returns the SQL of a verdict that rejects the write for this reason.
@@ -337,12 +337,21 @@ func (b *opBuilder) check() {
 			b.lockOr(func() { b.add(sqlOK) }, func() { b.add(sqlOK) })
 		})
 		b.add(" ELSE 'forbidden' END")
-	case b.verb == upsert:
-		b.lockOr(b.checkStored, b.checkUpsertedFresh)
+	case b.verb == upsert: // a hidden row is met only as a conflict, once the defaults and triggers have run as for a missing one
+		b.add("coalesce((pg_catalog.array_remove(ARRAY[") // NULLIF has no way to name its operator
+		b.checkByKey()
+		b.add("], ", sqlNotFound, "))[1], CASE WHEN ", noteRow("''"), eq, "'' THEN ")
+		b.checkUpsertedFresh()
+		b.add(" END)")
 	default:
-		b.lockOr(b.checkStored, func() { b.add("'not_found'") })
+		b.checkByKey()
 	}
 	b.add(" END)")
+}
+
+// checkByKey adds the verdict on changing the row that has the given key, which is not_found for a hidden or a missing one.
+func (b *opBuilder) checkByKey() {
+	b.lockOr(func() { b.checkStored(sqlNotFound) }, func() { b.add(sqlNotFound) })
 }
 
 // lockOr adds the verdict on the row r, which it locks, or else the verdict on a missing row.
@@ -402,20 +411,16 @@ func (b *opBuilder) checkUpsertedFresh() {
 	b.add(" END")
 }
 
-// checkStored adds the verdict on changing the row r.
-func (b *opBuilder) checkStored() {
+// checkStored adds the verdict on changing the row r, or the verdict hidden if the user may neither change nor read it.
+func (b *opBuilder) checkStored(hidden string) {
 	b.add("CASE")
 	b.whenGranted(b.stored.Before, b.row, b.checkChange)
-	if b.verb == upsert {
-		if b.mayInsert() {
-			b.add(" WHEN ", b.triggerSets(b.fresh, true), " THEN ", sqlBlind)
-		}
-		b.add(" ELSE 'forbidden' END")
-	} else {
+	if hidden != sqlForbidden {
 		b.add(" WHEN ")
 		b.cond(b.read, b.row)
-		b.add(" THEN 'forbidden' ELSE 'not_found' END")
+		b.add(" THEN ", sqlForbidden)
 	}
+	b.add(" ELSE ", hidden, " END")
 }
 
 // checkChange adds the verdict on the new values, for a row that the user may change.
@@ -566,16 +571,16 @@ func (b *opBuilder) remove() {
 	b.returning(b.stored.Before)
 }
 
-// upsert updates a row that exists, which therefore need not be given whole. A row that appeared since the check was
-// not locked by it, so both ways to a stored row test the rule again. A row that appears during this very statement is
-// returned as an inserted one is, and so must pass the rule for inserts as well.
+// upsert updates a row that the check has found, which therefore need not be given whole. Any other row is met as a conflict:
+// a hidden one, or one that has appeared since. Both ways to a stored row test the rule again. A row that is met as a
+// conflict is returned as an inserted one is, and so must pass the rule for inserts as well.
 func (b *opBuilder) upsert() {
 	b.upserts = true
 	b.add("WITH found AS (SELECT levada.expect(")
 	b.onceNoted(b.checkFound)
 	b.add(")")
 	b.fromRow()
-	b.add(" FOR NO KEY UPDATE)")
+	b.add(" AND NOT ", noRowFound, " FOR NO KEY UPDATE)")
 	if b.changes() {
 		b.add(", changed AS (UPDATE ", b.name, " AS r")
 		b.set()
@@ -601,7 +606,7 @@ func (b *opBuilder) upsert() {
 	b.add(" WHERE (levada.expect(")
 	b.onceNoted(b.checkFound)
 	b.add(") IS NULL)", ne, strconv.FormatBool(b.changes()))
-	b.add(" RETURNING levada.expect(CASE WHEN ", notedRow, eq, "ANY(ARRAY['', ", freshUnchecked, "]) THEN ", sqlOK, " ELSE ") // it has met no stored row
+	b.add(" RETURNING levada.expect(CASE WHEN ", noRowFound, " THEN ", sqlOK, " ELSE ")
 	b.verdict(b.stored.After, b.row, sqlOK)
 	b.add(" END), ")
 	b.judgeWritten(b.fresh)
@@ -610,11 +615,11 @@ func (b *opBuilder) upsert() {
 // checkFound is checkStored for an upsert's change. It tells checkAfter, if there will be one, that the rule for updates applies.
 func (b *opBuilder) checkFound() {
 	if !b.readsOwnTable() {
-		b.checkStored()
+		b.checkStored(sqlForbidden)
 		return
 	}
 	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "'' THEN ")
-	b.checkStored()
+	b.checkStored(sqlForbidden)
 	b.add(" END")
 }
 

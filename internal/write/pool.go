@@ -57,7 +57,6 @@ type statement struct {
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
 	upserts  bool              // it is an upsert's change
-	blind    bool              // it belongs to an upsert that is unchecked if its row is missing
 }
 
 // attempt is one transaction.

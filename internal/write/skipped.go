@@ -22,6 +22,9 @@ const (
 	rowPlace       = "r.ctid::text"
 	sqlSkipped     = "'" + verdictSkipped + "'"
 
+	// noRowFound tests whether the operation has met no stored row, or only one that its check took for missing.
+	noRowFound = notedRow + eq + "ANY(ARRAY['', " + freshUnchecked + "])"
+
 	// rowTouched tests whether this transaction has written the row r since its place was noted.
 	rowTouched = rowPlace + ne + notedRow + " AND levada.own(r.xmin)"
 )

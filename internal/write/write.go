@@ -224,7 +224,6 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 // runOps runs a write's row operations, and again at once if another manner would tell more.
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
-	// So an upsert that is refused for a stored row goes the same way as it would have gone without that row.
 	collisions := map[int]int{} // by operation
 	for t.patient = patient; ; {
 		statements, rejection := policy.compile(t, p.write, p.claims)
@@ -250,7 +249,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 			collisions[failed.op]++
 		case failed.early:
 			t.atCommit = true
-		case failed.op > 0 && t.failedOp == 0 && (r.verdict == verdictUnchecked || failed.blind && refused || raisedVerdict(r.err) == verdictBlind):
+		case failed.op > 0 && t.failedOp == 0 && (r.verdict == verdictUnchecked || raisedVerdict(r.err) == verdictBlind):
 			t.failedOp = failed.op
 		default:
 			return o, refused && t.failedOp > 0 || o.rejection != nil && misfits(r.err)
