@@ -290,13 +290,16 @@ func (b *opBuilder) list(columns []int, separator string, item func(column int) 
 
 func (b *opBuilder) whereKey() {
 	b.add(" WHERE ")
-	b.list(b.table.Key, " AND ", func(column int) string {
-		t := b.table.Type(column)
-		if t.Kind == row.Enum {
-			return b.row.exact(column) + eq + b.value(column)
-		}
-		return asOwn(t, b.row.column(column)) + ownOperator(t, "=") + asOwn(t, b.value(column))
-	})
+	b.list(b.table.Key, " AND ", b.hasGiven)
+}
+
+// hasGiven returns the test of whether the row r has the given value in a column of its key.
+func (b *opBuilder) hasGiven(column int) string {
+	t := b.table.Type(column)
+	if t.Kind == row.Enum {
+		return b.row.exact(column) + eq + b.value(column)
+	}
+	return asOwn(t, b.row.column(column)) + ownOperator(t, "=") + asOwn(t, b.value(column))
 }
 
 // verdict adds an expression that is the SQL then if the rule holds for the row, and otherwise 'forbidden'.
@@ -325,6 +328,7 @@ func (b *opBuilder) check() {
 	b.add("SELECT levada.expect(CASE")
 	b.refuseTemporalKey()
 	b.lockRowFirst()
+	b.forgetKey()
 	b.add(" WHEN ")
 	b.noteStart()
 	b.add(" THEN ")
@@ -498,6 +502,7 @@ const updatedSetting = "'levada.updated'"
 
 // checkAfter sees the table with the change, which the subqueries of a RETURNING do not.
 func (b *opBuilder) checkAfter() {
+	b.useNotedKey()
 	b.add("SELECT levada.expect(coalesce((SELECT ")
 	switch b.verb {
 	case insert:
@@ -528,6 +533,9 @@ func (b *opBuilder) judgeWritten(rule *query.Cond) {
 	b.add("), ", noteRow(rowWritten))
 	if b.verb != remove {
 		b.weigh()
+	}
+	if b.readsOwnTable() {
+		b.add(", ", b.noteKey())
 	}
 }
 
@@ -612,13 +620,14 @@ func (b *opBuilder) upsert() {
 	b.judgeWritten(b.fresh)
 }
 
-// checkFound is checkStored for an upsert's change. It tells checkAfter, if there will be one, that the rule for updates applies.
+// checkFound is checkStored for an upsert's change. It tells checkAfter, if there will be one, which row it has found, and
+// that the rule for updates applies.
 func (b *opBuilder) checkFound() {
 	if !b.readsOwnTable() {
 		b.checkStored(sqlForbidden)
 		return
 	}
-	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "'' THEN ")
+	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "'' AND ", b.noteKey(), " IS NOT NULL THEN ")
 	b.checkStored(sqlForbidden)
 	b.add(" END")
 }
