@@ -538,6 +538,7 @@ RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_tem
 DECLARE
   inserts  CONSTANT boolean := stored IS NULL;
   stand_in text := 'pg_temp."levada stand-in"';
+  kind     text := 'TEMPORARY';
   command  text;
   made     jsonb;
 BEGIN
@@ -555,8 +556,9 @@ BEGIN
   THEN
     EXECUTE format('CREATE SCHEMA "levada stand-in %s"', pg_backend_pid());
     SELECT format('"levada stand-in %s".%I', pg_backend_pid(), relname) INTO stand_in FROM pg_class WHERE oid = target;
+    kind := 'UNLOGGED'; -- a publication FOR ALL TABLES would forbid updates of any other table that has no key
   END IF;
-  EXECUTE format('CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED)', stand_in, target);
+  EXECUTE format('CREATE %s TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED)', kind, stand_in, target);
   FOR command IN
     SELECT format('ALTER TABLE %s ', stand_in) || string_agg(format('ALTER %I DROP NOT NULL', attname) || CASE attidentity
       WHEN '' THEN '' ELSE format(', ALTER %I SET DEFAULT nextval(%L)', attname, pg_get_serial_sequence(target::text, attname)) END, ', ')

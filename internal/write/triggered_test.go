@@ -180,6 +180,14 @@ func TestARoleThatMayMakeNoTemporaryTableGetsAStandIn(t *testing.T) {
 	f.want("SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'levada %'", "0")
 }
 
+// Postgres refuses to update a table that is published and has no key.
+func TestAStandInIsInNoPublication(t *testing.T) {
+	f := newFixture(t, accountDDL, "CREATE PUBLICATION everything FOR ALL TABLES", "INSERT INTO account VALUES (1, 'me')",
+		`CREATE OR REPLACE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  NEW.owner := lower(NEW.owner); NEW.kind := TG_TABLE_NAME; RETURN NEW; END $$`)
+	f.want(`SELECT made->>'owner' FROM account r, levada.with_triggers('account', '{"owner": "YOU"}', '{owner}', 'public', r::text) made`, "you")
+}
+
 func TestRoundingChangesOnlyWhatAColumnWould(t *testing.T) {
 	f := newFixture(t, `CREATE TYPE pair AS (a text, b text); CREATE DOMAIN couple AS pair; CREATE DOMAIN price AS numeric(3, 1) CHECK (VALUE > 0);
 		CREATE TABLE sample (pair pair, couple couple, price price, prices numeric(3, 1)[], at time(0), code varchar(2), pairs pair[])`)
