@@ -58,6 +58,15 @@ func TestFailoverToAnAsynchronousStandbyLosesNoSavedWrite(t *testing.T) {
 	}
 }
 
+func TestAnApplyWaitsForNoStandbyIfAFailoverMayLoseWrites(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank.with("failover_may_lose_writes", "true"), devcluster.Options{})
+	standby := pgtest.Standby(t, w.Postgres, "away", localpg.Options{})
+	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.standby") != "0" })
+	standby.Kill()
+	w.apply(tightBank.with("failover_may_lose_writes", "true"))
+}
+
 func TestDoctorAndStatusShowThatAFailoverMayLoseWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("failover_may_lose_writes", "true"), devcluster.Options{})

@@ -37,6 +37,7 @@ func applyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
 			changed, err := db.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
 			switch {
 			case err != nil:
