@@ -90,6 +90,8 @@ func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *t
 	u := w.connect(1, client.Options{})
 	accounts := u.complete(teamAccounts, u.team())
 	w.restore(dropLevada + "ALTER TABLE account RENAME pin TO code; DELETE FROM account WHERE id = 1")
+	u.refused(accounts, protocol.Migrating, goneBack)
+	w.apply(bank.but(bankColumns, `"exclude": ["code"]`))
 	u.await("it has followed the restore", func(s *client.Snapshot) bool {
 		rows := s.Results[accounts.ID()].Rows
 		return len(rows) > 0 && rows[0].Get("id") != int64(1)
@@ -185,6 +187,10 @@ func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
 			w.apply(bank.but(columns, `"exclude": []`))
 			u.save(client.Insert("note", note(1001, 1, "the tailer has seen all that")))
 			w.restore("SET LOCAL application_name = pg_restore; " + restore)
+			if name == "without the schema" { // the column stays hidden even once the table is open again
+				u.refused(accounts, protocol.Migrating, goneBack)
+				w.apply(bank.but(columns, `"exclude": []`))
+			}
 			u.await("it has followed the restore", func(s *client.Snapshot) bool {
 				rows := s.Results[accounts.ID()].Rows
 				return len(rows) > 0 && rows[0].Get("id") != int64(1)

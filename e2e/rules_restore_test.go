@@ -2,15 +2,22 @@ package e2e
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
 )
 
 var tightBank = bank.but(`"note": {"read": {"or": [["team", "in", {"auth": "guest"}], `, `"note": {"read": {"and": [["id", "<", 10], `)
 
-func writeOldFile(w *world) { w.must(os.WriteFile(w.ConfigFile, bank.configText(), 0o600)) }
+const (
+	goneBack    = "Postgres has gone back"
+	bankColumns = `"columns": ["id", "team", "balance"]`
+)
+
+func (w *world) writeFile(a app) { w.must(os.WriteFile(w.ConfigFile, a.configText(), 0o600)) }
 
 // The rules are stored in the database, and go back with it.
 func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
@@ -18,12 +25,13 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 	for name, c := range map[string]struct {
 		logServers int
 		meanwhile  func(w *world) // while the node is stopped; if nil, it runs on
-		notes      int
+		open       bool
 	}{
-		"under a running node":                   {1, nil, 3},
-		"with the node stopped":                  {1, func(*world) {}, 3},
-		"unless the old rules are applied":       {1, func(w *world) { w.apply(bank) }, 100},
-		"or are in the file of a node by itself": {0, writeOldFile, 100},
+		"under a running node":                   {1, nil, false},
+		"with the node stopped":                  {1, func(*world) {}, false},
+		"unless the old rules are applied":       {1, func(w *world) { w.apply(bank) }, true},
+		"with a lone node that has the old file": {0, func(w *world) { w.writeFile(bank) }, false},
+		"with a lone node that has the new file": {0, func(w *world) { w.writeFile(tightBank) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,7 +41,8 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 			notes := u.complete(teamNotes, u.team())
 			w.apply(tightBank)
 			w.exec("DELETE FROM note WHERE id = 1")
-			u.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
+			const tight = "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id"
+			u.agree(notes, tight)
 			if c.meanwhile != nil {
 				w.must(w.Nodes[0].Stop())
 			}
@@ -42,38 +51,80 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 				c.meanwhile(w)
 				w.restart(w.Nodes[0])
 			}
-			u.await("it has followed the restore", func(s *client.Snapshot) bool {
-				rows := s.Results[notes.ID()].Rows
-				return len(rows) > 0 && rows[0].Get("id") == int64(1)
+			if c.open {
+				u.agree(notes, notesOfTeam, 1)
+				return
+			}
+			u.refused(notes, protocol.Migrating, goneBack)
+			u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
+			u.agree(u.open(myTally, nil), "SELECT * FROM tally WHERE person = 1")
+			waiting := u.write(client.Insert("note", note(1001, 1, "it waits")))
+			w.until("the status says what holds the write up, and what to do", func() bool {
+				said := w.levada("status", "--admin", w.Nodes[0].Admin).text
+				return strings.Contains(said, "are closed: note. Run levada apply") && strings.Contains(said, "note is closed")
 			})
-			if rows := u.Snapshot().Results[notes.ID()].Rows; len(rows) != c.notes {
-				t.Errorf("it has %d notes, and may read %d", len(rows), c.notes)
+			w.apply(tightBank)
+			w.must(waiting.Wait(w.ctx()))
+			u.agree(notes, tight)
+		})
+	}
+}
+
+// Each release has a migration, after which its configuration syncs no more than the one before. Over the backup it would.
+func TestTheLaterRulesAreNotPutInForceOverABackup(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before    app
+		migration string
+		after     app
+	}{
+		"an unlisted column was dropped": {bank, "ALTER TABLE account DROP pin", bank.but(bankColumns, ``)},
+		"an excluded one was renamed": {
+			bank.but(bankColumns, `"exclude": ["pin"]`), "ALTER TABLE account RENAME pin TO code", bank.but(bankColumns, `"exclude": ["code"]`),
+		},
+		"the table was not synced": {
+			bank.but(`"account": {`+bankColumns+`}, `, ``, `"account": {"read": `+inTeam+`},`, ``),
+			"ALTER TABLE account DROP pin", bank.but(bankColumns, ``),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, c.before, devcluster.Options{LogServers: 1, Nodes: 1})
+			restore := w.snapshotDisks()
+			w.exec(c.migration)
+			w.apply(c.after)
+			w.exec("DELETE FROM account WHERE id = 1")
+			w.settled()
+			u := w.connect(1, client.Options{})
+			accounts := u.open(teamAccounts, u.team())
+			u.await("it has followed the release", startsAt(accounts, 5))
+			restore()
+			u.refused(accounts, protocol.Migrating, goneBack)
+			w.apply(bank)
+			u.await("it has followed the restore", startsAt(accounts, 1))
+			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+				t.Errorf("it was sent %v", pin)
 			}
 		})
 	}
 }
 
-// The later rules exclude the column under a name that the backup's table lacks.
-func TestRulesThatAreStoredAgainSyncNoExcludedColumnUnderItsOldName(t *testing.T) {
+func startsAt(q *client.Query, id int64) func(*client.Snapshot) bool {
+	return func(s *client.Snapshot) bool {
+		rows := s.Results[q.ID()].Rows
+		return len(rows) > 0 && rows[0].Get("id") == id
+	}
+}
+
+func TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn(t *testing.T) {
 	t.Parallel()
-	const columns = `"columns": ["id", "team", "balance"]`
-	w := start(t, bank.but(columns, `"exclude": ["pin"]`), devcluster.Options{LogServers: 1, Nodes: 1})
-	restore := w.snapshotDisks()
+	w := start(t, bank, devcluster.Options{})
 	u := w.connect(1, client.Options{})
-	accounts := u.complete(teamAccounts, u.team())
-	w.exec("ALTER TABLE account RENAME pin TO code")
-	w.apply(bank.but(columns, `"exclude": ["code"]`))
-	w.exec("DELETE FROM account WHERE id = 1")
-	first := func(id int64) func(*client.Snapshot) bool {
-		return func(s *client.Snapshot) bool {
-			rows := s.Results[accounts.ID()].Rows
-			return len(rows) > 0 && rows[0].Get("id") == id
-		}
-	}
-	u.await("it has followed the migration", first(5))
-	restore()
-	u.await("it has followed the restore", first(1))
-	if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
-		t.Errorf("it was sent %v", pin)
-	}
+	notes := u.complete(teamNotes, u.team())
+	w.restore(dropLevada + "ALTER TABLE note ADD password text DEFAULT 'secret'; DELETE FROM account WHERE id = 1")
+	u.refused(notes, protocol.Migrating, goneBack)
+	u.await("another table goes on", startsAt(u.open(teamAccounts, u.team()), 5))
+	w.exec("ALTER TABLE note DROP password")
+	w.apply(bank)
+	u.agree(notes, notesOfTeam, 1)
 }

@@ -1,7 +1,9 @@
 package upstream
 
 import (
+	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,23 +30,63 @@ func TestAnApplyIsNotReportedWhileAFailoverCouldTakeItBack(t *testing.T) {
 	f.must(err)
 }
 
-func TestOnlyALaterConfigurationOfTheSameDatabaseIsStoredAgain(t *testing.T) {
-	f := followRestorable(t)
-	database, first := ask[string](f, "select database from levada.meta"), f.schema
+func (f *fixture) wantClosed(want ...string) {
+	f.Helper()
+	closed, err := f.db.Closed(f.ctx)
+	if f.must(err); !slices.Equal(closed, want) {
+		f.Fatalf("%q are closed, and not %q", closed, want)
+	}
+}
+
+// applyOther stores a configuration with another table, and returns the identity and the schema from before.
+func (f *fixture) applyOther() (database string, had *row.Schema) {
 	other, err := New(f.url, tables("item", "report.item"), nil)
 	f.must(err)
 	_, err = other.Apply(f.ctx, anySchema)
 	f.must(err)
-	f.must(f.db.Reapply(f.ctx, database, first))
+	return ask[string](f, "select database from levada.meta"), f.schema
+}
+
+func TestOnlyALaterConfigurationOfTheSameDatabaseClosesTables(t *testing.T) {
+	f := followRestorable(t)
+	database, first := f.applyOther()
+	f.must(f.db.CloseIfGoneBack(f.ctx, database, first))
 
 	f.exec("update levada.applied set at = 0") // as in a backup of an earlier release
-	f.must(f.db.Reapply(f.ctx, "another", first))
-	if err := f.db.Reapply(f.ctx, database, first); !errors.Is(err, ErrEpochEnded) {
-		t.Fatalf("it was not stored again: %v", err)
+	f.must(f.db.CloseIfGoneBack(f.ctx, "another", first))
+	f.wantClosed()
+	if err := f.db.CloseIfGoneBack(f.ctx, database, first); !errors.Is(err, ErrEpochEnded) {
+		t.Fatalf("the epoch goes on: %v", err)
 	}
-	f.must(f.db.Reapply(f.ctx, database, first))
+	f.must(f.db.CloseIfGoneBack(f.ctx, database, first))
 	f.wantNewEpoch(TailOptions{})
-	if f.schema.Table("report.item") != nil {
-		t.Error("the other configuration is in force")
+	if f.wantClosed("report.item"); !f.schema.Table("report.item").Closed || f.schema.Table("item").Closed {
+		t.Error("the schema says otherwise")
 	}
+	f.applyOther()
+	f.wantClosed()
+}
+
+// A configuration that was applied in another database is lost only if this one has since been made from a dump.
+func TestALaterConfigurationOfACopyClosesNothingInTheOriginal(t *testing.T) {
+	f := followRestorable(t)
+	database, _ := f.applyOther()
+	appliedElsewhere := func() *row.Schema {
+		c := configuration{AppliedIn: "elsewhere"}
+		c.AppliedAt = ask[int64](f, "select (extract(epoch from clock_timestamp()) * 1e6)::int8")
+		stored, err := json.Marshal(c)
+		f.must(err)
+		return &row.Schema{Stored: stored}
+	}
+	before := appliedElsewhere()
+	f.must(f.db.CloseIfGoneBack(f.ctx, database, before))
+
+	f.exec("update levada.epoch set system_id = 'as in a dump'")
+	f.wantNewEpoch(TailOptions{})
+	f.must(f.db.CloseIfGoneBack(f.ctx, database, appliedElsewhere()))
+	f.wantClosed()
+	if err := f.db.CloseIfGoneBack(f.ctx, database, before); !errors.Is(err, ErrEpochEnded) {
+		t.Fatalf("the epoch goes on: %v", err)
+	}
+	f.wantClosed("item", "report.item")
 }
