@@ -1,5 +1,7 @@
 # O10. A backup brings back the rules of its day
 
+The fix below leaked, and has been replaced: see [O140](bug-O140-later-rules-over-a-backup.md).
+
 **How it showed.** `levada apply` tightened a read rule, and a backup from before was restored. The cluster served the loose rule, although every node had the new file, and `levada status` said that all was well.
 
 **Found by.** A tester of the operator's tools.

@@ -130,7 +130,8 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 			status.Standbys = standbys
 		}
 	})
-	var cutOff []string
+	var closed, cutOff []string
+	asking.Go(func() { closed, _ = s.config.Upstream.Closed(ctx) }) // likewise
 	if s.config.Log.Shared() {
 		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
 		status.Nodes = s.askPeers(ctx)
@@ -141,6 +142,10 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	status.judgeSources(postgresErr, logErr)
 	for _, obstacle := range obstacles {
 		status.problem("%v", obstacle)
+	}
+	if len(closed) > 0 {
+		status.problem("Postgres has gone back to an earlier state, as after a restore, so these tables are closed: %s. "+
+			"Run levada apply with the file that is right for the data as it now is", strings.Join(closed, ", "))
 	}
 	status.judgeNodes()
 	for _, name := range cutOff {

@@ -71,7 +71,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			}
 			current.origin.Epoch, err = db.CurrentEpoch(ctx)
 			if had := ours.Epoch.Schema; err == nil && had != nil && !bytes.Equal(had.Stored, current.origin.Epoch.Schema.Stored) {
-				err = db.Reapply(ctx, ours.Database, had)
+				err = db.CloseIfGoneBack(ctx, ours.Database, had)
 			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.
@@ -87,6 +87,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 		}
 	}
 }
+
+// Schema returns the copy's, or nil if there is no copy. It must not be called while Run is running.
+func (f *Follower) Schema() *row.Schema { return f.copy.Origin().Epoch.Schema }
 
 // CheckFolder fails if the data folder belongs to another database.
 func (f *Follower) CheckFolder(database string) error {

@@ -67,7 +67,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		n.db.Remember(database)
 	}
 	n.db.MayInstall = n.follower.CheckFolder
-	identity, err := o.install(ctx, n.db, n.follower.Check)
+	identity, err := o.install(ctx, n.db, n.follower.Check, n.follower.Schema())
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
-	if _, err = s.install(ctx, db, nil); err == nil {
+	if _, err = s.install(ctx, db, nil, nil); err == nil {
 		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
 	}
 	if ctx.Err() != nil {
@@ -163,8 +163,9 @@ func (s Shared) LogConfig() changelog.Config {
 
 // install waits for Postgres, and fails on whatever is wrong with it or with the configuration. A process that belongs
 // to another database, as check tells if there is one, fails before it has changed what other processes go by.
+// A node that has a copy gives that copy's schema as had.
 func (s Shared) install(
-	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
+	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error, had *row.Schema,
 ) (upstream.Identity, error) {
 	for warned := ""; ; {
 		var identity upstream.Identity
@@ -185,7 +186,7 @@ func (s Shared) install(
 			}
 		}
 		if err == nil {
-			err = s.configure(ctx, db, identity)
+			err = s.configure(ctx, db, identity, had)
 		}
 		if err == nil && s.Log == "" && !identity.Restarted {
 			err = db.NoteStart(ctx)
@@ -249,26 +250,40 @@ func (s Shared) checkRules(schema *row.Schema) error {
 // configure settles whose tables and rules hold. A node with its own log must be the only process, and then applies its
 // file. If that is the file of its last start, the stored ones come from a later levada apply, and stay. In a cluster
 // they always stay, or nodes with old and new files would take turns.
-func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
+func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity, had *row.Schema) error {
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
-	case !identity.Differs && s.Log == "":
-		return db.Reaffirm(ctx)
 	case !identity.Differs:
 	case s.Log == "" && !identity.Restarted:
-		return alone(ctx, db, func() error {
-			changed, err := db.Apply(ctx, s.checkRules)
-			if err == nil {
-				s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
-			}
-			return err
-		})
+		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database, had) })
 	default:
 		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
 			"if these are the right ones, run levada apply")
 	}
 	return nil
+}
+
+// applyFile does nothing once Postgres has gone back to earlier rules. The note of the last start has gone back with
+// them, so the file may only seem to have changed, and nobody may have judged it against the restored data.
+func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string, had *row.Schema) error {
+	if err := db.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
+		return err
+	}
+	closed, err := db.Closed(ctx)
+	if err != nil {
+		return err
+	}
+	if len(closed) > 0 {
+		s.Logger.Warn("this process's tables and rules are NOT applied, since some are closed until you run levada apply",
+			"closed", closed)
+		return nil
+	}
+	changed, err := db.Apply(ctx, s.checkRules)
+	if err == nil {
+		s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
+	}
+	return err
 }
 
 // lockFolder comes before anything in the folder is opened, because the embedded log has no lock of its own.

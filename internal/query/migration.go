@@ -48,7 +48,7 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 				r.broken[ruleName{t.ID, string(verb)}], problems = true, append(problems, err)
 			}
 		}
-		if r.broken[ruleName{t.ID, "read"}] {
+		if r.broken.check(t, "read") != nil {
 			delete(r.read, t.ID)
 		}
 	}
@@ -58,9 +58,12 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 // brokenRules is the stored rules that do not fit the schema since a migration.
 type brokenRules map[ruleName]bool
 
-// check returns an error that wraps row.ErrMigrating if a table's rule, such as "read", does not fit the schema.
-// It is for clients, so it does not quote the rule.
+// check returns an error that wraps row.ErrMigrating if a table's rule, such as "read", does not fit the schema,
+// or the table is closed. It is for clients, so it does not quote the rule.
 func (b brokenRules) check(t *row.Table, kind string) error {
+	if t.Closed {
+		return fmt.Errorf("%s is closed %w: %s", t.Name, row.ErrMigrating, row.WhyClosed)
+	}
 	if !b[ruleName{t.ID, kind}] {
 		return nil
 	}

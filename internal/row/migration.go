@@ -22,6 +22,9 @@ type Absence struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
+// WhyClosed explains Table.Closed.
+const WhyClosed = "Postgres has gone back to an earlier state, as after a restore, and the table's rules have yet to be applied again"
+
 // Explain adds the reason, if there is one, to the error for a missing name.
 func (a Absence) Explain(err error) error {
 	switch {

@@ -156,6 +156,8 @@ type Table struct {
 	// Hidden is set while it is being backfilled, and then another table of its name may be the one that is served.
 	Hidden bool               `json:"hidden,omitempty"`
 	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
+	// Closed says that no client may read or write it until the next levada apply, for the reason WhyClosed.
+	Closed bool `json:"closed,omitempty"`
 	// Generation tells it from the other tables that have had its id on this node.
 	Generation int `json:"-"`
 
@@ -183,7 +185,7 @@ type Schema struct {
 	Queries json.RawMessage `json:"queries,omitempty"`
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
-	// Stored is that configuration, in a form with which package upstream can store it again if Postgres loses it.
+	// Stored is that configuration, by which package upstream can tell that Postgres has gone back to an earlier one.
 	Stored json.RawMessage `json:"stored,omitempty"`
 
 	byName     map[string]*Table

@@ -172,7 +172,7 @@ func (n *note) read(without []int) *tableReader {
 }
 
 func (r *tableReader) read() {
-	r.table = &row.Table{Name: r.wanted.Name}
+	r.table = &row.Table{Name: r.wanted.Name, Closed: r.wanted.Closed}
 	switch name := r.wanted.quoted(); {
 	case r.shape.OID == 0:
 		r.fatal.add("there is no table %s: create it, or take it out of the configuration's tables", name)

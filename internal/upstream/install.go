@@ -189,8 +189,8 @@ func explainConnect(err error) error {
 	return err
 }
 
-// install also stores a former configuration, if there is one, before any other process can store its own.
-func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *configuration) error {
+// install also stores the configuration of a former state, if there is one, before any other process can store its own.
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error {
 	if err := checkRestored(ctx, conn); err != nil {
 		return err
 	}

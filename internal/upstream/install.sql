@@ -44,6 +44,8 @@ alter table levada.ledger add if not exists retired boolean not null default fal
 -- When a configuration was last applied, in microseconds, even if it was in force already; 0 if by an earlier release.
 -- started_with is the configuration with which a node that has its own log last started, which need not be in force.
 create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null, started_with jsonb);
+-- When the first epoch was minted here, if this database is a copy of another; likewise in microseconds.
+alter table levada.applied add if not exists copied_at bigint not null default 0;
 insert into levada.applied (at) values (0) on conflict do nothing;
 
 -- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.
@@ -942,6 +944,11 @@ begin
   perform levada.set_vouched(greatest(reached, upto));
 end $$;
 
+-- Tells this database from any that is made from a dump of it.
+create or replace function levada.place() returns text
+language sql stable set search_path = pg_catalog, pg_temp
+return (select system_identifier || ' ' || oid from pg_control_system(), pg_database where datname = current_database());
+
 -- Stores a configuration, and returns the names of the tables for which it is another. One that is only being
 -- stored again keeps the time at which it was applied.
 drop function if exists levada.want(jsonb);
@@ -970,7 +977,8 @@ begin
   end loop;
   if found then
     update levada.meta set applied = left(encode(sha256(convert_to(tables::text, 'UTF8')), 'hex'), 20);
-    perform levada.renote('levada.ledger', jsonb_build_object('applied', applied, 'appliedAt', applied_at), false)
+    perform levada.renote('levada.ledger',
+      jsonb_build_object('applied', applied, 'appliedAt', applied_at, 'appliedIn', levada.place()), false)
     from levada.meta;
   end if;
 end $$;

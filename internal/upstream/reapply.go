@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,63 +16,44 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// The tables and rules are stored in the app's database, so a restore or a failover can bring back a rule that has since
-// been tightened. Every schema therefore carries its configuration, and a node whose copy has a later one than Postgres
-// stores that again. Only a levada apply goes back to earlier rules.
+// The tables and rules are stored in the app's database, so a restore or a failover can bring back earlier ones. Those
+// may have been tightened since for good reason. The later ones may have been loosened because a migration removed a
+// secret, which is now back. Only the operator knows, so a node that finds this closes the tables that differ, and only
+// a levada apply opens them.
 
-// configuration is all that is needed to store the tables and rules of a state again. It is row.Schema.Stored.
+// configuration is the tables and rules of a state, and when and where they were applied. It is row.Schema.Stored.
 type configuration struct {
-	AppliedAt int64        `json:"applied_at"` // never 0, so that it is later than any that an earlier release stored
-	Notes     []formerNote `json:"notes"`
+	AppliedAt int64                  `json:"applied_at"` // 1 if by an earlier release, which is later than any backup of that
+	AppliedIn string                 `json:"applied_in"` // as levada.place
+	Tables    map[string]wantedTable `json:"tables"`
 }
 
 func (s *state) configuration() *configuration {
-	c := &configuration{AppliedAt: 1}
-	for _, name := range slices.Sorted(maps.Keys(s.Entries)) {
-		if n := s.Entries[name].Note; n.Wanted != nil {
-			c.AppliedAt, c.Notes = max(c.AppliedAt, n.AppliedAt), append(c.Notes, n.former())
+	c := &configuration{Tables: map[string]wantedTable{}}
+	for name, e := range s.Entries {
+		if name == row.Ledger().Name {
+			c.AppliedAt, c.AppliedIn = e.Note.AppliedAt, e.Note.AppliedIn
+		} else if e.Note.Wanted != nil {
+			c.Tables[name] = *e.Note.Wanted
 		}
 	}
 	return c
 }
 
-// formerNote is what a note knew of the columns that clients must not get. The restored table may have those under older
-// names, so levada.renote treats it as it does a table that a migration has dropped and made again.
-type formerNote struct {
-	Wanted  *wantedTable `json:"wanted"`
-	Cleared []string     `json:"cleared"` // as levada.cleared, which matters only if a column is excluded
-	Renamed []string     `json:"renamed,omitempty"`
-	Strayed []strayed    `json:"strayed,omitempty"`
-	Dropped []string     `json:"dropped,omitempty"`
-}
+// goneBackSQL says whether the database of the identity $1 has lost a configuration that was applied at $2 in the place
+// $3. A copy has the identity too. But a database that was already in its own place at that time never had the
+// configuration: it is the original, say, and the configuration is of a copy for staging.
+const goneBackSQL = `select database = $1 and at < $2 and (
+		levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
+	from levada.meta, levada.applied`
 
-func (n *note) former() formerNote {
-	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed, Dropped: n.Dropped}
-	for _, c := range n.Shape.Columns {
-		if len(n.Wanted.Exclude) > 0 && n.Wanted.lists(c.Name) && !slices.Contains(n.Renamed, c.Name) {
-			f.Cleared = append(f.Cleared, c.Name)
-		}
-	}
-	return f
-}
+const reasonGoneBack = "Postgres has gone back to earlier tables or rules, so those that differ are closed"
 
-// storeAgain needs levada.synced to be empty. The mark makes levada.want take each note for a change.
-func (c *configuration) storeAgain(ctx context.Context, tx pgx.Tx) error {
-	_, err := tx.Exec(ctx, `insert into levada.synced select note->'wanted'->>'name', jsonb_set(note, '{wanted,former}', 'true')
-		from jsonb_array_elements($1) note on conflict do nothing`, c.Notes)
-	if err == nil {
-		_, err = tx.Exec(ctx, "select levada.want(jsonb_path_query_array($1, '$[*].wanted'), $2)", c.Notes, c.AppliedAt)
-	}
-	return err
-}
-
-const reasonReapplied = "Postgres had gone back to earlier tables or rules, and a node has stored the later ones again"
-
-// Reapply stores the configuration of a schema that a node has had from the database of that identity, if Postgres has
-// gone back to an earlier one. That ends the epoch, and the error is then ErrEpochEnded.
-func (db *DB) Reapply(ctx context.Context, database string, had *row.Schema) error {
+// CloseIfGoneBack takes a schema that a node has had from the database of that identity. If Postgres has gone back to an
+// earlier configuration, it closes the tables that differ. That ends the epoch, and the error is then ErrEpochEnded.
+func (db *DB) CloseIfGoneBack(ctx context.Context, database string, had *row.Schema) error {
 	var c configuration
-	if json.Unmarshal(had.Stored, &c) != nil { // an earlier release made the schema
+	if had == nil || json.Unmarshal(had.Stored, &c) != nil { // an earlier release made the schema
 		return nil
 	}
 	conn, err := db.connect(ctx, "control", nil)
@@ -79,50 +61,70 @@ func (db *DB) Reapply(ctx context.Context, database string, had *row.Schema) err
 		return err
 	}
 	defer hangUp(conn)
-	var behind, differs bool
-	err = conn.QueryRow(ctx, "select database = $1 and at < $2 from levada.meta, levada.applied", database, c.AppliedAt).Scan(&behind)
-	if err != nil || !behind {
+	goneBack := func() (back bool, err error) {
+		err = conn.QueryRow(ctx, goneBackSQL, database, c.AppliedAt, c.AppliedIn).Scan(&back)
+		return back, err
+	}
+	if back, err := goneBack(); err != nil || !back {
 		return err
 	}
-	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) { differs, err = c.replaceEarlier(ctx, tx); return err })
+	var differs bool
+	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+			return err
+		}
+		back, err := goneBack() // an apply may have had the lock
+		if back {
+			differs, err = c.closeDiffering(ctx, conn)
+		}
+		return err
+	})
 	if err != nil || !differs {
 		return err
 	}
-	db.log.Warn(reasonReapplied + "; to go back to the earlier ones, run levada apply with their file")
-	return ended(reasonReapplied)
+	db.log.Warn(reasonGoneBack + "; run levada apply with the file that is right for the data as it now is")
+	return ended(reasonGoneBack)
 }
 
-// replaceEarlier moves the time on even if the earlier configuration is the same. Another may have been in force between
-// the two, and a node that has been away since then would store that.
-func (c *configuration) replaceEarlier(ctx context.Context, tx pgx.Tx) (differs bool, _ error) {
-	if _, err := tx.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+// closeDiffering moves the time on even if no table differs. Another configuration may have been in force between the
+// two, and a node that has been away since then would close tables for that.
+func (c *configuration) closeDiffering(ctx context.Context, conn *pgx.Conn) (differs bool, _ error) {
+	notes, err := readNotes(ctx, conn)
+	if err != nil || len(notes) == 0 {
 		return false, err
 	}
-	err := tx.QueryRow(ctx, `with moved as (update levada.applied set at = $1 where at < $1 returning at)
-		select exists (table moved) and (
-			select jsonb_object_agg(name, note->'wanted') from levada.synced where note->'wanted' <> 'null') is distinct from (
-			select jsonb_object_agg(note->'wanted'->>'name', note->'wanted') from jsonb_array_elements($2) note)`,
-		c.AppliedAt, c.Notes).Scan(&differs)
-	if err != nil || !differs {
-		return false, err
+	tables, alike := map[string]wantedTable{}, map[string]bool{row.Ledger().Name: true}
+	maps.Copy(tables, c.Tables)
+	for _, n := range notes {
+		name := n.Wanted.Name
+		earlier, _ := json.Marshal(n.Wanted) // both came out of JSON
+		later, _ := json.Marshal(c.Tables[name])
+		tables[name], alike[name] = *n.Wanted, alike[name] || bytes.Equal(earlier, later)
 	}
-	_, err = tx.Exec(ctx, `select levada.lock_vouched(); insert into levada.ended (reason) values ('`+reasonReapplied+`');
-		delete from levada.synced`)
-	if err != nil {
-		return false, err
+	var wanted []wantedTable
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		t := tables[name]
+		t.Closed, differs = t.Closed || !alike[name], differs || !alike[name]
+		wanted = append(wanted, t)
 	}
-	return true, c.storeAgain(ctx, tx)
+	if !differs {
+		_, err = conn.Exec(ctx, "update levada.applied set at = $1", c.AppliedAt)
+	} else if _, err = conn.Exec(ctx, "select levada.want($1, $2)", wanted, c.AppliedAt); err == nil {
+		_, err = conn.Exec(ctx, "insert into levada.ended (reason) values ($1)", reasonGoneBack)
+	}
+	return differs, err
 }
 
-// Reaffirm counts the stored configuration as applied just now, so that no node's copy has a later one.
-func (db *DB) Reaffirm(ctx context.Context) error {
-	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
+// Closed returns the names of the tables that are closed until a levada apply.
+func (db *DB) Closed(ctx context.Context) (names []string, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer hangUp(conn)
-	_, err = conn.Exec(ctx, "update levada.applied set at = greatest(at + 1, extract(epoch from clock_timestamp()) * 1e6)")
-	return err
+	err = conn.QueryRow(ctx, "select array(select name from levada.synced where note->'wanted' ? 'closed' order by name)").
+		Scan(&names)
+	return names, err
 }
 
 // NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.

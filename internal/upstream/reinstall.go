@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -47,12 +49,9 @@ func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 	case last == nil || !latest:
 		return false, nil
 	}
-	former := last.configuration()
 	var names []string
-	for _, n := range former.Notes {
-		if n.Wanted.Namespace != "levada" {
-			names = append(names, n.Wanted.quoted())
-		}
+	for _, t := range last.configuration().Tables {
+		names = append(names, t.quoted())
 	}
 	var keyed bool
 	err = conn.QueryRow(ctx, `select not exists (select from unnest($1::text[]) name
@@ -61,9 +60,58 @@ func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 		return false, err
 	}
 	if err = checkCatalogAtRest(ctx, conn); err == nil {
-		err = db.install(ctx, conn, former)
+		err = db.install(ctx, conn, last)
 	}
 	return err == nil, err
+}
+
+// formerNote is what a note knew of the columns that clients must not get. The restored table may have those under older
+// names, so levada.renote treats it as it does a table that a migration has dropped and made again.
+type formerNote struct {
+	Wanted  *wantedTable `json:"wanted"`
+	Cleared []string     `json:"cleared"` // as levada.cleared, which matters only if a column is excluded
+	Renamed []string     `json:"renamed,omitempty"`
+	Strayed []strayed    `json:"strayed,omitempty"`
+	Dropped []string     `json:"dropped,omitempty"`
+}
+
+func (n *note) former() formerNote {
+	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed, Dropped: n.Dropped}
+	for _, c := range n.Shape.Columns {
+		if len(n.Wanted.Exclude) > 0 && n.Wanted.lists(c.Name) && !slices.Contains(n.Renamed, c.Name) {
+			f.Cleared = append(f.Cleared, c.Name)
+		}
+	}
+	return f
+}
+
+// storeAgain needs levada.synced to be empty. The mark makes levada.want take each note for a change.
+//
+// A table is closed if it has come back with a column that the state does not know. Its rules were not made for that
+// table: they may have been loosened when the column was dropped.
+func (s *state) storeAgain(ctx context.Context, tx pgx.Tx) error {
+	var notes []formerNote
+	for _, name := range slices.Sorted(maps.Keys(s.Entries)) {
+		n := s.Entries[name].Note
+		if n.Wanted == nil {
+			continue
+		}
+		var restored tableShape
+		if err := tx.QueryRow(ctx, "select levada.table_shape($1)", n.Wanted).Scan(&restored); err != nil {
+			return err
+		}
+		wanted := *n.Wanted
+		unknown := func(c columnShape) bool { return n.Shape.named(c.Name).Number == 0 }
+		wanted.Closed = wanted.Closed || wanted.Namespace != "levada" && slices.ContainsFunc(restored.Columns, unknown)
+		n.Wanted = &wanted
+		notes = append(notes, n.former())
+	}
+	_, err := tx.Exec(ctx, `insert into levada.synced select note->'wanted'->>'name', jsonb_set(note, '{wanted,former}', 'true')
+		from jsonb_array_elements($1) note on conflict do nothing`, notes)
+	if err == nil {
+		_, err = tx.Exec(ctx, "select levada.want(jsonb_path_query_array($1, '$[*].wanted'), $2)", notes, s.configuration().AppliedAt)
+	}
+	return err
 }
 
 // rememberBackends notes the roles that may claim a mutator's write, for GrantAgain.

@@ -216,6 +216,7 @@ func branchPoint(history string, timeline int32) (position uint64, found bool) {
 func (c *slotClaim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
 	const end = "update levada.meta set copied = true from levada.epoch where " + elsewhereSQL + "; " +
+		"update levada.applied set copied_at = extract(epoch from clock_timestamp()) * 1e6 from levada.epoch where " + elsewhereSQL + "; " +
 		"delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
 	if _, err := c.conn.Exec(ctx, "select levada.end_restore(); "+end); err != nil {
 		return err
@@ -304,6 +305,8 @@ func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 		delete from levada.late; select levada.lock_vouched();
 		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);
 		delete from levada.synced where note->'wanted' = 'null';
+		update levada.synced set note = note || jsonb_build_object('appliedAt', 1, 'appliedIn', levada.place())
+		where name = 'levada.ledger' and not note ? 'appliedAt'; -- an earlier release stored it
 		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note()`)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ type note struct {
 	Wanted     *wantedTable // nil if the configuration no longer has the table
 	Applied    string       // in the ledger's note, levada.meta.applied
 	AppliedAt  int64        `json:",omitempty"` // and levada.applied as it then was
+	AppliedIn  string       `json:",omitempty"` // and levada.place
 	Shape      tableShape
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction

@@ -69,6 +69,8 @@ type wantedTable struct {
 	Table
 	Namespace string `json:"namespace"`
 	Relation  string `json:"relation"`
+	// Closed is as in row.Table. No file has it, so any apply takes it away.
+	Closed bool `json:"closed,omitempty"`
 }
 
 func newWantedTable(t Table) wantedTable {
@@ -77,7 +79,7 @@ func newWantedTable(t Table) wantedTable {
 		namespace, relation = "public", t.Name
 	}
 	t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
-	return wantedTable{t, namespace, relation}
+	return wantedTable{Table: t, Namespace: namespace, Relation: relation}
 }
 
 func (s wantedTable) lists(column string) bool {
