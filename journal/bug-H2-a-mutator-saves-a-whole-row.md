@@ -30,4 +30,4 @@ and `levada status` and both logs say to run `levada generate`. If not, it recor
 **Cost.** The client's later writes wait too, for as long as the backend is not released. The contract has one more optional field.
 
 **Still open.** With Drizzle, the backend's next release may know `page_count` as `pageCount`, while an older app has it under Postgres's name. That row is rejected (`h2.known.ts`). Taking either name would let a client past a mutator that
-removes a field by its name, as in `const { isAdmin, ...rest } = row`. A row with a column that has since been dropped is rejected too once the backend is released, as a row operation is: nothing tells that it was not renamed, or that its value was not changed.
+removes a field by its name, as in `const { isAdmin, ...rest } = row`. A row with a column that has since been dropped is [W162](bug-W162-a-queued-row-with-a-dropped-column.md).

@@ -47,25 +47,35 @@ const noJit = "SET LOCAL jit = off";
 /** Something that has changed since the snapshot. It is not `used` if the mutator only may have used it. */
 type Change = { readonly name: string; readonly used: boolean };
 
+/** The names whose changes count only with a proof of their use. */
+type Excused = string[] | "all";
+
+/** A run is repeated at most so often for changes that it only may have used, or a long migration would win every run. */
+const mostUnprovenRepeats = 2;
+
 /**
- * Lists the changes that matter to this transaction, but for the tables in `held`, and the unproven uses of `unproven`.
+ * Lists the changes that matter to this transaction, but for the tables and views in `held`, and the unproven uses of `excused`.
  *
  * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
  * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
- * partitioned tables and functions have no counts.
+ * partitioned tables and functions have no counts. An exclusive lock proves nothing, since a deferred trigger gets one on what it
+ * creates, and the snapshot does not know of that either. A view goes by its name and definition, since a GRANT alters it too.
  */
-const changes = (oldest: string, held: unknown[], unproven: string[]) => `
+const changes = (oldest: string, held: unknown[], excused: Excused) => `
   WITH locked AS (
-    SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid}
-  ), altered AS (
-    SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
-    UNION SELECT ev_class FROM pg_catalog.pg_rewrite WHERE ${outdated("xmax", oldest)}
+    SELECT relation, every(mode <> 'AccessExclusiveLock') AS used FROM pg_catalog.pg_lock_status()
+    WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid} GROUP BY relation
+  ), redefined AS (
+    SELECT ev_class FROM pg_catalog.pg_rewrite WHERE ${outdated("xmax", oldest)}
     UNION SELECT inhparent FROM pg_catalog.pg_inherits WHERE ${outdated("xmax", oldest)}
     UNION SELECT attrelid FROM pg_catalog.pg_attribute
-      WHERE attrelid = ANY (ARRAY(TABLE locked UNION SELECT oid FROM ${tables} t WHERE ${scanned("oid")}))
+      WHERE attrelid = ANY (ARRAY(SELECT relation FROM locked UNION SELECT oid FROM ${tables} t WHERE ${scanned("oid")}))
         AND ${outdated("xmax", oldest)}
+  ), altered AS (
+    SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
+    UNION TABLE redefined
   ), candidates AS (
-    SELECT relation, true AS used FROM locked
+    TABLE locked
     UNION SELECT relation, ${scanned("relation")} FROM altered JOIN ${tables} t USING (oid),
       unnest(ARRAY[oid, CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN to_regclass(name)::oid END]) relation
       WHERE ${scanned("relation")} OR pg_relation_filenode(relation) IS NULL
@@ -73,9 +83,10 @@ const changes = (oldest: string, held: unknown[], unproven: string[]) => `
   SELECT * FROM (
     SELECT now.identity AS name, used FROM candidates, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
     WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
-      SELECT name FROM ${tables} t WHERE oid = relation AND (relkind = 'm' OR oid NOT IN (TABLE altered)))
+      SELECT name FROM ${tables} t WHERE oid = relation
+        AND (relkind = 'm' OR oid NOT IN (TABLE altered) OR relkind = 'v' AND oid NOT IN (TABLE redefined)))
     UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}
-  ) found WHERE name <> ALL (${list(held)}) AND (used OR name <> ALL (${list(unproven)}))`;
+  ) found WHERE name <> ALL (${list(held)}) AND (used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`})`;
 
 /** A plain query can raise an error only by a cast that fails. This text, and then the changes, are what it fails on. */
 const notice = "levada will run a mutator again, because of ";
@@ -89,7 +100,7 @@ export class Rewrites {
   readonly #possible: boolean;
   /** States that tables had at the end of an earlier run, and so from before the snapshot of this one. */
   readonly #older = new Set<unknown>();
-  /** The names of the tables that were used, and for which a run has been repeated. */
+  /** The names of the tables and views that were used, and for which a run has been repeated. */
   readonly #suspects: string[] = [];
   /** Those of them that this run has locked before its snapshot. */
   #locked: unknown[] = [];
@@ -97,6 +108,8 @@ export class Rewrites {
   #lockedLate: unknown[] = [];
   /** The names for which a run has been repeated with no proof of their use. Each gets one repeat, or a job could always win. */
   readonly #unproven: string[] = [];
+  /** How many runs have been repeated for such names alone. */
+  #unprovenRepeats = 0;
   /** The error of an earlier run's COMMIT. */
   #commitError: unknown;
 
@@ -113,8 +126,9 @@ export class Rewrites {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
       `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
-         has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT, INSERT') AS allowed
-       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind IN ('r', 'p') ORDER BY name`,
+         has_schema_privilege(relnamespace, 'USAGE')
+           AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
+       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm' ORDER BY name`,
     );
     const allowed = rows.filter((row) => row.allowed);
     this.#locked = allowed.map((row) => row.name);
@@ -137,7 +151,7 @@ export class Rewrites {
     if (!this.#possible) return void (await this.#session.query("COMMIT"));
     await this.#ask(
       `${noJit}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
-       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${changes(oldest, this.#locked, this.#unproven)}) c`,
+       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${changes(oldest, this.#locked, this.#excused)}) c`,
     );
     await this.#session.query("COMMIT; CLOSE levada_check").catch((error: Error) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
@@ -162,7 +176,7 @@ export class Rewrites {
   async rollBackAndCheck(oldest: string, commitError: unknown): Promise<void> {
     if (this.#possible && this.#session.lastError) return this.#checkAfterError(oldest, commitError);
     if (this.#possible) {
-      this.#repeatFor((await this.#ask(`${noJit}; ${changes(oldest, this.#locked, this.#unproven)}`)) as Change[]);
+      this.#repeatFor((await this.#ask(`${noJit}; ${changes(oldest, this.#locked, this.#excused)}`)) as Change[]);
     }
     await this.#session.query("ROLLBACK");
   }
@@ -190,9 +204,12 @@ export class Rewrites {
        WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p')
        UNION SELECT name, false, (name, xmin)::text FROM ${functions} f WHERE ${recent("xmin")}`,
     );
+    const excused = this.#excused;
     const found = (altered as (Change & { state: string })[]).filter(
       ({ name, used, state }) =>
-        !this.#older.has(state) && !this.#locked.includes(name) && (used || !this.#unproven.includes(name)),
+        !this.#older.has(state) &&
+        !this.#locked.includes(name) &&
+        (used || (excused !== "all" && !excused.includes(name))),
     );
     for (const { state } of altered) this.#older.add(state);
     const first = commitError && !this.#commitError;
@@ -200,7 +217,12 @@ export class Rewrites {
     this.#repeatFor(first ? found.map(({ name }) => ({ name, used: false })) : found);
   }
 
+  get #excused(): Excused {
+    return this.#unprovenRepeats < mostUnprovenRepeats ? this.#unproven : "all";
+  }
+
   #repeatFor(found: Change[]): void {
+    if (found.length > 0 && !found.some(({ used }) => used)) this.#unprovenRepeats++;
     for (const { name, used } of found) (used ? this.#suspects : this.#unproven).push(name);
     if (found[0]) throw new TableRewritten(`${found[0].name} was altered while the mutator ran`);
   }

@@ -101,3 +101,68 @@ test("a job's TRUNCATE in every run does not hold up a write whose deferred trig
   );
   expect(await post()).toBe("rejected");
 });
+
+test("a migration that redefines another view and function in every run costs other mutators two more runs", async () => {
+  let [runs, made, statement] = [0, 0, ""];
+  const define = (i: number) =>
+    `CREATE OR REPLACE VIEW v${i} AS SELECT 1; CREATE OR REPLACE FUNCTION f${i}() RETURNS int RETURN 1`;
+  const { pool, post } = await startBackend(Array.from({ length: 30 }, (_, i) => define(i)).join(";"), async (tx) => {
+    runs++;
+    await pool.query(define(made++));
+    await sql(tx, statement);
+  });
+  for (const [text, outcome] of [
+    ["SELECT 1", "done"],
+    ["SELECT 1 / 0", "rejected"],
+  ] as const) {
+    [runs, statement] = [0, text];
+    expect([await post(randomUUID()), runs]).toEqual([outcome, 3]);
+  }
+});
+
+test("a view that the mutator reads is held in the next run, and a GRANT on it costs no run", async () => {
+  let [runs, job] = [0, ""];
+  const { pool, post } = await startBackend("CREATE VIEW shown AS SELECT 1", async (tx) => {
+    runs++;
+    await pool.query(`SET LOCAL lock_timeout = 1; ${job}`).catch(() => {}); // a real job would wait
+    await sql(tx, "TABLE shown");
+  });
+  for (const [text, expectedRuns] of [
+    ["CREATE OR REPLACE VIEW shown AS SELECT 1", 2],
+    ["GRANT SELECT ON shown TO PUBLIC", 1],
+  ] as const) {
+    [runs, job] = [0, text];
+    expect.soft([await post(randomUUID()), runs], job).toEqual(["done", expectedRuns]);
+  }
+});
+
+test("a view that is pointed elsewhere is noticed although other functions have used up the repeats", async () => {
+  const define = (i: number) => `CREATE OR REPLACE FUNCTION f${i}() RETURNS int RETURN 1`;
+  const jobs = [define(1), define(2), repoint];
+  const { pool, post } = await startBackend(`${ddl}\n; ${jobs[0]}; ${jobs[1]}`, async (tx) => {
+    await pool.query(`SET LOCAL search_path = app; ${jobs.shift() ?? ""}`);
+    await sql(tx, "INSERT INTO app.seen SELECT count(*) FROM app.shown");
+  });
+  expect([await post(), (await pool.query("TABLE app.seen")).rows]).toEqual(["done", [{ n: 1 }]]);
+});
+
+test("a deferred trigger may create a partition or a view, under the same name in each run or another", async () => {
+  let [runs, create] = [0, () => ""];
+  const { post } = await startBackend(ddl, (tx) => (runs++, deferred(tx, create())));
+  for (create of [
+    () => "CREATE TABLE app.late PARTITION OF app.event FOR VALUES IN (2)",
+    () => `CREATE VIEW app.v${runs} AS TABLE app.item`,
+  ]) {
+    expect(await post(randomUUID())).toBe("done");
+  }
+});
+
+test("a mutator that locks a table which has just been swapped in sees its row", async () => {
+  let due = "CREATE TABLE next AS TABLE item; DROP TABLE item CASCADE; ALTER TABLE next RENAME TO item";
+  const { pool, post } = await startBackend(ddl, async (tx) => {
+    await pool.query(`SET LOCAL search_path = app; ${due}`);
+    due = "";
+    await sql(tx, "LOCK app.item; INSERT INTO app.seen SELECT count(*) FROM app.item");
+  });
+  expect([await post(), (await pool.query("TABLE app.seen")).rows]).toEqual(["done", [{ n: 1 }]]);
+});
