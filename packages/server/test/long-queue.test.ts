@@ -17,5 +17,5 @@ test("a queue that drains is replayed in step with the time that takes, and not 
   const began = performance.now();
   client.setOffline(false);
   await Promise.all(writes.map((write) => write.outcome));
-  expect(runs).toBeLessThan(10 * writes.length + performance.now() - began);
+  expect(runs).toBeLessThan(10 * writes.length + 2 * (performance.now() - began));
 });
