@@ -16,7 +16,7 @@ With 10,000 writes on a busy machine, and the backend in the client's process, 3
 
 **Test.** `packages/server/test/long-queue.test.ts` counts the replays.
 
-**Cost.** While such a queue drains, or is stuck, the device shows others' changes, new queries' rows and outcomes up to a second late.
+**Cost.** While such a queue drains, the device shows others' changes, new queries' rows and outcomes late. H162 has since cut the wait to half a second, and removed it for a queue that is stuck. The figures above are from before that.
 
 **Still open.** A node runs one client's writes one at a time, and a mutator takes a request and several round trips to Postgres. So 10,000 mutators still take far over 30 s (`h15.known.ts`).
 Writes that each wait for an id still replay the queue once for each. Replaying only the writes that a patch can affect was not tried.

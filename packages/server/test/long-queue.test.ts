@@ -1,8 +1,9 @@
-import { createClient } from "@levada/client";
-import { expect, onTestFinished, test } from "vitest";
+import { createClient, queries } from "@levada/client";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { tokenFor } from "../../client/test/rig.ts";
 import { schema } from "../../client/test/tracker.ts";
+import { RetryLater } from "../src/index.ts";
 import { startBackend } from "./real-backend.ts";
 
 test("a queue that drains is replayed in step with the time that takes, and not once for each write", async () => {
@@ -18,4 +19,20 @@ test("a queue that drains is replayed in step with the time that takes, and not 
   client.setOffline(false);
   await Promise.all(writes.map((write) => write.outcome));
   expect(runs).toBeLessThan(10 * writes.length + 2 * (performance.now() - began));
+});
+
+test("a long queue that is stuck delays nothing that the client is shown", async () => {
+  const { rig, connect, errors, stop } = await startBackend("", { add: () => Promise.reject(new RetryLater("down")) });
+  onTestFinished(stop);
+  const client = connect(1);
+  for (let i = 0; i < 237; i++) client.mutate.add!(null);
+  await expect.poll(() => errors.length).toBeGreaterThan(0);
+
+  const timers = vi.spyOn(globalThis, "setTimeout");
+  onTestFinished(() => timers.mockRestore());
+  await rig.sql("UPDATE person SET name = 'new' WHERE id = 1");
+  await expect
+    .poll(() => client.fetch(queries(schema).person.where("id", "=", 1).one()))
+    .toMatchObject({ name: "new" });
+  expect(timers, "a patch waited a millisecond for each write").not.toHaveBeenCalledWith(expect.anything(), 237);
 });

@@ -22,9 +22,10 @@ const LEAST_LOG_COST = 256 << 10;
 // A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
 const MAX_UNSTORED_BYTES = 64 << 20;
 // Each commit makes every tab replay all pending writes, and a node may send a patch for each write. So while a long queue
-// drains, patches gather for a millisecond for each write in it, or until the node has settled all that it was sent.
+// drains, a patch that settles a write waits for others: a millisecond for each write in the queue, or until the node has
+// settled all that it was sent. The longest wait leaves half of the second in which a commit is to be shown.
 const LONG_QUEUE = 64;
-const LONGEST_GATHER_MS = 1000;
+const LONGEST_GATHER_MS = 500;
 // A leader that wakes may read that it was replaced before it learns that another tab leads, and may even replace that
 // one. So the first time, a session only waits. It stops if that happens again soon, as it does between two copies.
 const REPLACED_WAIT_MS = 1000;
@@ -256,7 +257,7 @@ export class Session {
   }
 
   #wake(): void {
-    const queued = this.#outbox.draining;
+    const queued = this.#state.settled > this.#stored.settled ? this.#outbox.draining : 0;
     if (queued > LONG_QUEUE) this.#gathering ??= setTimeout(this.#host.wake, Math.min(queued, LONGEST_GATHER_MS));
     else this.#host.wake();
   }
