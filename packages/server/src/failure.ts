@@ -12,6 +12,9 @@ export class TookTooLong extends RetryLater {}
 /** The mutator may have seen a table as empty that was not. See rewrites.ts. */
 export class TableRewritten extends RetryLater {}
 
+/** The backend's schema has a name that Postgres lacks. Many writes may wait for that at once, and for long. */
+export class OutOfStep extends RetryLater {}
+
 /** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
 export class UnknownColumn extends TypeError {
   /** As Postgres names them. */
@@ -75,9 +78,9 @@ export function explainClaim(error: unknown): never {
  * Judges an error of a statement that was made from the schema. If Postgres misses one of its names, then a migration and the
  * backend's release are out of step, which is no fault of the write. Returns the error with which it must wait.
  */
-export function outOfStep(error: unknown): RetryLater | undefined {
+export function outOfStep(error: unknown): OutOfStep | undefined {
   if (!isPostgresError(error) || !/^(42703|42P01)$/.test(error.code) || error.where) return undefined;
-  return new RetryLater(`${error.message}: unless a migration is about to add it, ${regenerate}`, { cause: error });
+  return new OutOfStep(`${error.message}: unless a migration is about to add it, ${regenerate}`, { cause: error });
 }
 
 /** The SQLSTATEs that may say more about the moment than about the write. A node uses the same for row operations. */

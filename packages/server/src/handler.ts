@@ -2,7 +2,7 @@
 import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, mayBeStalePlan } from "./failure.ts";
-import { RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
+import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
@@ -123,6 +123,12 @@ async function inSession<T>(
     const result = await Promise.race([work(session, restart), late]);
     clean = true;
     return result;
+  } catch (error) {
+    if (error instanceof OutOfStep) {
+      await Promise.race([(await opening).query("ROLLBACK"), late]);
+      clean = true;
+    }
+    throw error;
   } finally {
     clearTimeout(timer);
     opening.then((session) => session.end(clean || !started)).catch(() => {});

@@ -1,5 +1,6 @@
 /** A backend is released some time before or after a migration. No write may be lost in between. */
 import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
 import { startHandler } from "./handle.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
@@ -37,6 +38,17 @@ test("a mutator that reads a dropped column is saved once the backend has droppe
   release("book", ({ id, title }) => ({ id: id!, title: title! }));
   expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(await rig.saved("SELECT title FROM book")).toEqual(["older"]);
+});
+
+test("a write that waits for a release costs the pool no connection", async () => {
+  const { rig, q, mutate } = await startHandler(ddl, ["book"]);
+  await rig.sql("ALTER TABLE book DROP legacy");
+  const pids = new Set();
+  const notePid = async (tx: Parameters<typeof sql>[0]) =>
+    void pids.add((await sql(tx, "SELECT pg_backend_pid() AS pid"))[0]!.pid);
+  expect((await mutate((tx) => notePid(tx).then(() => tx.read(q.book)))).outcome).toBe(503);
+  expect((await mutate(notePid)).outcome).toBe("done");
+  expect(pids.size).toBe(1);
 });
 
 test("only a name that the schema gave makes a write wait", async () => {
