@@ -10,12 +10,14 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/redact"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -78,18 +80,46 @@ type mutatorAnswer struct {
 	Outcome string `json:"outcome"`
 	Message string `json:"message"`
 	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
-	Unknown *struct{ Table, Column string } `json:"unknown,omitempty"`
+	Unknown *unknownField `json:"unknown,omitempty"`
+}
+
+// unknownField is a field of a row that the backend's schema lacks.
+type unknownField struct {
+	Table, Column string
+	Known         []string // the columns that the backend has, if it says so
+}
+
+// mayBe reports whether the field can stand for a column. An app may call page_count pageCount, but if the backend has that
+// column already, then no release would help.
+func (f unknownField) mayBe(column string) bool {
+	bare := func(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "")) }
+	return column == f.Column || f.Known != nil && bare(column) == bare(f.Column) && !slices.Contains(f.Known, column)
+}
+
+// isSynced reports whether the field can stand for a column that is synced, or is missing only for the moment.
+func (f unknownField) isSynced(schema *row.Schema) bool {
+	if t := schema.Table(f.Table); t != nil {
+		if slices.ContainsFunc(t.Columns, func(c row.Column) bool { return c.Name != "" && f.mayBe(c.Name) }) {
+			return true
+		}
+		for name, absence := range t.Lacks {
+			if absence.Passing && f.mayBe(name) {
+				return true
+			}
+		}
+	}
+	return schema.Lacks[f.Table].Passing
 }
 
 // unknownColumn is a backend's rejection of a row that may only be newer than the backend.
 type unknownColumn struct {
-	table, column string
-	rejection     *protocol.Error
+	unknownField
+	rejection *protocol.Error
 }
 
 func (u unknownColumn) Error() string {
 	return fmt.Sprintf(`the mutator backend's schema lacks column %q of table %q: run "levada generate", and release the backend`,
-		u.column, u.table)
+		u.Column, u.Table)
 }
 
 // judgeUnknown makes a write wait for the backend's next release if the column is synced, since the client then had it from
@@ -99,8 +129,7 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 	if err != nil {
 		return outcome{retry: err}
 	}
-	t := policy.schema.Table(u.table)
-	if t != nil && (t.Column(u.column) >= 0 || t.Lacks[u.column].Passing) || policy.schema.Lacks[u.table].Passing {
+	if u.isSynced(policy.schema) {
 		return outcome{retry: u}
 	}
 	if err := w.confirm(ctx, p, policy); err != nil {
@@ -165,7 +194,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	}
 	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
 	if answer.Unknown != nil {
-		return outcome{retry: unknownColumn{answer.Unknown.Table, answer.Unknown.Column, rejection}}
+		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
 	}
 	return outcome{rejection: rejection}
 }

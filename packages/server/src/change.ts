@@ -48,9 +48,10 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 
   const columns = [...given.keys()];
-  const known = Object.entries(target.table.columns).flatMap(([name, { sqlName }]) => [name, sqlName]);
-  const unknown = columns.find((column) => !known.includes(column));
-  if (unknown !== undefined) throw new UnknownColumn(target.table.sqlName ?? table, unknown.slice(0, longestName));
+  const known = Object.entries(target.table.columns).map(([name, { sqlName }]) => sqlName ?? name);
+  const unknown = columns.find((column) => !Object.hasOwn(target.table.columns, column) && !known.includes(column));
+  if (unknown !== undefined)
+    throw new UnknownColumn(target.table.sqlName ?? table, unknown.slice(0, longestName), known);
 
   const others = columns.filter((column) => !key.includes(column));
   const origins = new Map(columns.map((column) => [column, originOf(row, column)]));

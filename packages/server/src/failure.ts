@@ -17,12 +17,12 @@ export class OutOfStep extends RetryLater {}
 
 /** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
 export class UnknownColumn extends TypeError {
-  /** As Postgres names them. */
-  readonly names: { readonly table: string; readonly column: string };
+  /** The field is as the row has it. The table, and the columns that the schema has, are as Postgres names them. */
+  readonly names: { readonly table: string; readonly column: string; readonly known: readonly string[] };
 
-  constructor(table: string, column: string) {
+  constructor(table: string, column: string, known: readonly string[]) {
     super(`${table} has no column ${column}: if it is synced, ${regenerate}`);
-    this.names = { table, column };
+    this.names = { table, column, known };
   }
 }
 

@@ -24,6 +24,23 @@ test("a whole row with an added column is saved once the backend has it, and one
   expect(await rig.saved("SELECT title || pages FROM book")).toEqual(["new5"]);
 });
 
+test("an added column in camel case waits too, unless the backend knows that column by another name", async () => {
+  const { rig, q, connect, errors, release } = await startWorldWithBackend(ddl, ["book"], {
+    save: (tx, row) => tx.update("book", row),
+  });
+  const client = connect();
+  await rig.sql("ALTER TABLE book ADD page_count int DEFAULT 5");
+  await expect.poll(() => client.fetch(q.book.one())).toMatchObject({ page_count: 5 });
+  expect(await client.mutate.save({ id: 1, Title: "new" }).outcome).toMatchObject({ status: "rejected" });
+
+  errors.length = 0;
+  const write = client.mutate.save({ id: 1, pageCount: 6 });
+  await expect.poll(() => errors.length).toBeGreaterThan(2);
+  release("book", (columns) => ({ ...columns, pageCount: { sqlName: "page_count", kind: "int", name: "int4" } }));
+  expect(await write.outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT title || page_count FROM book")).toEqual(["old6"]);
+});
+
 test("a mutator that reads a dropped column is saved once the backend has dropped it too", async () => {
   const { rig, q, connect, errors, release } = await startWorldWithBackend(ddl, ["book"], {
     async edit(tx) {
