@@ -156,7 +156,8 @@ test.each<[string, Mutator<Shop, unknown>, string]>([
 
 test("a column that is not synced rejects the write, undoes it, and is named for the node", async () => {
   const answer = await post(countAnd((tx) => tx.update("users", { id: 1, password: "" } as never)));
-  expect(answer).toEqual({ ...rejected(bug), unknown: { table: "users", column: "password" } });
+  const known = Object.keys(schema.users.columns);
+  expect(answer).toEqual({ ...rejected(bug), unknown: { table: "users", column: "password", known } });
   expect(await state()).toEqual(untouched);
 });
 
