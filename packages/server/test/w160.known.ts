@@ -7,7 +7,7 @@ const define = (name: string, table: string) =>
 const ddl = `CREATE TABLE item (id int); INSERT INTO item VALUES (1); CREATE TABLE ready (id int); CREATE TABLE seen (n int);
   ${["items", "a", "b"].map((name) => define(name, "item")).join(";")}`;
 
-test.for([[["items"]], [["a", "b"]]])(
+test.for([["items"], ["a", "b"]])(
   "a function shows its rows in the run after those that replaced %s",
   async (before) => {
     const jobs = [
