@@ -27,6 +27,12 @@ func (w *WriteRules) Resets(t *row.Table) (names []string) {
 	return names
 }
 
+// ResetsUnknown reports whether clients may delete and insert the rows of a table that a broken rule reads, so that Resets
+// may miss a column: after "suspended" is renamed, nobody can tell which column the rule was meant to read.
+func (w *WriteRules) ResetsUnknown(t *row.Table) bool {
+	return w.readByBroken[t.Name] && w.Allows(t, Insert) && w.Allows(t, Delete)
+}
+
 // TakesCascades reports whether a delete that only a "write" rule grants may cascade into a table. The table's own
 // condition for deletes does not judge a cascade, so it cannot allow a reset by one.
 func (w *WriteRules) TakesCascades(t *row.Table) bool {

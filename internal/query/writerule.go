@@ -234,13 +234,13 @@ func (w *WriteRules) checkVerb(t *row.Table, verb Verb) error {
 
 // Migrating returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
 // depend on. That is one of its own write rules, or any rule that reads the table while a delete must reset nothing
-// that a rule reads: after "suspended" is renamed, nobody can tell which column the broken rule was meant to read.
+// that a rule reads.
 func (w *WriteRules) Migrating(t *row.Table) error {
 	err := w.broken.check(t, "write")
 	for _, verb := range verbs {
 		err = cmp.Or(err, w.broken.check(t, string(verb)))
 	}
-	if w.readByBroken[t.Name] && w.Allows(t, Insert) && w.Allows(t, Delete) && !w.HasOwnRule(t, Delete) {
+	if w.ResetsUnknown(t) && !w.HasOwnRule(t, Delete) {
 		err = cmp.Or(err, fmt.Errorf("%s is closed %w: a rule that reads it does not fit the schema since a migration",
 			t.Name, row.ErrMigrating))
 	}

@@ -22,7 +22,7 @@ type deleteBounds struct {
 // cascades is where a delete may cascade. Each field is a JSON object with the mostColumns of some tables.
 type cascades struct {
 	deletable []byte // a cascade into any other table is refused
-	closed    []byte // those among them whose writes wait for a later schema, so a cascade does too; nil if there are none
+	closed    []byte // those among them into which a cascade waits for a later schema; nil if there are none
 }
 
 // verdictClosed makes a delete wait, since it cascades into one of cascades.closed.
@@ -61,7 +61,7 @@ func cascadesOf(schema *row.Schema, rules *query.WriteRules) (c cascades) {
 	for _, t := range schema.Tables[row.LedgerTable+1:] {
 		switch {
 		case schema.Table(t.Name) != t:
-		case rules.Migrating(t) != nil:
+		case rules.Migrating(t) != nil, rules.ResetsUnknown(t): // the table's own delete rule does not judge a cascade
 			closed[tableName(t)] = anyColumns
 		case rules.TakesCascades(t):
 			deletable[tableName(t)] = mostColumns(rules, t)

@@ -55,6 +55,23 @@ func TestABackfillRejectsNoDelete(t *testing.T) {
 	}
 }
 
+func TestATablesOwnDeleteRuleLetsNoCascadePastABrokenRule(t *testing.T) {
+	f := newFixture(t, listDDL)
+	reading := func(column string) *row.Schema {
+		s := listSchema(`"write": true`, itemTable())
+		s.Rules = json.RawMessage(`{"list": {` + allColumns + `, "write": true}, "item": {"read": ["` + column + `", "=", 1],
+			"write": true, "insert": {"columns": ["list"]}, "update": false, "delete": ["list", "=", 2]}}`)
+		return s
+	}
+	broken, mended := reading("owner"), reading("author")
+	if waited, saved := f.deleteUnder(broken, mended, "list", 1); !waited || saved {
+		t.Errorf("a cascade that would reset the author: waited %v, saved %v", waited, saved)
+	}
+	if waited, saved := f.deleteUnder(broken, mended, "item", 2); waited || !saved {
+		t.Errorf("a delete that the table's own rule allows: waited %v, saved %v", waited, saved)
+	}
+}
+
 func TestADeleteThatCascadesIntoAClosedTableWaits(t *testing.T) {
 	f := newFixture(t, listDDL, "INSERT INTO event SELECT id FROM list")
 	keyless := listSchema(`"write": true`)
