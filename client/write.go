@@ -99,9 +99,10 @@ func (c *Client) Write(ops ...Op) (*Write, error) {
 	return c.track(func() (uint64, error) { return c.core.Write(raw) })
 }
 
-// Mutate is Write for a mutator that runs in the app's backend. The arguments go through json.Marshal.
+// Mutate is Write for a mutator that runs in the app's backend. The arguments are encoded as by json.Marshal, except
+// that @levada/server gets a []byte as a Uint8Array, and a big.Int as a bigint.
 func (c *Client) Mutate(name string, args any) (*Write, error) {
-	text, err := json.Marshal(args)
+	text, err := encodeArgs(args)
 	if err != nil {
 		return nil, fmt.Errorf("arguments of %s: %w", name, err)
 	}
@@ -185,6 +186,7 @@ func (w *Write) ID(ctx context.Context, temporary TemporaryID) (int64, error) {
 
 // Value waits as Wait does, and decodes what the mutator returned on the backend. If that was nothing, into is unchanged.
 // A bigint is decoded as an integer. If the value has one, each number that goes into an any is a json.Number.
+// Bytes are decoded into a []byte; an any gets them as base64, as from json.Unmarshal.
 func (w *Write) Value(ctx context.Context, into any) error {
 	if err := w.Wait(ctx); err != nil || w.outcome.Value == nil {
 		return err
@@ -194,6 +196,7 @@ func (w *Write) Value(ctx context.Context, into any) error {
 
 // Mutator guesses what a named mutator will do, so that it can be shown at once. It runs again after every patch, so it
 // must have no other effect, and must not call the Client. If it fails or panics, the write is sent but not shown.
+// json.Unmarshal turns args back into what Mutate was given.
 type Mutator func(tx Tx, args json.RawMessage) error
 
 // Tx is a Mutator's view of the replica, with earlier pending writes and its own changes on top.
@@ -226,7 +229,7 @@ func (t Tx) Query(query string, params Values) ([]Row, error) {
 func guesses(mutators map[string]Mutator) map[string]core.Mutator {
 	wrapped := make(map[string]core.Mutator, len(mutators))
 	for name, guess := range mutators {
-		wrapped[name] = func(tx *core.Guess, args json.RawMessage) error { return guess(Tx{tx}, args) }
+		wrapped[name] = func(tx *core.Guess, args json.RawMessage) error { return guess(Tx{tx}, untagged(args)) }
 	}
 	return wrapped
 }

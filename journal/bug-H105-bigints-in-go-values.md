@@ -7,6 +7,6 @@ In Go, `Write.Value` failed for a saved mutator of `@levada/server` that returne
 **Cause.** The backend writes a bigint as `{"$bigint": "1"}`, and the Go client gave that to `json.Unmarshal` as it was.
 
 **Fix.** `Write.Value` first turns these into integers, and undoes the escaping of an app's own field of that name. If the value has a bigint, numbers that go into an `any` are `json.Number`, so that no digit is lost.
-`Outcome.Value` is still the backend's own text. `Mutate` still passes `{"$bigint": "1"}` on as it is, which is the only way for Go to send a small integer as a bigint.
+`Outcome.Value` is still the backend's own text. [G170](bug-G170-bytes-in-go-arguments.md) did the same for arguments and for bytes.
 
 **Test.** `TestAMutatorsValueMayHoldBigints`.

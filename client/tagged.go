@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"reflect"
+	"regexp"
+	"strings"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+)
+
+// In a mutator's arguments and result, a bigint travels as {"$bigint": "123"} and bytes as {"$bytes": "\\x01ff"}.
+// A field of the app's own that is named so gets a further $. packages/client/src/mutators.ts does the same.
+const bigintField, bytesField = "$bigint", "$bytes"
+
+var (
+	escapedField  = regexp.MustCompile(`^\$\$+(bigint|bytes)$`)
+	fieldToEscape = regexp.MustCompile(`([{,]")(\$+(?:bigint|bytes)":)`) // in JSON without spaces
+	integer       = regexp.MustCompile(`^(0|-?[1-9][0-9]*)$`)
+
+	// tagMark begins the name of each tag until the app's own fields have been escaped. It is never sent.
+	tagMark = rand.Text()
+)
+
+// encodeArgs is json.Marshal with tags for bytes and bigints.
+func encodeArgs(args any) ([]byte, error) {
+	text, err := jsonv2.Marshal(args, jsonv1.DefaultOptionsV1(), withTags)
+	return bytes.ReplaceAll(fieldToEscape.ReplaceAll(text, []byte("${1}$$${2}")), []byte(tagMark), nil), err
+}
+
+// withTags is offered a pointer to each value inside the arguments.
+var withTags = jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, pointer any) error {
+	var replacement any
+	switch v := pointer.(type) {
+	case *big.Int:
+		replacement = map[string]string{tagMark + bigintField: v.String()}
+	case *json.Number: // which only encoding/json knows to be no string
+		replacement = v
+	default:
+		data, ok := plainBytes(reflect.ValueOf(pointer).Elem())
+		if !ok {
+			return errors.ErrUnsupported
+		}
+		replacement = map[string]any{tagMark + bytesField: literal(data)}
+	}
+	text, err := json.Marshal(replacement)
+	if err != nil {
+		return err
+	}
+	return to.WriteValue(text)
+}))
+
+// plainBytes returns the bytes of a value that json.Marshal would write as base64.
+func plainBytes(v reflect.Value) (data []byte, ok bool) {
+	if v.Kind() != reflect.Slice || v.Type().Elem().Kind() != reflect.Uint8 || v.IsNil() ||
+		marshalsItself(v.Type()) || marshalsItself(v.Type().Elem()) {
+		return nil, false
+	}
+	return v.Bytes(), true
+}
+
+func marshalsItself(t reflect.Type) bool {
+	pointer := reflect.PointerTo(t)
+	return pointer.Implements(reflect.TypeFor[json.Marshaler]()) ||
+		pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+}
+
+// decodeValue is json.Unmarshal for what a mutator returned.
+func decodeValue(text []byte, into any) error {
+	if hasField(text, bigintField) {
+		return decodeExactly(untagged(text), into)
+	}
+	return json.Unmarshal(untagged(text), into)
+}
+
+func hasField(text []byte, name string) bool { return bytes.Contains(text, []byte(name+`"`)) }
+
+func decodeExactly(text []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return decoder.Decode(into)
+}
+
+// untagged returns JSON as json.Unmarshal expects it, with a number for each bigint and base64 for bytes.
+func untagged(text []byte) []byte {
+	var value any
+	if !hasField(text, bigintField) && !hasField(text, bytesField) || decodeExactly(text, &value) != nil {
+		return text
+	}
+	plain, _ := json.Marshal(withoutTags(value)) // it has only what was just decoded
+	return plain
+}
+
+func withoutTags(value any) any {
+	switch v := value.(type) {
+	case []any:
+		for i := range v {
+			v[i] = withoutTags(v[i])
+		}
+	case map[string]any:
+		if digits, _ := v[bigintField].(string); integer.MatchString(digits) {
+			return json.Number(digits)
+		}
+		if text, _ := v[bytesField].(string); strings.HasPrefix(text, `\x`) {
+			if data, err := hex.DecodeString(text[2:]); err == nil {
+				return data
+			}
+		}
+		fields := make(map[string]any, len(v))
+		for name, field := range v {
+			if escapedField.MatchString(name) {
+				name = name[1:]
+			}
+			fields[name] = withoutTags(field)
+		}
+		return fields
+	}
+	return value
+}
