@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -113,10 +114,13 @@ func (s *keySet) download(ctx context.Context) (keys []jwkset.JWK, err error) {
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeySetBytes)).Decode(&listed); err != nil {
 		return nil, fmt.Errorf("its answer is no key set: %w", err)
 	}
+	if listed.Keys == nil { // an empty list withdraws every key, but this is more likely the text of an error
+		return nil, errors.New(`its answer is no key set: it has no "keys"`)
+	}
 	for i, text := range listed.Keys {
-		if key, err := parseKey(text); err == nil {
+		if key, err := parseKey(text); err == nil && forSignatures(key.Marshal()) {
 			keys = append(keys, key)
-		} else if !errors.Is(err, jwkset.ErrUnsupportedKey) {
+		} else if err != nil && !errors.Is(err, jwkset.ErrUnsupportedKey) {
 			s.log.Warn("a key at auth.jwks_url is malformed, and is left out", "number", i+1, "error", err)
 		}
 	}
@@ -131,6 +135,12 @@ func parseKey(text []byte) (jwkset.JWK, error) {
 	}
 	key.X5C, key.X5T, key.X5TS256, key.X5U = nil, "", "", ""
 	return jwkset.NewJWKFromMarshal(key, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+}
+
+// forSignatures reports whether a key's issuer has not set it aside for something else, such as encryption.
+func forSignatures(key jwkset.JWKMarshal) bool {
+	signs := slices.Contains(key.KEYOPS, jwkset.KeyOpsVerify) || slices.Contains(key.KEYOPS, jwkset.KeyOpsSign)
+	return key.USE != jwkset.UseEnc && (len(key.KEYOPS) == 0 || signs)
 }
 
 // find returns the known keys that may have signed a token. A key id is optional, and need not be unique.

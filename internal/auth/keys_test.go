@@ -104,3 +104,34 @@ func TestOneMalformedKeyLeavesTheOthersInUse(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeySetWithdrawsKeys(t *testing.T) {
+	key, sign := newKey(t, "key", "")
+	for answer, want := range map[string]error{
+		`{"error": "rate limited"}`: nil, `{}`: nil, `null`: nil, `{"keys": null}`: nil, `{"keys": []}`: errUnknownKey,
+	} {
+		i := newIssuer(t)
+		i.list(key)
+		keys, _ := fetchKeys(t.Context(), i.url, nil)
+		i.keys.Store(&answer)
+		keys.refresh(t.Context())
+		if _, err := jwt.Parse(sign(time.Hour), keys.find); !errors.Is(err, want) {
+			t.Errorf("after the answer %s: %v", answer, err)
+		}
+	}
+}
+
+func TestAKeyForEncryptionVerifiesNoToken(t *testing.T) {
+	for members, want := range map[string]error{
+		`,"use":"enc"`: errUnknownKey, `,"key_ops":["encrypt","wrapKey"]`: errUnknownKey,
+		`,"use":"sig"`: nil, `,"key_ops":["verify"]`: nil, `,"key_ops":["sign"]`: nil, `,"key_ops":[]`: nil,
+	} {
+		key, sign := newKey(t, "key", members)
+		i := newIssuer(t)
+		i.list(key)
+		keys, _ := fetchKeys(t.Context(), i.url, nil)
+		if _, err := jwt.Parse(sign(time.Hour), keys.find); !errors.Is(err, want) {
+			t.Errorf("a key with %s: %v", members, err)
+		}
+	}
+}
