@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -226,11 +227,12 @@ func spoilsConnection(failure *pgconn.PgError) bool {
 
 // mayBeStale reports whether an error may come from a function that its connection compiled before a migration.
 // PL/pgSQL keeps the types that it first saw for the life of a session, whether or not they are in the synced schema.
-// Only a new connection can tell that from a function which is broken.
+// Only a new connection can tell that from a function which is broken. A client must not be able to cause that with a
+// bad value, which fails either before any function runs, or as a syntax error, as in to_tsquery.
 func mayBeStale(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && nested(failure) && !raised(failure) && failure.Code != "42501" &&
-		slices.Contains([]string{"0A", "42", "XX"}, class(failure))
+	return ok && strings.Contains(failure.Where, "PL/pgSQL") && !raised(failure) &&
+		failure.Code != "42501" && failure.Code != "42601" && slices.Contains([]string{"0A", "42", "XX"}, class(failure))
 }
 
 // takeIdle returns the connection that was used last, or nil.

@@ -38,3 +38,22 @@ func TestAMigrationThatRetypesWhatATriggerReadsRejectsNoWrite(t *testing.T) {
 	insertAfter("ALTER TABLE quota RENAME most TO least") // which breaks the trigger on any connection
 	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "bad_write")
 }
+
+func TestABadValueCostsNoConnection(t *testing.T) {
+	f := newFixture(t, `
+		CREATE TABLE search (words text);
+		CREATE FUNCTION parse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  PERFORM to_tsquery(NEW.words); RETURN NEW; END $$;
+		CREATE TRIGGER parse BEFORE INSERT ON search FOR EACH ROW EXECUTE FUNCTION parse()`)
+	p := f.node(Config{}).pool
+	run := func(sql string, args ...[]byte) result {
+		return p.run(f.Context(), attempt{statements: []statement{{sql: sql, args: args}}})
+	}
+	for _, sql := range []string{"SELECT $1::tsquery", "SELECT $1::regclass", "INSERT INTO public.search VALUES ($1)"} {
+		before := run("SELECT pg_backend_pid()").verdict
+		err := run(sql, []byte("two words")).err
+		if after := run("SELECT pg_backend_pid()").verdict; err == nil || before == "" || after != before {
+			t.Errorf("%s: %v, and the connection went from process %s to %s", sql, err, before, after)
+		}
+	}
+}
