@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -45,7 +44,6 @@ func (c *coalescer) coalesce(before *reader, version uint64, all []row.Transacti
 		return Tick{}, nil, errors.New("a tick needs a transaction")
 	}
 	prefetched, transactions, rest := 0, all, []row.Transaction(nil)
-	var heartbeat time.Time
 taking:
 	for number, t := range all {
 		if !t.More && t.Version <= version {
@@ -69,13 +67,10 @@ taking:
 		if !t.More {
 			version = t.Version
 		}
-		if len(t.Ops) == 0 {
-			heartbeat = t.Time
-		}
 	}
 	last := transactions[len(transactions)-1]
 	return Tick{
-		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More, Heartbeat: heartbeat,
+		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
 		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden), Rest: rest,
 	}, transactions, nil
 }

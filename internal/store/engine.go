@@ -210,13 +210,13 @@ func (e *engine) close() {
 
 // apply makes one tick. It first works out all the edits without changing anything, so that a transaction which does
 // not fit the copy leaves no trace.
-func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
+func (e *engine) apply(given []row.Transaction) (Tick, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if err := e.failed(); err != nil {
 		return Tick{}, err
 	}
-	transactions, schema, err := e.migrate(transactions)
+	transactions, schema, err := e.migrate(given)
 	if err != nil {
 		return Tick{}, err
 	}
@@ -240,7 +240,10 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		}
 		return Tick{}, err
 	}
-	for _, t := range transactions {
+	for i, t := range transactions {
+		if len(given[i].Ops) == 0 && !e.midTransaction { // t has lost its Migrate, if it had one
+			tick.Heartbeat = t.Time
+		}
 		e.midTransaction = t.More
 		if !t.More {
 			e.version.Store(t.Version)

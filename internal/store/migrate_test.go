@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -263,5 +264,25 @@ func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
 	defer e.mu.Unlock()
 	if e.current.layout.holding(input.Run) == nil || e.beingCopied[input.Run] == nil {
 		t.Error("the run was replaced, or anybody can claim it")
+	}
+}
+
+func TestAMigrationIsNoHeartbeat(t *testing.T) {
+	w := newWorld(1)
+	s, err := open(t.TempDir(), w.tuning())
+	must(t, err)
+	defer s.Close()
+	w.load(t, s, 10)
+	origin, beat := time.Unix(1, 0), time.Unix(2, 0)
+	for _, want := range []time.Time{{}, beat} {
+		commits := []row.Transaction{{Version: s.Version() + 1, Time: origin, Ops: []row.Op{w.alter()}}}
+		if !want.IsZero() {
+			commits = append(commits, row.Transaction{Version: s.Version() + 2, Time: beat})
+		}
+		applyAll(t, s, commits, func(tick Tick) {
+			if !tick.Heartbeat.Equal(want) {
+				t.Errorf("the tick's heartbeat is at %v, want %v", tick.Heartbeat, want)
+			}
+		})
 	}
 }
