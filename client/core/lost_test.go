@@ -14,7 +14,7 @@ func TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow(t *testing.T) {
 	h.write(newNote)
 	h.patch(savedWith(1, "note", "3"), map[int64]string{3: "kept"})
 	h.write(strings.ReplaceAll(newNote, temporary, "5000000000000002"))
-	h.patch(savedWith(2, "note", "4"), map[int64]string{4: "lost", 5: "another's, and later"})
+	h.patch(savedWith(2, "note", "4"), map[int64]string{4: "lost"})
 	remove(3)
 	remove(4)
 	h.crash()
@@ -24,7 +24,7 @@ func TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow(t *testing.T) {
 	restored.LostFrom = 2
 	h.say(restored)
 	h.crash()
-	remove(`"5"`) // it still shows the old rows
+	remove(`"4"`) // it still shows the old rows
 	h.write(strings.ReplaceAll(newNote, temporary, "5000000000000003"))
 	h.take()
 	h.client = "c2"

@@ -26,7 +26,7 @@ test.for(["serial", "bigserial"])(
     before.setOffline(false);
     await expect.poll(() => before.status.current.connection).toBe("offline");
     // It has heard of the restore, but still has the old rows.
-    before.upsert("memo", { id: ++lost.id, name: "another user's lost row" });
+    before.upsert("memo", { id: lost.id, name: "lost, and put back" });
     before.update("memo", { id: before.insert("memo", { name: "new" }).id, name: "new, and changed" });
     await before.close();
 
