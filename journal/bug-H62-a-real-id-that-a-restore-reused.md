@@ -6,17 +6,17 @@
 
 **Cause.** A write names a row by its key alone, and a restored sequence gives out the same keys again. [Moving the sequences on](../docs/postgres.md#restoring-a-backup) before you start prevents it.
 
-**Fix.** `ledger_behind` now says from which write on Postgres has lost the client's writes. Both clients remember which write made each id. A sequence only rises, so in a table in which an insert was lost, every row from its id up was lost, whoever made it.
-A write that updates, upserts or deletes such a row is rejected as `missing_id`, and never sent, if it was made before the patch that brought the restored rows. Writes to the rows that survived go ahead.
+**Fix.** `ledger_behind` now says from which write on Postgres has lost the client's writes. Both clients remember which write made each id.
+A write that updates, upserts or deletes the row of a lost insert is rejected as `missing_id`, and never sent, if it was made before the patch that brought the restored rows. Writes to the rows that survived go ahead.
 
 **Tests.** packages/client/test/lost.test.ts, and `TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow`.
 The black-box check took `not_found` for a change of a lost note. It now takes `missing_id` too, for those same writes alone, and only from a device that was told of a restore.
 
 **Cost.** One more field in the error, and one more query for each client that is told of a restore. The TypeScript client stores up to 500 short entries more, and the Go client a table and a number with each id.
-Where ids do not rise, as with a sequence that has a `CACHE` or an app that picks high ids by hand, a queued write to a row that survived can be rejected too, though only after a restore.
 The TypeScript client shows the write's guess until its rejection comes, a round trip after the restored rows.
 
 **What lost.** To reject every write that was queued before a restore, or each that names one of the client's own inserts, needs no new field. But most of those writes are good.
+The first fix also rejected writes to every higher id of the table, which threw good writes away: [H140](bug-H140-a-restore-threw-away-good-writes.md).
 
-**What is left, and why.** The client must have lost an insert of its own into that table, among the last 500 (in Go, the last 10,000 ids), and be told `ledger_behind`. Otherwise nothing says where the sequence stood: a node sees it only once the app may have inserted again.
+**What is left, and why.** The client must have inserted the row itself, among its last 500 runs of consecutive ids (in Go, the last 10,000 ids), and be told `ledger_behind`, which it is not [after a dump without the ledger](bug-H143-a-dump-without-the-ledger.md). Otherwise nothing says where the sequence stood: a node sees it only once the app may have inserted again.
 An id in a foreign key or in a mutator's arguments is not recognised, nor in Go one in a key of several columns. packages/client/test/h62.known.ts shows a row that someone else had inserted.

@@ -3,11 +3,12 @@ package core
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strconv"
 )
 
 // A restored sequence gives out the ids of lost rows again, so a write that was made on the old rows would reach other
-// ones. A sequence only rises: if an insert was lost, so was each row with a later id.
+// ones. Only the client's own inserts are known to be lost: a row with a higher id may be an older one.
 
 // noteLostRows notes the inserts of the writes from an id on. Zero says that the node has named no such id.
 func (ws *writes) noteLostRows(from uint64) {
@@ -17,11 +18,9 @@ func (ws *writes) noteLostRows(from uint64) {
 			continue
 		}
 		if ws.lost == nil {
-			ws.lost = map[string]int64{}
+			ws.lost = map[string][]int64{}
 		}
-		if least, noted := ws.lost[made.Table]; !noted || id < least {
-			ws.lost[made.Table] = id
-		}
+		ws.lost[made.Table] = append(ws.lost[made.Table], id)
 	}
 }
 
@@ -29,12 +28,12 @@ func (ws *writes) noteLostRows(from uint64) {
 func (c *Core) doomIfRowLost(w *pendingWrite) {
 	for _, op := range w.Ops {
 		table := cmp.Or(op.Update, op.Upsert, op.Delete)
-		least, noted := c.writes.lost[table]
+		lost, noted := c.writes.lost[table]
 		if !noted || c.replica == nil {
 			continue
 		}
 		key := bytes.Trim(op.Row[c.replica.SoleKey(table)], `"`)
-		if id, err := strconv.ParseInt(string(key), 10, 64); err == nil && id >= least && !temporaryID.Match(key) {
+		if id, err := strconv.ParseInt(string(key), 10, 64); err == nil && slices.Contains(lost, id) {
 			w.Doomed = true
 		}
 	}

@@ -41,3 +41,22 @@ func TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow(t *testing.T) {
 		t.Fatalf("the outcomes are %v, want %v", got, want)
 	}
 }
+
+func TestAfterARestoreAWriteReachesAnOlderRowWithAHigherID(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.patch(savedWith(1, "note", "4"), map[int64]string{4: "lost", 1000: "imported"})
+	h.write(`{"delete": "note", "row": {"id": 1000}}`)
+	h.crash()
+	h.take()
+	h.connect()
+	restored := protocol.Errorf(protocol.LedgerBehind, "restored")
+	restored.LostFrom = 1
+	h.say(restored)
+	h.crash()
+	h.take()
+	h.client = "c2"
+	h.connect()
+	h.patch(first(ledger(0)), map[int64]string{1000: "imported"})
+	h.sentText(`"id":1000`)
+}

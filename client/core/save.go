@@ -25,16 +25,16 @@ type saved struct {
 	Rows     protocol.Items    `json:"rows,omitempty"`
 	Digest   uint32            `json:"digest"`
 
-	Settled uint64           `json:"settled"`
-	Sent    int              `json:"sent"`
-	LastRef uint64           `json:"last_ref"`
-	Pending []pendingWrite   `json:"pending,omitempty"`
-	MadeIDs []madeID         `json:"made_ids,omitempty"`
-	Forgot  spans            `json:"forgotten_ids,omitempty"`
-	Lost    map[string]int64 `json:"lost_ids,omitempty"`
-	User    string           `json:"user,omitempty"`
-	Untold  []untold         `json:"untold,omitempty"`
-	Check   uint32           `json:"check,omitempty"` // zero in the state of an older client
+	Settled uint64             `json:"settled"`
+	Sent    int                `json:"sent"`
+	LastRef uint64             `json:"last_ref"`
+	Pending []pendingWrite     `json:"pending,omitempty"`
+	MadeIDs []madeID           `json:"made_ids,omitempty"`
+	Forgot  spans              `json:"forgotten_ids,omitempty"`
+	Lost    map[string][]int64 `json:"lost_ids,omitempty"`
+	User    string             `json:"user,omitempty"`
+	Untold  []untold           `json:"untold,omitempty"`
+	Check   uint32             `json:"check,omitempty"` // zero in the state of an older client
 }
 
 // checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.

@@ -56,9 +56,9 @@ type writes struct {
 
 	forgotten spans // of the ids that no longer fit in madeIDs
 
-	// lost has, by table, the least id among this client's inserts that a restore has lost. It is kept for as long as the
+	// lost has, by table, the ids of this client's inserts that a restore has lost. It is kept for as long as the
 	// replica has the rows from before that restore.
-	lost map[string]int64
+	lost map[string][]int64
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.

@@ -45,3 +45,26 @@ test.for(["serial", "bigserial"])(
     expect(await after.delete("memo", { id: lost.id }).outcome).toEqual({ status: "saved" });
   },
 );
+
+test.for([1, 2, -1])(
+  "after a restore, only the rows of lost inserts are refused, with ids that step by %i",
+  async (step) => {
+    const sql = `CREATE TABLE memo (id serial PRIMARY KEY, name text); ALTER SEQUENCE memo_id_seq INCREMENT ${step} RESTART 10;
+    INSERT INTO memo SELECT id, 'old' FROM generate_series(5, 15) id WHERE id NOT IN (10, 10 + ${step}, 10 + 2 * ${step})`;
+    const { rig, connect } = await startWorld(sql, ["memo"]);
+    const client = connect();
+    await client.write((rows: any) => [1, 2, 3].forEach(() => rows.insert("memo", { name: "lost" }))).outcome;
+    client.setOffline(true);
+    const writes = Array.from({ length: 11 }, (_, i) => client.update("memo", { id: 5 + i, name: "changed" }));
+    await rig.sql(
+      "LOCK levada.ledger; UPDATE levada.ledger SET last = 0, rejected = '[]'; UPDATE memo SET name = 'new' WHERE name = 'lost'",
+    );
+    await connect().catchUp();
+    client.setOffline(false);
+    await Promise.all(writes.map(({ outcome }) => outcome));
+    expect(await rig.saved("SELECT name || ' ' || count(*) FROM memo GROUP BY name ORDER BY name")).toEqual([
+      "changed 8",
+      "new 3",
+    ]);
+  },
+);

@@ -1,14 +1,22 @@
 /**
  * Rows that a restore of Postgres has lost. A restored sequence gives out their ids again, so a write that was made on
- * the old rows would reach other ones. A sequence only rises: if an insert was lost, so was each row with a later id.
+ * the old rows would reach other ones. Only the client's own inserts are known to be lost: a row with a higher id may be
+ * an older one.
  */
 import type { Op } from "../guess.ts";
-import { idsIn, serialColumn } from "../ids.ts";
+import { serialColumn } from "../ids.ts";
 import { sqlTable } from "../names.ts";
 import type { Schema } from "../schema.ts";
 
-/** A write's id, a table as Postgres names it, and the first id that Postgres made there for that write. */
-export type Insert = readonly [write: number, table: string, id: string];
+/** A write's id, a table as Postgres names it, and a run of consecutive ids that Postgres made there for that write. */
+export type Insert = [write: number, table: string, first: string, last: string];
+
+/** Adds an id to the inserts of one write. */
+export function addId(inserts: Insert[], write: number, table: string, id: string): void {
+  const run = inserts.at(-1);
+  if (run?.[1] === table && BigInt(id) - BigInt(run[3]) === 1n) run[3] = id;
+  else inserts.push([write, table, id, id]);
+}
 
 export interface LostRows {
   readonly inserts: readonly Insert[];
@@ -20,6 +28,7 @@ export interface LostRows {
 export function namesLostRow(schema: Schema, { update, upsert, delete: deleted, row }: Op, lost: LostRows): boolean {
   const table = update ?? upsert ?? deleted ?? "";
   const key = String(row[serialColumn(schema, table)!]);
-  const real = /^-?\d+$/.test(key) && idsIn(key).length === 0;
-  return real && lost.inserts.some(([, name, id]) => name === sqlTable(schema, table) && BigInt(key) >= BigInt(id));
+  const hasKey = ([, name, first, last]: Insert) =>
+    name === sqlTable(schema, table) && BigInt(first) <= BigInt(key) && BigInt(key) <= BigInt(last);
+  return /^-?\d+$/.test(key) && lost.inserts.some(hasKey);
 }

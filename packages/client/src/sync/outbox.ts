@@ -9,7 +9,7 @@ import { blockOf, idsIn, idsOf, namedBlock, wasGiven, withRealIds, type RealIds,
 import type { Schema } from "../schema.ts";
 import type { PendingWrite } from "../screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
-import { namesLostRow, type Insert } from "./lost.ts";
+import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 
 const MAX_IN_FLIGHT = 256;
@@ -27,18 +27,15 @@ const restored: Problem = { code: "restored", message: "it was settled before th
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
 /**
- * Reads the result of a saved write, and notes in `firstIds` the first id that it made in each table. A backend may have
+ * Reads the result of a saved write, and passes each id that it made to `note`. A backend may have
  * written it, and whatever it says, the write is saved.
  */
-function readResult(text: string, body: WriteBody = {}, firstIds: Map<string, string>): Settlement {
+function readResult(text: string, body: WriteBody = {}, note: (table: string, id: string) => void): Settlement {
   const ids: Record<string, string> = {};
   try {
     const { ids: made = [], value } = JSON.parse(text);
     const next = idsOf(body);
-    for (const [table, id] of made) {
-      const real = (ids[next(table)] = String(BigInt(id)));
-      if (!firstIds.has(table)) firstIds.set(table, real);
-    }
+    for (const [table, id] of made) note(table, (ids[next(table)] = String(BigInt(id))));
     return { status: "saved", ids, value };
   } catch {
     return { status: "saved", ids };
@@ -214,9 +211,9 @@ export class Outbox {
   }
 
   #takeResult(number: number, text: string): Settlement {
-    const [state, firstIds] = [this.#state, new Map<string, string>()];
-    const outcome = readResult(text, this.#write(number)?.body, firstIds);
-    const made = Array.from(firstIds, ([table, id]): Insert => [number - state.offset, table, id]);
+    const [state, made] = [this.#state, [] as Insert[]];
+    const note = (table: string, id: string) => addId(made, number - state.offset, table, id);
+    const outcome = readResult(text, this.#write(number)?.body, note);
     if (made.length > 0) state.inserts = [...(state.inserts ?? []), ...made].slice(-BLOCKS_KEPT);
     return outcome;
   }
