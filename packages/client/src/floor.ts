@@ -3,12 +3,15 @@
  * no earlier ones complete.
  *
  * A replica at an earlier version is usually current, since a client with no news gets no patch. But its node may also be
- * behind the one that made the snapshot. Only a patch tells the two apart, so the tab asks for patches until one is late enough.
+ * behind the one that made the snapshot. Only a patch that was made after the snapshot tells the two apart, so the tab asks
+ * for patches until one is late enough.
  */
 import type { Inspection } from "./api.ts";
 import type { Screen } from "./screen.ts";
+import type { Shown } from "./watches.ts";
 
 type Position = Inspection["position"];
+type Verdicts = Shown["verdicts"];
 
 // The wait before each probe doubles. A query that opens with the snapshot often brings a patch before the first.
 const FIRST_WAIT_MS = 100;
@@ -27,6 +30,10 @@ export class Floor {
   /** The replica's step when it came to be below the floor. */
   #step = 0;
   #probes = 0;
+  /** The latest probe, and the floor when it was sent, which a node that is not behind has passed when it answers. */
+  #probe: { readonly handle: string; readonly floor: Position | undefined } | undefined;
+  /** What `admit` last returned. */
+  #admitted: Verdicts = {};
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(screen: Screen) {
@@ -43,24 +50,35 @@ export class Floor {
     if (isBefore(to, this.#floor) || (below && !this.replicaIsBefore(to))) return;
     if (!below) this.#step = this.#screen.state.position.step;
     this.#floor = to;
-    this.check();
+    this.#keepProbing();
   }
 
-  /** To be called when the replica may have moved. Returns whether it has had a patch, and is still below the floor. */
-  check(): boolean {
-    const { state, status, watches } = this.#screen;
-    const below = this.replicaIsBefore(this.#floor);
+  /**
+   * To be called when the replica may have moved. Returns the verdicts that the tab may show. Below the floor a patch brings
+   * no new one, and once the node is known to be behind there are none.
+   */
+  admit(verdicts: Verdicts): Verdicts {
+    this.#keepProbing();
+    if (!this.replicaIsBefore(this.#floor) || this.#screen.state.position.step === this.#step)
+      return (this.#admitted = verdicts);
+    const behind = this.#probe && verdicts[this.#probe.handle] && this.replicaIsBefore(this.#probe.floor);
+    const isOld = ([handle, verdict]: [string, unknown]) => typeof verdict === typeof this.#admitted[handle];
+    return (this.#admitted = behind ? {} : Object.fromEntries(Object.entries(verdicts).filter(isOld)));
+  }
+
+  #keepProbing(): void {
+    const { status, watches } = this.#screen;
     const probe = () => {
       this.#timer = undefined;
-      if (status.current.connection === "online") watches.probe(++this.#probes);
-      this.check();
+      if (status.current.connection === "online")
+        this.#probe = { handle: watches.probe(++this.#probes), floor: this.#floor };
+      this.#keepProbing();
     };
-    if (below && !this.#screen.ended) {
+    if (this.replicaIsBefore(this.#floor) && !this.#screen.ended) {
       this.#timer ??= setTimeout(probe, Math.min(FIRST_WAIT_MS * 2 ** this.#probes, MAX_WAIT_MS));
     } else {
       this.#timer = void clearTimeout(this.#timer);
       if (this.#probes) watches.probe((this.#probes = 0));
     }
-    return below && state.position.step !== this.#step;
   }
 }

@@ -180,7 +180,7 @@ export class Screen {
       );
     }
     if (this.#replay) return;
-    const verdicts = !this.#floor.check() && this.sound ? this.state.verdicts : {};
+    const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });

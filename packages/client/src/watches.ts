@@ -152,6 +152,7 @@ export class Watches {
   #shown: Shown;
   #openings = 0;
   #padding = "";
+  #probeHandle = "";
   #announcing = false;
 
   constructor(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
@@ -204,17 +205,18 @@ export class Watches {
     const synced = [...this.all].filter((watch) => !watch.refusal && !watch.ast.local);
     const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
     const wire = this.#padding && synced[0]?.wire;
-    if (wire) interests.push([`${this.#tab}.probe`, { ...wire, params: wire.params + this.#padding }]);
+    if (wire) interests.push([this.#probeHandle, { ...wire, params: wire.params + this.#padding }]);
     return interests;
   }
 
   /**
    * Has the node send a patch, whichever tab leads, by opening one query again with other white space. That resends no row.
-   * Each probe has the next number, and 0 closes the last.
+   * Each probe has the next number, and 0 closes the last. Returns its handle.
    */
-  probe(number: number): void {
+  probe(number: number): string {
     this.#padding = " ".repeat(number && 1 + (number % 16));
     this.#announce();
+    return (this.#probeHandle = `${this.#tab}.${++this.#openings}`);
   }
 
   /** Queries that open together are announced together, and so complete in one patch. */

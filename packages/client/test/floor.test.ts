@@ -108,3 +108,36 @@ test("a snapshot of another history holds nothing back", async () => {
   const { source } = titlesShown(scope, query);
   await expect.poll(() => source.current).toMatchObject({ status: "complete", data: { title: "issue 0" } });
 });
+
+test("a patch that was on its way when a snapshot came leaves other queries complete", async () => {
+  const [query, other] = [q.issue.where("id", "=", 400).one(), q.issue.where("project_id", "=", 3)];
+  const { client, link } = heldClient();
+  const statuses = new Set<string>();
+  await client.fetch(other);
+  client.watch(other).subscribe(({ status }) => statuses.add(status));
+  link.held = [];
+  for (const title of ["first", "second"]) {
+    await rig.sql(`UPDATE issue SET title = '${title}' WHERE id = 300`);
+    await rig.caughtUp();
+  }
+  titlesShown({ client, snapshot: await snapshotOf(query) }, query);
+  const { step } = client.inspect().position;
+  while (client.inspect().position.step === step) {
+    link.held.shift()?.();
+    await new Promise((resolve) => setTimeout(resolve, 10));
+  }
+  for (const deliver of link.held.splice(0)) deliver();
+  link.held = undefined;
+  await client.catchUp();
+  expect([...statuses]).toEqual(["complete"]);
+});
+
+test("a query that was complete before a snapshot came turns partial if its node is behind", async () => {
+  const [query, other] = [q.issue.where("id", "=", 200).one(), q.issue.where("project_id", "=", 2)];
+  const scope = await behind(query);
+  const list = scope.client.watch(other);
+  list.subscribe(() => {});
+  await scope.client.fetch(other);
+  titlesShown(scope, query);
+  await expect.poll(() => list.current.status).toBe("partial");
+});
