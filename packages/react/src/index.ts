@@ -123,23 +123,31 @@ const browser: Source<boolean> = { rendered: false, current: true, subscribe: ()
  * no answer will come, so there it never suspends: a query that was not prefetched is `partial` and empty.
  */
 export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: SuspenseOptions = {}): Result<Data> {
-  const { client } = useScope();
+  const scope = useScope();
+  const { client } = scope;
   const result = useQuery(query);
   const inBrowser = useSource(browser);
   if (result.status === "refused") throw new LevadaError(result.reason!);
   if (!inBrowser || result.status === "complete" || (until === "data" && !isEmpty(result))) return result;
   const live = client.watch(query);
+  // What the client calls complete is partial here, while it is older than the snapshot.
+  const answer = until === "data" ? live : querySource(scope, query);
   const ready = () =>
-    live.current.status !== "partial" ||
+    answer.current.status !== "partial" ||
     (until === "data" && (!isEmpty(live.current) || isDisconnected(client.status.current)));
-  if (!ready()) throw waitFor(live, until, client.status, ready);
+  if (!ready()) throw waitFor(live, until, [answer, client.status], ready);
   return result;
 }
 
 const waits = { data: new WeakMap<object, Promise<void>>(), complete: new WeakMap<object, Promise<void>>() };
 
 /** A suspended component has no subscription of its own, so this one keeps the query open meanwhile. */
-function waitFor(live: Live<unknown>, until: keyof typeof waits, status: Live<Status>, ready: () => boolean) {
+function waitFor(
+  live: Live<unknown>,
+  until: keyof typeof waits,
+  inputs: readonly Live<unknown>[],
+  ready: () => boolean,
+) {
   let wait = waits[until].get(live);
   if (!wait) {
     wait = new Promise((resolve) => {
@@ -149,7 +157,7 @@ function waitFor(live: Live<unknown>, until: keyof typeof waits, status: Live<St
         waits[until].delete(live);
         resolve();
       };
-      const stops = [live.subscribe(check), status.subscribe(check)];
+      const stops = inputs.map((input) => input.subscribe(check));
     });
     waits[until].set(live, wait);
   }

@@ -1,5 +1,6 @@
 /** A small app on every hook, under StrictMode. It notes each render in which two copies of a row disagreed. */
 import { createClient, type Client } from "@levada/client";
+import { queryKey } from "@levada/client/binding";
 import {
   Component,
   StrictMode,
@@ -10,6 +11,7 @@ import {
   useState,
   type ReactNode,
 } from "react";
+import { flushSync } from "react-dom";
 import { createRoot } from "react-dom/client";
 import { q, schema } from "../../client/test/tracker.ts";
 import {
@@ -29,7 +31,7 @@ declare module "../src/index.ts" {
   }
 }
 
-const notes = { torn: 0, rendered: [] as string[] };
+const notes = { torn: 0, rendered: [] as string[], statuses: [] as string[] };
 const project = (id: number) => q.issue.where("project_id", "=", id);
 
 const Issue = memo(({ issue }: { issue: { id: bigint; title: string } }) => {
@@ -108,6 +110,12 @@ function Refused() {
   return null;
 }
 
+function Complete() {
+  const { status } = useSuspenseQuery(project(5), { until: "complete" });
+  useLayoutEffect(() => void notes.statuses.push(status));
+  return <p id="complete">{status}</p>;
+}
+
 class Boundary extends Component<{ children: ReactNode }, { code?: string }> {
   override state: { code?: string } = {};
   static getDerivedStateFromError = ({ code }: { code: string }) => ({ code });
@@ -120,6 +128,27 @@ const app = {
   notes,
   client: undefined as unknown as Client<typeof schema>,
   giveToken(_token: string) {},
+  /** Makes a write, and at once shows a page whose snapshot is later than the client's rows. */
+  async writeAndNavigate() {
+    const { client } = app;
+    await client.fetch(project(5));
+    const { position } = client.inspect();
+    const answer = { data: [], position: { ...position, version: position.version + 1 } };
+    const root = createRoot(document.body.appendChild(document.createElement("aside")));
+    client.update("issue", { id: 500n, title: "mine" });
+    flushSync(() =>
+      root.render(
+        <LevadaProvider
+          client={client}
+          snapshot={{ user: client.user, answers: { [queryKey(project(5).ast)]: answer } }}
+        >
+          <Suspense>
+            <Complete />
+          </Suspense>
+        </LevadaProvider>,
+      ),
+    );
+  },
   start(url: string[]) {
     const token = new Promise<string>((resolve) => (app.giveToken = resolve));
     app.client = createClient({ url, user: 1, token: () => token, schema });

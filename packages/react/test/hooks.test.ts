@@ -47,6 +47,13 @@ describe.each(browsers)("in $name", ({ launch }) => {
     await text("list").toBe("");
   });
 
+  test("Suspense until complete gives no partial answer when a snapshot meets a pending write", async () => {
+    await connect();
+    await page.evaluate(() => hooks.writeAndNavigate());
+    await text("complete").toBe("complete");
+    expect(await page.evaluate(() => hooks.notes.statuses)).not.toContain("partial");
+  });
+
   test("a change renders only the row that changed", async () => {
     await connect();
     await text("list").toContain("issue 4");
