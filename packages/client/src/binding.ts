@@ -176,7 +176,7 @@ export function statusSource({ client: { status } }: Scope): Source<Status> {
   };
 }
 
-/** For each snapshot, the queries that have gone live. They never go back to it, even in a new component. */
+/** For each snapshot, the queries that have gone live. They never go back to it, even in a new component, unless that hydrates. */
 const superseded = new WeakMap<Snapshot, Set<string>>();
 
 /**
@@ -194,7 +194,10 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   /** Of the snapshot, all of whose answers were read at once. */
   readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
-  /** Set if the snapshot's rows are on the page. It has them as partial, for a client that is past them and has no answer yet. */
+  /**
+   * Set while this component has the snapshot's rows on the page, whatever others show. It has them as partial, for a client
+   * that is past them and has no answer yet.
+   */
   #outdated: T | undefined;
   #early: { readonly complete: T; readonly partial: T } | undefined;
 
@@ -224,7 +227,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
       if (this.#early?.complete !== live) this.#early = { complete: live, partial: { ...live, status: "partial" } };
       live = this.#early.partial;
     }
-    const kept = this.#superseded.has(this.#key) ? undefined : this.#inPlaceOf(live);
+    const kept = this.#outdated || !this.#superseded.has(this.#key) ? this.#inPlaceOf(live) : undefined;
     if (!kept) this.leaveSnapshot();
     return kept ?? live;
   }
@@ -235,6 +238,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
 
   leaveSnapshot(): void {
     this.#superseded?.add(this.#key);
+    this.#outdated = undefined;
   }
 
   /** Returns the snapshot's answer, unless the client's is better. */

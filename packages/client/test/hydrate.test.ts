@@ -23,6 +23,8 @@ test("a prefetched list that hydrates after the client has connected keeps its r
   source.hydrate?.();
   expect(source.current.data, "the prefetched list was emptied").toHaveLength(30);
   expect(source.current.status).toBe("partial");
+  expect(querySource({ client, snapshot }, query).current.data, "a later component has the client's rows").toEqual([]);
+  expect(source.current.data, "a later component emptied the list").toHaveLength(30);
   source.subscribe(() => {});
   await expect.poll(() => source.current.status).toBe("complete");
 });
