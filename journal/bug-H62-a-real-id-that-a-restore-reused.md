@@ -10,7 +10,7 @@
 A write that updates, upserts or deletes the row of a lost insert is rejected as `missing_id`, and never sent, if it was made before the patch that brought the restored rows. Writes to the rows that survived go ahead.
 
 **Tests.** packages/client/test/lost.test.ts, and `TestAfterARestoreAWriteDoesNotReachTheIDOfALostRow`.
-The black-box check took `not_found` for a change of a lost note. It now takes `missing_id` too, for those same writes alone, and only from a device that was told of a restore.
+The black-box check took `not_found` for a change of a lost note. It now takes `missing_id` too, for those same writes alone, and only from the device that inserted the note, once it has been told of the restore that lost it.
 
 **Cost.** One more field in the error, and one more query for each client that is told of a restore. The TypeScript client stores up to 500 short entries more, and the Go client a table and a number with each id.
 The TypeScript client shows the write's guess until its rejection comes, a round trip after the restored rows.
