@@ -81,7 +81,8 @@ func TestRememberedWitnessesAreChargedAndBounded(t *testing.T) {
 			t.Fatalf("the run remembers %d bytes of witnesses, and is charged %d", remembered, charged)
 		}
 	})
-	if most == 0 || most > queryBytes/4 {
+	// It remembers where each author is, and copies none. The last pause comes before the last author.
+	if least := bytesOf(make([]witness, people*3/4)); most < least || most > queryBytes/4 {
 		t.Errorf("the run remembered %d bytes of witnesses", most)
 	}
 }
