@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the clients' fixes. It is no regression.
 
-**Cause.** The fix of [H62](bug-H62-a-real-id-that-a-restore-reused.md) reads from the restored ledger which writes were lost. Here there is no ledger, and the client is told `client_expired`.
+**Cause.** The fix of [H62](bug-H62-a-real-id-that-a-restore-reused.md) reads from the restored ledger which writes were lost. Here the dump has no ledger, and the client is told `client_expired`.
 
 **Why it is not fixed.** Nothing says which inserts the dump has, and a device that merely stayed away for long is told `client_expired` too.
 To reject the writes to all of the client's own recent rows would throw good writes away with no restore at all, which is [H140](bug-H140-a-restore-threw-away-good-writes.md) made worse.
