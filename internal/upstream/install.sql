@@ -60,8 +60,10 @@ create table if not exists levada.standby (
 );
 -- How many servers have that name.
 alter table levada.standby add if not exists servers int not null default 1;
--- The sender's process, if only one has ever been counted under that name. It may yet turn out to be a backup's.
-alter table levada.standby add if not exists pid int;
+
+-- For a standby without a slot, its sender's process, if only one has ever been counted under that name. It may yet turn
+-- out to be a backup's. The last release's tailers would fail on a further column of levada.standby.
+create table if not exists levada.sole_sender (name text primary key, pid int not null);
 
 -- The connections of physical replication, each with how far the WAL had come when a tailer first saw it.
 create table if not exists levada.sender (began timestamptz primary key, seen_at pg_lsn not null);

@@ -43,9 +43,10 @@ const (
 		select * from sender where may_replay and not archives
 			and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null))),
 	recorded as (
-		select name, slot, servers, pid from levada.standby r where timeline = ` + thisTimelineSQL + `
+		select name, slot, servers, pid from levada.standby r left join levada.sole_sender p using (name)
+		where timeline = ` + thisTimelineSQL + `
 			and (not slot or name in (select slot_name from pg_replication_slots))
-			and not exists (select from sender s where archives and (s.name, s.slot) = (r.name, r.slot) and (s.slot or s.pid = r.pid))),
+			and not exists (select from sender s where archives and (s.name, s.slot) = (r.name, r.slot) and (s.slot or s.pid = p.pid))),
 	known as (
 		select name, slot, max(servers) as servers, case when min(coalesce(pid, 0)) = max(pid) then max(pid) end as pid from (
 			select name, slot, servers - least(
@@ -91,10 +92,12 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 	defer hangUp(conn)
 	s, err := db.readStandbys(ctx, conn, standbysSQL)
 	if code := sqlState(err); code == undefinedTable || code == undefinedColumn { // not installed, or not yet upgraded
-		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, null::int as pid, ` + thisTimelineSQL + ` as timeline ` +
+		unrecorded := `(select slot_name::text as name, true as slot, 1 as servers, ` + thisTimelineSQL + ` as timeline ` +
 			idleSlotsSQL + `)`
 		const unseen = `(select null::timestamptz as began, null::pg_lsn as seen_at) unseen`
-		return db.readStandbys(ctx, conn, strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen).Replace(standbysSQL))
+		const none = `(select null::text as name, null::int as pid)`
+		standIns := strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen, "levada.sole_sender", none)
+		return db.readStandbys(ctx, conn, standIns.Replace(standbysSQL))
 	}
 	return s, err
 }
@@ -106,8 +109,8 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 		Scan(&s.Synchronous, &s.Blind, &s.List)
 }
 
-// recordStandbys makes levada.standby say who the standbys are now, levada.sender which connections there are, and
-// levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
+// recordStandbys makes levada.standby and levada.sole_sender say who the standbys are now, levada.sender which connections
+// there are, and levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers, pid from (`+standbysSQL+`) s),
 		gone as (delete from levada.standby where (name, slot, timeline) not in (select name, slot, timeline from now)),
@@ -117,9 +120,13 @@ func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 		senders as (select r.backend_start from pg_stat_replication r join pg_stat_activity using (pid)
 			where datid is null and r.backend_start is not null),
 		closed as (delete from levada.sender where began not in (table senders)),
-		opened as (insert into levada.sender select backend_start, pg_current_wal_lsn() from senders on conflict do nothing)
-		insert into levada.standby select * from now except select * from levada.standby
-		on conflict (name, slot, timeline) do update set servers = excluded.servers, pid = excluded.pid`)
+		opened as (insert into levada.sender select backend_start, pg_current_wal_lsn() from senders on conflict do nothing),
+		sole as (select name, pid from now where not slot and pid is not null),
+		shared as (delete from levada.sole_sender where name not in (select name from sole)),
+		first as (insert into levada.sole_sender table sole except table levada.sole_sender
+			on conflict (name) do update set pid = excluded.pid)
+		insert into levada.standby select name, slot, timeline, servers from now except table levada.standby
+		on conflict (name, slot, timeline) do update set servers = excluded.servers`)
 	return err
 }
 

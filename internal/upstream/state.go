@@ -216,7 +216,9 @@ func (s *state) seal() (changed bool, err error) {
 			e.Served.Revision = old.Revision
 		}
 	}
-	if bytes.Equal(s.assemble().Text(), was.Text()) {
+	now := s.assemble()
+	now.Stored = was.Stored // the last release's tailers lack it, and must number the schemas alike
+	if bytes.Equal(now.Text(), was.Text()) {
 		return false, nil
 	}
 	s.Number++
