@@ -13,3 +13,5 @@ That alone let nodes start, but every client's first write was told `write_gap` 
 The tests are `TestLevadasOwnSchemaWithoutRowsIsInstalledAgain`, `TestExamineRefusesASchemaOfTheAppsAsInstallDoes` and `TestClientsWriteAgainAfterLevadasTablesHaveBeenEmptied`.
 
 **Cost.** One query at a start. Such a database does not say which replica identities were Levada's, so `levada uninstall` leaves them.
+
+This fix at first broke a restore whose rows follow its definitions ([O141](bug-O141-a-restore-in-two-files.md)).

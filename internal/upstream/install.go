@@ -194,6 +194,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 	if err := checkRestored(ctx, conn); err != nil {
 		return err
 	}
+	if err := db.checkRowsRestored(ctx, conn); err != nil {
+		return err
+	}
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}

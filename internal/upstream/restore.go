@@ -74,6 +74,29 @@ func checkRestored(ctx context.Context, conn *pgx.Conn) error {
 	return checkNoRestorer(ctx, conn, false)
 }
 
+// checkRowsRestored fails if a database that this process has known has only its definitions, both Levada's and the
+// app's. A backup's rows can follow in a file of their own, at any time, and would collide with an installation's.
+func (db *DB) checkRowsRestored(ctx context.Context, conn *pgx.Conn) error {
+	if db.remembered.Load() == nil {
+		return nil
+	}
+	var present []string // levada.meta comes first, and in ordinary use has its row
+	err := conn.QueryRow(ctx, `select array(select format('%I.%I', schemaname, tablename) from pg_tables
+		where (schemaname, tablename) = ('levada', 'meta')
+			or (schemaname, tablename) in (select t->>'namespace', t->>'relation' from jsonb_array_elements($1) t)
+		order by (schemaname, tablename) <> ('levada', 'meta'))`, db.sources).Scan(&present)
+	if err != nil || !slices.Contains(present, "levada.meta") {
+		return explainOwnership(err)
+	}
+	for _, name := range present {
+		var filled bool
+		if err := conn.QueryRow(ctx, "select exists (select from "+name+")").Scan(&filled); err != nil || filled {
+			return explainOwnership(err)
+		}
+	}
+	return fmt.Errorf("%w: the database has its tables but no rows; if none are to come, run DROP SCHEMA levada CASCADE", errRestoring)
+}
+
 // checkNoRestorer heeds psql only if there is another sign of a restore, since an operator may type such statements too.
 func checkNoRestorer(ctx context.Context, conn *pgx.Conn, suspected bool) error {
 	var restorer string

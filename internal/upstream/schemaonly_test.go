@@ -25,3 +25,18 @@ func TestExamineRefusesASchemaOfTheAppsAsInstallDoes(t *testing.T) {
 	_, err := f.db.Examine(f.ctx)
 	f.wantError(err, ErrSetup, "RENAME TO")
 }
+
+// The rows of a backup can follow its definitions in a file of their own, and would collide with an installation's.
+func TestNothingIsInstalledBetweenABackupsDefinitionsAndItsRows(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, restoreDDL), tables("item"))
+	f.tail.Close()
+	f.db.Remember(ask[string](f, "select database from levada.meta"))
+	f.exec(ask[string](f, "select 'truncate ' || string_agg('levada.' || tablename, ', ') from pg_tables where schemaname = 'levada'"))
+	_, err := f.db.Reinstall(f.ctx, true)
+	f.wantError(err, errRestoring)
+	_, err = f.db.Install(f.ctx)
+	f.wantError(err, errRestoring, "DROP SCHEMA levada CASCADE")
+	f.exec("drop schema levada cascade")
+	f.install()
+}
