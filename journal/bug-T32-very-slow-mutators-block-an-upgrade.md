@@ -11,3 +11,4 @@
 **Test.** `TestAnUpgradeWaitsForNoMutator` keeps a mutator open throughout. It replaces the tests of G35 and T32, which waited for the upgrade to queue behind a mutator. A real upgrade from the last release was also run under overlapping mutators.
 
 **What remains.** An upgrade that does add a column to one of those two tables, as from a build before the last release, still has to wait as described. So new state should go in tables of its own.
+The README lists that as T32, and the two tests in `known_t32_test.go`, which first drop such a column, are expected to fail.

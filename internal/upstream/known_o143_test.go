@@ -1,0 +1,17 @@
+//go:build knownbugs
+
+package upstream
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func TestAMigrationAfterADumpsSettingsIsNoRestore(t *testing.T) {
+	f := followWritten(t)
+	f.goOn(pgtest.Connect(t, f.url), dumpHeader+"; drop index item_n")
+	if ask[bool](f, writesWaitSQL) {
+		t.Fatal("the migration was taken for a restore")
+	}
+}
