@@ -13,8 +13,9 @@ Tailers of both releases can now take turns under one epoch, and that showed two
 - A commit that changed only that field made a new schema for a new tailer, and none for an old one. Their schema numbers would have parted.
 - An old tailer stores its state without the time of the last `levada apply`. A new node took the difference for a migration that the tailer had yet to follow, so it could not copy the database.
 
-The field alone now makes no new schema. It goes out with the next one, and every change of tables or rules makes one.
+The state now keeps the field as it was when its schema was numbered, so the field alone makes no new schema. Every change of tables or rules does make one.
+Merely to leave the field out of the comparison lost: a copy and the stream then had different texts for one schema.
 
 **Tests.** The three in `internal/upstream/lastrelease_test.go`. A rollback of one node and of all was also run with the real last release.
 
-**Cost.** An old tailer neither passes the configuration on nor notes which tables clients write. So for what happens in its turn, a restore is handled as the last release did. After such a turn the configuration counts as applied long ago, until the next apply or epoch: it then replaces only that of a backup from before the upgrade.
+**Cost.** An old tailer neither passes the configuration on nor notes which tables clients write. So for what happens in its turn, a restore is handled as the last release did. After such a turn, nodes may not know when the configuration was applied, until the next apply or epoch.

@@ -20,7 +20,7 @@ func TestAStateThatTheLastReleaseHasStoredCanBeCopied(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
-	f.exec(`update levada.revision set state = replace(state, '"AppliedAt":', '"Unknown":')`)
+	f.exec(`update levada.revision set state = regexp_replace(state, '"(AppliedAt|Stored)":', '"Unknown":', 'g')`)
 	stored, err := parseState([]byte(ask[string](f, "select state from levada.revision order by version desc limit 1")))
 	f.must(err)
 	f.must(stored.check(f.ctx, pgtest.Connect(t, f.url)))
@@ -31,7 +31,7 @@ func TestTheStoredConfigurationAloneMakesNoNewSchema(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	draft := f.tail.state.Load().draft()
-	draft.Entries["t"].Note.Dropped = []string{"pin"}
+	draft.Entries["levada.ledger"].Note.AppliedAt++
 	changed, err := draft.seal()
 	if f.must(err); changed {
 		t.Error("there is a new schema")

@@ -77,6 +77,9 @@ type state struct {
 	Number  uint32 // of its schema
 	Serial  uint32 // the last id given to a column or a birth
 	Entries map[string]*entry
+	// Stored is its schema's, which is the configuration as of that schema's number. A change of it alone makes no new
+	// schema, since the last release's tailers lack it, and must number the schemas alike.
+	Stored json.RawMessage `json:",omitempty"`
 
 	schema *row.Schema
 }
@@ -119,8 +122,13 @@ func firstState(notes []note) *state {
 			e.Served.Birth = 0
 		}
 	}
-	s.schema = s.assemble()
+	s.beginSchema()
 	return s
+}
+
+func (s *state) beginSchema() {
+	s.Stored, _ = json.Marshal(s.configuration()) // nothing in it can fail to marshal
+	s.schema = s.assemble()
 }
 
 func (s *state) text() string {
@@ -168,7 +176,7 @@ func (s *state) knows(oid uint32) bool {
 }
 
 func (s *state) assemble() *row.Schema {
-	schema := &row.Schema{Number: s.Number, Lacks: map[string]row.Absence{}}
+	schema := &row.Schema{Number: s.Number, Stored: s.Stored, Lacks: map[string]row.Absence{}}
 	rules, queries := map[string]json.RawMessage{}, map[string]json.RawMessage{}
 	for name, e := range s.Entries {
 		schema.Applied = cmp.Or(schema.Applied, e.Note.Applied)
@@ -195,7 +203,6 @@ func (s *state) assemble() *row.Schema {
 		schema.Queries, _ = json.Marshal(queries) // they came out of JSON
 	}
 	schema.Rules, _ = json.Marshal(rules) // they came out of JSON
-	schema.Stored, _ = json.Marshal(s.configuration())
 	return schema.Clone()
 }
 
@@ -216,13 +223,11 @@ func (s *state) seal() (changed bool, err error) {
 			e.Served.Revision = old.Revision
 		}
 	}
-	now := s.assemble()
-	now.Stored = was.Stored // the last release's tailers lack it, and must number the schemas alike
-	if bytes.Equal(now.Text(), was.Text()) {
+	if bytes.Equal(s.assemble().Text(), was.Text()) {
 		return false, nil
 	}
 	s.Number++
-	s.schema = s.assemble()
+	s.beginSchema()
 	return true, nil
 }
 
