@@ -32,13 +32,13 @@ test("a row that was read while its insert was pending can be saved whole, or co
   client.upsert("doc", { ...read(1), title: "twice" });
   client.insert("doc", { ...read(1), id: 2, title: "copy" });
   client.update("doc", { ...read(2), title: "edited copy" });
-  const form = insert(4);
+  insert(4);
   client.mutate.copy({ from: 4, to: 3 });
   await expect.poll(() => read(3)).toBeDefined();
   client.update("doc", { ...read(3), title: "mutator's copy" });
+  client.update("doc", { ...read(4), title: "later" });
   client.setOffline(false);
   await client.catchUp();
-  await client.update("doc", { ...form, title: "later" }).outcome;
   expect(await rig.saved(`SELECT title FROM doc WHERE ${hasDefaults} ORDER BY id`)).toEqual([
     "twice",
     "edited copy",
@@ -51,9 +51,9 @@ test("a value that the app has chosen is saved, even if it is that of the stand-
   const { rig, client, insert } = await start();
   const [form, undo] = [insert(1), insert(2), insert(3)];
   client.update("doc", { id: 3, roles: [], slug: null });
-  await client.update("doc", { ...form, roles: ["c"], slug: "s" }).outcome;
-  await client.update("doc", { ...form, roles: [], slug: null }).outcome;
-  await client.update("doc", { id: 2, roles: ["c"], slug: "s" }).outcome;
+  client.update("doc", { ...form, roles: ["c"], slug: "s" });
+  client.update("doc", { ...form, roles: [], slug: null });
+  client.update("doc", { id: 2, roles: ["c"], slug: "s" });
   await client.update("doc", undo).outcome;
   expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND slug IS NULL AND number > 0")).toEqual(["3"]);
 });
