@@ -7,13 +7,11 @@ Both writes were reported saved.
 
 **Cause.** A pending insert shows a made-up value for each default that Postgres computes. Nothing told those from the values that the app had chosen.
 
-**Fix** (packages/client/src/replica/standins.ts). The row has a symbol for each stand-in, which `{...row}` copies. A row operation leaves out a column that still has the marked value.
-This holds for an update, an upsert and a copy, and also for a form that keeps the row until long after the insert was saved.
-
-An app can mean the stand-in's value: a form adds a tag to the empty list, saves, removes it, and saves again. So a mark stops counting once a write on the device has changed that cell. The last 10,000 such cells are remembered.
+**Fix** (packages/client/src/replica/standins.ts). Such a row has a symbol, which `{...row}` copies. An update or an upsert of that row, or an insert of a copy into the same table, leaves out a column
+whose value is the stand-in that the replica still shows. The first fix let marks count for longer, and [dropped values that the app meant](bug-H180-H181-H182-marks-outlived-their-stand-ins.md).
 
 **Test.** packages/server/test/stand-ins.test.ts.
 
-**Cost.** A pending row with a computed default has symbols, which `devalue` and deep tests of equality notice. A column whose stand-in is saved back unchanged cannot be set to that value by the same write.
+**Cost.** A pending row with a computed default has a symbol, which `devalue` and deep tests of equality notice. A column cannot be set to its stand-in by saving the whole row ([H184](bug-H184-a-chosen-value-is-taken-for-a-stand-in.md)).
 
 **What is left** is [H120](bug-H120-stand-ins-without-their-marks.md).

@@ -1,7 +1,9 @@
 # H120. A stand-in without its mark is still saved (open)
 
-**How it shows.** As [H107](bug-H107-stand-ins-were-saved.md) did, in four cases:
+**How it shows.** As [H107](bug-H107-stand-ins-were-saved.md) did, in these cases:
 
+- The row was read while its insert was pending, and is saved after the outcome. [Letting the mark count then](bug-H180-H181-H182-marks-outlived-their-stand-ins.md) lost edits.
+- The row is copied to another table, or by an upsert to another key.
 - The row has been through JSON or `structuredClone`, or its fields were copied one by one. That loses its symbols.
 - The row is in a mutator's arguments.
 - A trigger sets the column. The schema does not say so, and the NULL that is shown has no mark.

@@ -148,8 +148,9 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
     const [ops, block] = [[] as Op[], newBlock()];
     let over = false;
-    const rows = rowWriter(schema, group.screen.replica, idsOf({ block }), (op) => {
-      if (!over) return insertedId(schema, ops[ops.push(op()) - 1]!);
+    const { replica } = group.screen;
+    const rows = rowWriter(schema, replica, idsOf({ block }), (op) => {
+      if (!over) return insertedId(schema, ops[ops.push(replica.asShown(op)) - 1]!);
       tooLate?.();
       throw new TypeError(late.message);
     });

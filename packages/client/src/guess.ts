@@ -1,15 +1,15 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "./api.ts";
-import { fieldOf, mapValues, own, toLiteral } from "./ast.ts";
+import { fieldOf, mapValues, own } from "./ast.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { relatedFields, sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
-import { appValue, storedIn } from "./replica/decode.ts";
+import { storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
-import { setReplaced, standInMark, standInsOf } from "./replica/standins.ts";
+import { idIn, standInsOf } from "./replica/standins.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
 import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "./schema.ts";
@@ -87,25 +87,19 @@ function addedType(replica: Replica, name: string, column: string): ColumnType |
 function storedBefore(replica: Replica, name: string, row: object, column: string): Stored | undefined {
   try {
     const table = replica.table(name);
-    const key = table.layout.key.map((at) =>
-      cell(parseLiteral(table.types[at]!, toLiteral(fieldOf(row, table.layout.columns[at]!.name)))),
-    );
     const at = table.column(column);
-    return storedIn(table.types[at]!, table.lastKnown(table.idOfKey(key.join("")), at));
+    return storedIn(table.types[at]!, table.lastKnown(idIn(table, row), at));
   } catch {
     return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
   }
 }
 
-/** An app may pass a whole result row, with its related rows, generated columns and stand-ins, and for a delete with more than its key. */
+/** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
-  const standIns = standInsOf(row);
   const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
   return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
     const column = own(table?.columns, name);
-    const computed = column
-      ? column.generated || standIns.includes(name)
-      : own(table?.relations, name) || relatedFields.get(table!)?.has(name);
+    const computed = column ? column.generated : own(table?.relations, name) || relatedFields.get(table!)?.has(name);
     return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));
   });
 }
@@ -122,7 +116,8 @@ export function rowWriter<Returns>(
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
       const columns = own(schema, table)?.columns;
-      const given = writtenFields(own(schema, table), name, row);
+      const standIns = standInsOf(replica, table, name, row);
+      const given = writtenFields(own(schema, table), name, row).filter(([column]) => !standIns.includes(column));
       let keep: string[] | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
@@ -186,6 +181,7 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   const old = table.rows.get(id);
   if (old && op.insert) throw new Error(`${name} already has a row with this key`);
   if (op.delete) return old && replica.guess(table, id, undefined);
+  if (!old && op.update) return;
   // An equal key can be spelled differently, and the row keeps its own.
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
@@ -194,16 +190,9 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
     if (given.has(at)) return given.get(at)!;
     return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
   });
-  const inserted = !old && !op.update;
-  const standIns = columns.map(({ name: column, type }, at) => {
-    if (own(declared, column)?.default !== true) return undefined;
-    const cellName = `${name} ${column} ${id}`;
-    const changed = given.has(at) && given.get(at) !== before?.[at];
-    if (changed || inserted) setReplaced(cellName, changed);
-    if (changed) return undefined;
-    return inserted ? standInMark(column, appValue(type, cells[at]!), cellName) : old?.standIns?.[at];
-  });
-  if (!old && op.update) return;
+  const leftOut = (at: number) => !given.has(at) && own(declared, columns[at]!.name)?.default === true;
+  const computed = (old ? old.standIns : [...columns.keys()])?.filter(leftOut);
+  const standIns = computed?.length ? computed : undefined;
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
 }

@@ -57,3 +57,60 @@ test("a value that the app has chosen is saved, even if it is that of the stand-
   await client.update("doc", undo).outcome;
   expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND slug IS NULL AND number > 0")).toEqual(["3"]);
 });
+
+test("a form that has followed its row can be given the value that the stand-in had", async () => {
+  const { rig, client, read, insert } = await start();
+  const [first, other] = [insert(1), insert(2)];
+  await client.catchUp();
+  client.update("doc", { ...first, ...read(1), roles: [] });
+  await client.update("doc", { ...insert(3), ...other, ...read(2), roles: [] }).outcome;
+  expect(await rig.saved("SELECT id FROM doc WHERE roles = '{}' AND number > 0 ORDER BY id")).toEqual(["1", "2"]);
+});
+
+test("a value that the app has chosen ends the stand-in, even before it is shown, and in a copy", async () => {
+  const { rig, client, read, insert } = await start();
+  const [one, two] = [insert(1), insert(2), insert(3)];
+  client.update("doc", { id: 3, roles: [] });
+  client.insert("doc", { ...read(3), id: 4 });
+  client.write((rows: any) => {
+    rows.update("doc", { id: 1, roles: ["c"] });
+    rows.update("doc", { ...one, roles: [] });
+  });
+  client.mutate.copy({ from: 1, to: 5 }); // the next writes are not shown until this has run
+  client.update("doc", { ...two, roles: ["c"] });
+  await client.update("doc", { ...two, roles: [] }).outcome;
+  expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND number > 0")).toEqual(["5"]);
+});
+
+async function startMemos(keyType = "int") {
+  const sql = `CREATE TABLE memo (id ${keyType} PRIMARY KEY, tags text[] NOT NULL DEFAULT string_to_array('', ','));
+    CREATE TABLE history (id int PRIMARY KEY, tags text[] NOT NULL)`;
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["memo", "history"], {});
+  const client = connect();
+  const live = client.watch(q.memo);
+  live.subscribe(() => {});
+  await client.fetch(q.memo);
+  return { rig, client, read: () => live.current.data[0] };
+}
+
+test("a row that was read with a temporary id can be given a tag, and lose it again", async () => {
+  const { rig, client, read } = await startMemos("serial");
+  const write = client.insert("memo", {});
+  const form = read();
+  await write.outcome;
+  await client.update("memo", { ...form, tags: ["urgent"] }).outcome;
+  await client.update("memo", { ...form, tags: [] }).outcome;
+  expect(await rig.saved("SELECT tags::text FROM memo")).toEqual(["{}"]);
+});
+
+test("a saved row has no mark, although its default is the same as the stand-in", async () => {
+  const { client, read } = await startMemos();
+  expect(await client.insert("memo", { id: 1 }).outcome).toMatchObject({ status: "saved" });
+  expect(Reflect.ownKeys(read())).toEqual(["id", "tags"]);
+});
+
+test("a pending row can be copied to a table that has no such default", async () => {
+  const { client, read } = await startMemos();
+  client.insert("memo", { id: 1 });
+  expect(await client.insert("history", read()).outcome).toEqual({ status: "saved" });
+});

@@ -114,7 +114,8 @@ export class Replica {
       const list: Move[] = [];
       for (const [id, before] of rows) {
         const after = table.rows.get(id);
-        if (before?.bytes !== after?.bytes) list.push([before, after]);
+        if (before?.bytes !== after?.bytes || before?.standIns?.join() !== after?.standIns?.join())
+          list.push([before, after]);
         else if (before !== after) table.swap(id, before);
       }
       if (list.length > 0) moves.set(table, list);

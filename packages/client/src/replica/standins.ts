@@ -1,38 +1,47 @@
 /**
- * Stand-ins: the values that a pending insert shows for the defaults which Postgres has yet to compute. They are made up,
- * so a write of the row leaves them out. The row names each in a mark: a symbol, which `{...row}` copies.
+ * Stand-ins: the values that a pending insert shows for the defaults which Postgres has yet to compute. They are made up, so a
+ * write of the whole row leaves them out. An app can also mean such a value, so this is done only while the replica still shows
+ * it. Leaving it out then changes nothing that the user can see, and at worst gives Postgres's default.
  */
-import { toLiteral } from "../ast.ts";
+import { fieldOf, toLiteral } from "../ast.ts";
+import { cell, splitCells } from "./bytes.ts";
+import type { Sortable } from "./decode.ts";
+import { parseLiteral, writtenLiteral } from "./literal.ts";
+import type { Replica } from "./replica.ts";
+import { PENDING, type Table } from "./table.ts";
 
-const MARK = "levada.standIn ";
-
-const MAX_REPLACED = 10_000;
+/** The id of the row that has the same key as an app's object. It throws if the key does not fit. */
+export const idIn = (table: Table, row: object): Sortable =>
+  table.idOfKey(
+    table.layout.key
+      .map((at) => cell(parseLiteral(table.types[at]!, toLiteral(fieldOf(row, table.layout.columns[at]!.name)))))
+      .join(""),
+  );
 
 /**
- * The cells to which writes have lately given another value, oldest first. An app that writes the stand-in of such a cell
- * means that value: it has added a tag to the empty list, say, and now removes it.
+ * The columns in which an update or an upsert gives a pending row its own stand-ins back, or an insert copies them.
+ * The other columns that it gives are stand-ins no more, at once, since the next operation may come before this one is shown.
  */
-const replaced = new Set<string>();
-
-/** Notes whether a cell, named by its table, row and column, has been given a value since its row was inserted. */
-export function setReplaced(cell: string, is: boolean): void {
-  replaced.delete(cell);
-  if (is) replaced.add(cell);
-  if (replaced.size > MAX_REPLACED) replaced.delete(replaced.values().next().value!);
-}
-
-const spelling = (value: unknown) =>
-  JSON.stringify(toLiteral(value ?? null), (_, part) => (typeof part === "bigint" ? String(part) : part));
-
-/** The name of the field that marks a column's value as a stand-in. */
-export const standInMark = (column: string, value: unknown, cell: string) =>
-  Symbol(MARK + JSON.stringify([column, spelling(value), cell]));
-
-/** The columns in which a row still has the stand-in that it was read with. */
-export function standInsOf(row: object): string[] {
-  return Object.getOwnPropertySymbols(row).flatMap(({ description }) => {
-    if (!description?.startsWith(MARK)) return [];
-    const [column, shown, cell] = JSON.parse(description.slice(MARK.length));
-    return !replaced.has(cell) && spelling((row as Record<string, unknown>)[column]) === shown ? [column] : [];
-  });
+export function standInsOf(replica: Replica, name: string, verb: string, row: object): string[] {
+  try {
+    const table = replica.table(name);
+    const [from, readId] = (row as { [PENDING]?: [string, Sortable] })[PENDING] ?? [];
+    const id = verb === "insert" ? readId! : idIn(table, row);
+    const shown = table.rows.get(id);
+    if (!shown?.standIns) return [];
+    const cells = splitCells(shown.bytes);
+    const columns: string[] = [];
+    const kept = shown.standIns.filter((at) => {
+      const { name: column, type } = table.layout.columns[at]!;
+      const value = fieldOf(row, column);
+      if (value === undefined) return true;
+      const same = from === name && readId === id && parseLiteral(type, writtenLiteral(type, value)) === cells[at];
+      if (same) columns.push(column);
+      return same;
+    });
+    if (verb !== "insert") shown.standIns = kept;
+    return columns;
+  } catch {
+    return []; // the row does not fit the replica; a node will say if that is wrong
+  }
 }

@@ -10,7 +10,10 @@ import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
-/** A row never changes; an update makes another. */
+/** A row that shows stand-ins has its table and its id in this field, which `{...row}` copies. */
+export const PENDING = Symbol("levada.pending");
+
+/** A row's cells never change; an update makes another. */
 export interface Row {
   readonly bytes: Bytes;
   readonly cells: readonly Sortable[];
@@ -18,8 +21,8 @@ export interface Row {
   value: object | undefined;
   /** The app has read it, or some of its columns. */
   read: boolean;
-  /** By column, the marks of its stand-ins, if its insert is pending. */
-  readonly standIns?: readonly (symbol | undefined)[];
+  /** The columns that show stand-ins, if its insert is pending. A write that gives one of them takes it off the list. */
+  standIns?: readonly number[] | undefined;
 }
 
 /** One value that is equal for two rows just if these cells are. */
@@ -137,17 +140,16 @@ export class Table {
   /** Makes a new value with some of a row's columns, or all. It lacks those whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
     row.read = true;
-    return Object.fromEntries(
+    const value = Object.fromEntries(
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
         const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
         if (!shown) return [];
         const type = this.types[i]!;
-        const fields = fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
-        if (row.standIns?.[i]) fields.push([row.standIns[i], true]);
-        return fields;
+        return fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
       }),
     );
+    return row.standIns ? { ...value, [PENDING]: [this.layout.name, this.idOf(row)] } : value;
   }
 
   /** Puts or removes a row, and returns the one that was there. */
