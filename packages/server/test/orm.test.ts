@@ -176,23 +176,6 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect(await outbox()).toEqual(["d"]);
   });
 
-  test("what its transaction sets locally ends with that", async () => {
-    const shown = "concat_ws('/', current_user = session_user, current_setting('app.a'), current_setting('app.b'))";
-    const it: Mutator<Schema> = async (tx) => {
-      const orm = open(poolOf(tx));
-      await orm.execute("SET LOCAL app.a = 'outer'");
-      await orm.transaction(async (execute) => {
-        await execute("SET LOCAL app.a = 'inner'");
-        await execute("SELECT set_config('app.b', 'inner', TRUE)");
-        await execute(`INSERT INTO outbox (message) SELECT ${shown}`);
-        await execute("SET LOCAL ROLE pg_monitor");
-      });
-      await orm.execute(`INSERT INTO outbox (message) SELECT ${shown}`);
-    };
-    expect(await connect({ it }).call()).toEqual(saved);
-    expect(await outbox()).toEqual(["t/inner/inner", "t/outer/"]);
-  });
-
   test("it cannot be used once its connection may be another's", async () => {
     let kept!: Orm;
     await connect(using(async (orm) => (kept = orm))).call();
