@@ -10,7 +10,6 @@ export interface QueryResult {
 /** A statement with options for the driver, such as how to parse its rows. They are passed on unread. */
 export interface QueryConfig {
   readonly text: string;
-  readonly values?: unknown[];
   readonly queryMode?: string;
 }
 

@@ -8,7 +8,6 @@ import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
-import { LocalSettings } from "./settings.ts";
 import type { Statement } from "./statement.ts";
 import { nextTurn, Trace } from "./trace.ts";
 
@@ -63,7 +62,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   leftRunning = false;
   readonly #schema: Schema;
   readonly #session: Session;
-  readonly #settings: LocalSettings;
   readonly #savepoints = new Savepoints();
   readonly #trace = new Trace();
   readonly #running = new Set<Promise<unknown>>();
@@ -83,7 +81,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation) {
     this.#schema = schema;
     this.#session = session;
-    this.#settings = new LocalSettings(session);
     this.claims = claims;
     this.isolation = isolation;
   }
@@ -165,9 +162,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     for (const command of split(config.text)) {
       const send = () => this.#session.query({ ...config, text: command.text, queryMode: "extended" }, values);
       origin.owner = borrower?.transaction;
-      if (origin.owner) await this.#settings.note(command, values ?? config.values);
       results.push(this.#joins(command, borrower) ? noResult : await this.#send(command, origin, send));
-      if (command.kind === "commit" && this.#open.size === 0) await this.#settings.restore();
     }
     return results;
   }
