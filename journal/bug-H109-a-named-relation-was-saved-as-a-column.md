@@ -1,4 +1,4 @@
-# H109. A relation with a name of its own was sent as a column
+# H109. A relation with a name of its own was sent as a column (narrowed)
 
 **How it showed.** A row of `related("comments", count, "commentCount")` was saved whole, and the write was rejected for having no column `commentCount`.
 
@@ -11,4 +11,7 @@ A mark on each row would have been lost in JSON, and would have made serializers
 
 **Test.** packages/server/test/whole-rows.test.ts.
 
-**Cost.** None. A backend knows the names only of the queries that it has built, so it still rejects such a field in a row that came as a mutator's argument. Leave the field out there.
+**Cost.** None.
+
+**What is left** (packages/server/test/h109.known.ts). A backend knows the names only of the queries that it has built, so it still rejects such a field in a row that came as a mutator's argument. Leave the field out there.
+The client cannot leave it out of the arguments, since the mutator may read it.

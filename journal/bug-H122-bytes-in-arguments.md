@@ -10,4 +10,4 @@
 
 **Test.** packages/server/test/whole-rows.test.ts.
 
-**Cost.** A `Buffer` used to arrive as `{"type": "Buffer", "data": […]}`, and is now a `Uint8Array` too. Other typed arrays still become objects.
+**Cost.** A `Buffer` used to arrive as `{"type": "Buffer", "data": […]}`, and is now a `Uint8Array` too. If a mutator stores it in a JSON column, it is `{"0": 1}`. The backend must be upgraded before the app. Other typed arrays still become objects.

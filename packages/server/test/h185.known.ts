@@ -1,0 +1,21 @@
+import { expect, test } from "vitest";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+class Branch {
+  #parent: Branch | undefined;
+  readonly children: Branch[] = [];
+  get parent() {
+    return this.#parent;
+  }
+  set parent(parent) {
+    this.#parent = parent;
+  }
+}
+
+test("a tree whose nodes keep their parent in an accessor can be a mutator's argument", async () => {
+  const { connect } = await startWorldWithBackend("SELECT", [], { it() {} });
+  const [root, child] = [new Branch(), new Branch()];
+  child.parent = root;
+  root.children.push(child);
+  expect(() => connect().mutate.it(root), "the tree was refused for a cycle").not.toThrow();
+});
