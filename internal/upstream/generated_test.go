@@ -102,3 +102,24 @@ func TestAUniqueIndexServesAsTheKey(t *testing.T) {
 		t.Errorf("the copy has %d rows", len(f.copy))
 	}
 }
+
+// The app's trigger fires before ours and writes in a subtransaction, so Postgres has to merge ours back into order.
+func TestGeneratedValuesAreNotOvertakenByAChangeAcrossASavepoint(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `
+		create table t (id int primary key, n int, twice int generated always as (n * 2) stored);
+		create table audit (id int);
+		create function audit() returns trigger language plpgsql as $$ begin
+			insert into audit values (new.id); return null; exception when others then return null; end $$;
+		create trigger audit after insert on t for each row execute function audit()`), tables("t"))
+	for _, change := range []string{"delete from t where id = 1", "update t set id = 2 where id = 1", "truncate t"} {
+		for _, steps := range []string{
+			"insert into t values (1, 1); savepoint s; CHANGE; release s",
+			"savepoint s; insert into t values (1, 1); release s; CHANGE",
+			"savepoint s; insert into t values (1, 1); release s; savepoint s; CHANGE; release s",
+		} {
+			f.exec("delete from t", "begin; "+strings.Replace(steps, "CHANGE", change, 1)+"; commit")
+			f.catchUp() // which fails at an update of a row that is gone
+		}
+		f.verify()
+	}
+}

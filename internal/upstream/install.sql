@@ -424,7 +424,12 @@ begin
     -- The app's write must not fail for our sake. A message with no values has the columns filled again.
     content := convert_to(json_build_object('leaf', tg_relid::bigint)::text, 'UTF8');
   end;
-  perform pg_logical_emit_message(true, levada.generated_prefix(), content); -- which does nothing if there is no content
+  if content is not null then
+    perform pg_logical_emit_message(true, levada.generated_prefix(), content);
+    -- Postgres merges subtransactions by where a change begins in the WAL, but by where a message ends. So the next
+    -- change would tie with that message, and could be sent first. It ties with this one instead, which nobody reads.
+    perform pg_logical_emit_message(true, 'levada.spacer', '');
+  end if;
   return null;
 end $$;
 revoke all on function levada.emit_generated from public;
