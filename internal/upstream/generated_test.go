@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -121,5 +123,33 @@ func TestGeneratedValuesAreNotOvertakenByAChangeAcrossASavepoint(t *testing.T) {
 			f.catchUp() // which fails at an update of a row that is gone
 		}
 		f.verify()
+	}
+}
+
+// Postgres would rather scan a small table than fetch a row by its place, and a scan counts as a read of every row.
+func TestTheTriggerMakesNoSerializableInsertsConflict(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `
+		create table t (id serial primary key, n int, twice int generated always as (n * 2) stored);
+		insert into t (n) select generate_series(1, 50); analyze t`), tables("t"))
+	birth := f.schema.Table("t").Birth
+	for _, setting := range []string{"", "set enable_tidscan = off"} {
+		var open []*pgx.Conn
+		for range 3 {
+			conn, err := pgx.Connect(f.ctx, f.url)
+			f.must(err)
+			defer hangUp(conn)
+			_, err = conn.Exec(f.ctx, "begin isolation level serializable; insert into t (n) values (1);"+setting+
+				"; insert into t (n) values (2)")
+			f.must(err)
+			open = append(open, conn)
+		}
+		for _, conn := range open {
+			_, err := conn.Exec(f.ctx, "insert into t (n) values (3); commit")
+			f.must(err)
+		}
+	}
+	f.verify()
+	if f.schema.Table("t").Birth != birth {
+		t.Fatal("the table had to be filled again")
 	}
 }

@@ -400,8 +400,11 @@ end $$;
 
 -- The replication stream leaves out generated columns, so this row trigger sends them after each change, with the key.
 -- Its arguments name the columns. generated.go has the rest of the story.
+--
+-- It must fetch its row and scan nothing: in a serializable transaction, a scan conflicts with every other writer.
 create or replace function levada.emit_generated() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp set row_security = off
+  set enable_seqscan = off set enable_tidscan = on set jit = off
   set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
   set bytea_output = 'hex' set lc_monetary from current as $$
 declare
