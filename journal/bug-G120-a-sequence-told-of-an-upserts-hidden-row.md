@@ -17,3 +17,5 @@ By then the same defaults and triggers have run. G46's way of imitating the othe
 The check of an upsert now has the read rule in it, which is tested only if the rule for updates fails.
 
 **What is not alike.** One way ends at the conflict and the other just after the row is inserted, as with an insert that is left to its triggers. And a hidden row that another transaction has locked makes the upsert wait, as before.
+
+**What this broke.** [G192](bug-G192-a-trigger-let-an-upsert-take-a-hidden-row.md) and [G193](bug-G193-a-racing-upsert-ran-the-insert-triggers.md), which are fixed.

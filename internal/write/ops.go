@@ -25,7 +25,8 @@ const (
 	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
 	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
-	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one.
+	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one, or has kept an upsert from
+	// meeting its hidden row.
 	verdictBlind = "blind"
 	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
 	verdictRefusal = "refusal "
@@ -344,7 +345,7 @@ func (b *opBuilder) check() {
 	case b.verb == upsert: // a hidden row is met only as a conflict, once the defaults and triggers have run as for a missing one
 		b.add("coalesce((pg_catalog.array_remove(ARRAY[") // NULLIF has no way to name its operator
 		b.checkByKey()
-		b.add("], ", sqlNotFound, "))[1], CASE WHEN ", noteRow("''"), eq, "'' THEN ")
+		b.add("], ", sqlNotFound, "))[1], CASE WHEN ", noteHidden, " IS NULL THEN NULL WHEN ", noteRow("''"), eq, "'' THEN ")
 		b.checkUpsertedFresh()
 		b.add(" END)")
 	default:
@@ -579,16 +580,16 @@ func (b *opBuilder) remove() {
 	b.returning(b.stored.Before)
 }
 
-// upsert updates a row that the check has found, which therefore need not be given whole. Any other row is met as a conflict:
-// a hidden one, or one that has appeared since. Both ways to a stored row test the rule again. A row that is met as a
-// conflict is returned as an inserted one is, and so must pass the rule for inserts as well.
+// upsert updates a row that exists, which therefore need not be given whole. A row that appeared since the check was
+// not locked by it, so both ways to a stored row test the rule again. A hidden row, or one that appears during this very
+// statement, is met as a conflict. It is returned as an inserted one is, and so must pass the rule for inserts as well.
 func (b *opBuilder) upsert() {
 	b.upserts = true
 	b.add("WITH found AS (SELECT levada.expect(")
 	b.onceNoted(b.checkFound)
 	b.add(")")
 	b.fromRow()
-	b.add(" AND NOT ", noRowFound, " FOR NO KEY UPDATE)")
+	b.add(" AND NOT ", rowHidden, " FOR NO KEY UPDATE)")
 	if b.changes() {
 		b.add(", changed AS (UPDATE ", b.name, " AS r")
 		b.set()

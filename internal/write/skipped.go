@@ -29,6 +29,14 @@ const (
 	rowTouched = rowPlace + ne + notedRow + " AND levada.own(r.xmin)"
 )
 
+// An upsert whose check has found a hidden row goes on as if that were missing, only so as to do the same work. It must
+// never be saved, even if a trigger takes that row out of its way. So the row's place is kept in a setting of its own.
+const (
+	hiddenSetting = "'levada.hidden'"
+	noteHidden    = "pg_catalog.set_config(" + hiddenSetting + ", " + notedRow + ", true)"
+	rowHidden     = "coalesce(pg_catalog.current_setting(" + hiddenSetting + ", true)" + ne + "'', false)"
+)
+
 func noteRow(value string) string {
 	return "pg_catalog.set_config(" + rowSetting + ", " + value + ", true)"
 }
@@ -54,7 +62,11 @@ func (b *opBuilder) noteStart() {
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
 // row in its place. The row must then pass the rule.
 func (b *opBuilder) checkSkipped() {
-	b.add("SELECT levada.expect(CASE WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
+	b.add("SELECT levada.expect(CASE")
+	if b.verb == upsert {
+		b.add(" WHEN ", rowHidden, " THEN ", sqlBlind)
+	}
+	b.add(" WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
 	b.add(" WHEN ", notedRow, eq, "ANY(ARRAY[", rowUnchecked, ", ", freshUnchecked, "]) THEN ", sqlBlind)
 	if b.verb == upsert {
 		b.add(" WHEN ", notedRow, eq, "'' THEN ")
