@@ -15,4 +15,4 @@ It also let a write past its rule. If a trigger made a taken key unique, the row
 **Cost.** Two or three more calls of `set_config` for an operation whose rule reads its own table.
 
 **Why the key is not always noted.** It is noted as text, which a database with `extra_float_digits = 0`, or a `DateStyle` that abbreviates zones, does not always read back as the same value.
-`TestAKeyThatIsStoredAsGivenNeedNotPrintExactly` guards that. By reading, such a key is still not found there if a trigger has changed the key, and the write is `forbidden` as before.
+`TestAKeyThatIsStoredAsGivenNeedNotPrintExactly` guards that. By reading, such a key was still not found there if a trigger had changed the key. Since [G191](bug-G191-a-ban-was-missed-under-other-styles.md) the text is exact.

@@ -26,7 +26,7 @@ func (b *opBuilder) assigned(column int) string {
 	case t.Kind != row.Array:
 		return given
 	case t.Elem.Kind != row.JSON:
-		same = stored + "::text" + eq + "pg_catalog.format('%s=%s', pg_catalog.array_dims(" + stored + "), " + given + ")" // as in [0:1]={1,2}
+		same = textOf(stored) + eq + "pg_catalog.format('%s=%s', pg_catalog.array_dims(" + stored + "), " + textOf(given) + ")" // as in [0:1]={1,2}
 		if t.Elem.Padded() {
 			same += " OR " + toJSONB(stored+"::text[]") + eq + toJSONB(given)
 		}

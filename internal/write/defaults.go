@@ -52,7 +52,7 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 	case inserts:
 		okIfHolds("levada.with_triggers", given, path)
 	default:
-		okIfHolds("levada.with_triggers", given, path+", ROW(r.*)::text")
+		okIfHolds("levada.with_triggers", given, path+", "+textOf("r.*"))
 	}
 	b.add(" ELSE '", verdictUnchecked, "' END")
 }

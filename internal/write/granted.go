@@ -140,10 +140,13 @@ func columnsRead(rule *query.Cond, t *row.Table) (columns []int) {
 func (b *sqlBuilder) packed(s subject, columns []int) string {
 	var pairs []string
 	for _, column := range columns {
-		pairs = append(pairs, b.arg([]byte(s.table.Columns[column].Name))+"::text", s.column(column)+"::text")
+		pairs = append(pairs, b.arg([]byte(s.table.Columns[column].Name))+"::text", textOf(s.column(column)))
 	}
 	return "pg_catalog.jsonb_object(ARRAY[" + strings.Join(pairs, ", ") + "]::text[])"
 }
+
+// textOf returns the SQL of a value's text, which is exact whatever the session's styles.
+func textOf(value string) string { return "levada.text_of(" + value + ")" }
 
 // fromPacked adds a FROM whose rows are those that a function returns in packed form. The columns that are not among
 // them stay NULL, even in a domain that forbids it.

@@ -487,6 +487,21 @@ BEGIN
   RETURN pg_catalog.set_config('search_path', path, true) IS NOT NULL;
 END $$;
 
+-- text_of prints a value so that it reads back as the same, which the session's styles need not do: they may abbreviate a
+-- time zone, or cut a float short. The app's triggers and defaults keep those styles.
+CREATE OR REPLACE FUNCTION levada.text_of(value anyelement) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET datestyle = ISO SET extra_float_digits = 1 AS $$
+BEGIN
+  RETURN value::text;
+END $$;
+
+-- The same for the constants in a default, and in a trigger's definition.
+CREATE OR REPLACE FUNCTION levada.default_text(expression pg_node_tree, target oid) RETURNS text
+LANGUAGE sql STABLE SET datestyle = ISO SET extra_float_digits = 1 RETURN pg_get_expr(expression, target);
+
+CREATE OR REPLACE FUNCTION levada.trigger_text(id oid) RETURNS text
+LANGUAGE sql STABLE SET datestyle = ISO SET extra_float_digits = 1 RETURN pg_get_triggerdef(id);
+
 -- rounded returns a value as a column would store it, or as it is if it does not fit: an error would tell a stranger
 -- that no hidden row has ended the check before.
 CREATE OR REPLACE FUNCTION levada.rounded(INOUT value anyelement, target regclass, name text)
@@ -567,7 +582,7 @@ BEGIN
     SELECT format('INSERT INTO %s (%s) SELECT %2$s FROM unnest(ARRAY[$1::%s])', stand_in, string_agg(quote_ident(attname), ', '), target)
     FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND attgenerated = '' AND NOT attisdropped HAVING NOT inserts
     UNION ALL
-    SELECT replace(pg_get_triggerdef(t.oid), format(' ON %s FOR EACH ROW', target), format(' ON %s FOR EACH ROW', stand_in))
+    SELECT replace(levada.trigger_text(t.oid), format(' ON %s FOR EACH ROW', target), format(' ON %s FOR EACH ROW', stand_in))
     FROM levada.before_row(target, inserts) t WHERE t.tgrelid = target AND t.tgenabled <> 'R'
   LOOP
     EXECUTE command USING stored;
@@ -577,7 +592,7 @@ BEGIN
     stand_in, '(' || string_agg(quote_ident(attname), ', ') || ')',
     string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s', attname, format_type(atttypid, -1)), ', '))
   INTO command FROM pg_attribute WHERE attrelid = target AND packed ? attname;
-  SELECT format('%s RETURNING pg_catalog.jsonb_object(ARRAY[%s])', command, string_agg(format('%L, %1$I::text', name), ', '))
+  SELECT format('%s RETURNING pg_catalog.jsonb_object(ARRAY[%s])', command, string_agg(format('%L, levada.text_of(%1$I)', name), ', '))
   INTO command FROM unnest(wanted) name;
   PERFORM set_config('search_path', apps_path, true);
   EXECUTE command INTO made USING packed;
@@ -604,7 +619,7 @@ BEGIN
   END IF;
   FOR needed IN
     SELECT attname, format_type(atttypid, atttypmod) AS type, coalesce(
-      CASE WHEN packed ? attname THEN quote_ident(attname) END, pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0),
+      CASE WHEN packed ? attname THEN quote_ident(attname) END, levada.default_text(adbin, adrelid), levada.default_text(typdefaultbin, 0),
       CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(target::text, attname)) END, 'NULL') AS source
     FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
       LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
@@ -612,7 +627,7 @@ BEGIN
   LOOP
     SELECT string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s AS %1$I', attname, format_type(atttypid, atttypmod)), ', ') INTO known
     FROM pg_catalog.pg_attribute WHERE attrelid = target AND attname = ANY(wanted) AND packed ? attname;
-    EXECUTE format('SELECT CASE WHEN levada.use_path($2) THEN (%s)::%s::text END FROM (SELECT %s) known',
+    EXECUTE format('SELECT CASE WHEN levada.use_path($2) THEN levada.text_of((%s)::%s) END FROM (SELECT %s) known',
       needed.source, needed.type, known)
     INTO made USING packed, apps_path;
     SET LOCAL search_path = pg_catalog, pg_temp;
