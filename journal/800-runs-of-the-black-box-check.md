@@ -336,3 +336,14 @@ Six runs at once had 20 cores and a network namespace. They used the seeds 28010
 
 Seed 290110 (`--reloads --seconds 95 --overlap 3 --balancer least`) broke **`one-version`** in one of its 63,936 states, just after a restore. That was the client's fault, [C100](bug-C100-a-guess-outlived-its-id.md).
 That seed held after its fix, and again after those of H51 and H62. So did seed 290201, with four restores and failovers.
+
+## Seed 310106 at `5deba89b`: all 22 runs held
+
+Three runs at once shared eight cores. They used the seeds 310106 to 310127, and judged 802,181 states under 253 faults. The bugs that testers found in the same code, which this check missed, are in [840](840-a-second-round-of-testers.md).
+
+Single runs, while those were mended:
+
+| seed | run | outcome |
+|--:|---|---|
+| 320001 | restores and failovers, after the fix of H140 | **`within-a-second`**, with a p99 of 3,561 ms before any fault, at a load of 73 and with other tests on its cores; all else held |
+| 3201, 3202 | restores, with 660 reloads | held |

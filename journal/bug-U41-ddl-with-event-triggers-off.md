@@ -28,7 +28,7 @@ A crash before a tailer has seen that starts a new epoch. Looking on earlier ver
 
 **What was left ([U52](bug-U52-hidden-migration-inside-an-open-one.md), since fixed by a check that replaces the marks and the reading of locks below).** If a hidden migration begins and commits inside a visible one's transaction, and that alters the same table and commits before the next look, the versions between the two commits have the old rows. The later ones are right.
 The visible command may replace every row of the catalog that the hidden one wrote, so only a comparison before it can tell. One before every command would cost each a pass over all synced tables, and still miss what begins after it.
-Only waiting for a look after every command would be safe, which takes a quarter of a second each, and gives up the exact notes whenever no tailer runs. The test is `TestAHiddenRewriteInsideAnOpenMigrationIsToldApart`.
+Only waiting for a look after every command would be safe, which takes a quarter of a second each, and gives up the exact notes whenever no tailer runs. The test is now `TestAHiddenMigrationInsideAnOpenOneIsToldApart`.
 
 ## What a review found
 
