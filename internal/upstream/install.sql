@@ -158,6 +158,13 @@ create table if not exists levada.unnoted (
 -- The table's shape after that migration, or null if a migration that no trigger saw may have come before it.
 alter table levada.unnoted add if not exists shape jsonb;
 
+-- What a command has touched, if its trigger may not have seen the latest notes. The table is published, and each row is
+-- deleted at once: it is a message to the tailers that no other role can forge.
+create table if not exists levada.touched (
+  id      uuid primary key default gen_random_uuid(),
+  command jsonb not null
+);
+
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
 
@@ -819,6 +826,7 @@ begin
   end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
+    'writer', pg_current_xact_id()::text::bigint,
     'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
     'dropped', levada.dropped(last, shape),

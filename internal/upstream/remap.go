@@ -59,6 +59,12 @@ func (d *decoder) ownChange(table string, kind byte) error {
 			e.Unnoted = append(e.Unnoted, d.new.leadingUUID())
 			d.draft.doubt(string(values[1]), e.Note.Shape.Key) // without which nothing of the table is served
 		}
+	case table == "touched":
+		var c command
+		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &c); err != nil {
+			return ended("a row of levada.touched is malformed: %v", err)
+		}
+		d.hideOverlooked(&c)
 	case table == "synced":
 		var n note
 		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &n); err != nil { // a binary jsonb starts so

@@ -277,7 +277,7 @@ func (c *slotClaim) publish(ctx context.Context) (*state, error) {
 	if notes, err = c.freshNotes(ctx); err != nil {
 		return nil, err
 	}
-	names := []string{"levada.ended", "levada.synced", "levada.fill", "levada.unnoted"}
+	names := []string{"levada.ended", "levada.synced", "levada.fill", "levada.unnoted", "levada.touched"}
 	for _, n := range notes {
 		switch err := n.check(ctx, c.conn); {
 		case err == nil:

@@ -20,6 +20,7 @@ import (
 type note struct {
 	Number     uint64
 	At         int64        // in Unix seconds
+	Writer     uint64       `json:",omitempty"` // the id of its transaction
 	Wanted     *wantedTable // nil if the configuration no longer has the table
 	Applied    string       // in the ledger's note, levada.meta.applied
 	AppliedAt  int64        `json:",omitempty"` // and levada.applied as it then was

@@ -277,6 +277,54 @@ begin
     union all select name from levada.synced where name = any (names)) end;
 end $$;
 
+-- The tables and types whose rows or values the command may have changed, or null if that may be any. The command and
+-- pg_partition_ancestors name them whatever the snapshot is.
+create or replace function levada.objects_touched(event text, tag text) returns oid[]
+language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set jit = off as $$
+declare
+  objects oid[];
+begin
+  if event = 'table_rewrite' then
+    return array(select pg_event_trigger_table_rewrite_oid());
+  elsif event = 'sql_drop' then
+    return array(select objid from pg_event_trigger_dropped_objects()
+      where object_type in ('table', 'table column') and not is_temporary);
+  elsif event = 'ddl_command_start' or tag = 'COMMENT' then
+    return '{}';
+  elsif tag in ('ALTER SCHEMA', 'ALTER PUBLICATION') then
+    return null;
+  end if;
+  objects := array(select objid from pg_event_trigger_ddl_commands()
+    where object_type in ('table', 'table column', 'type') and schema_name <> 'pg_temp');
+  return array(
+    with recursive below(oid) as (
+      select unnest(objects || levada.relations_using(objects))
+      union all select unnest(array(select inhrelid from pg_inherits where inhparent = oid)) from below)
+    select oid from below union select pg_partition_ancestors(object)::oid from unnest(objects) object);
+end $$;
+
+-- Above READ COMMITTED no function has a new snapshot. So the trigger overlooks a table or a partition that was noted after
+-- the transaction began, and cannot tell that it has. The tailers can, if they know the snapshot: they hide each table that
+-- the command has touched, and whose note the snapshot lacks. Where levada.avoidable, they look at the catalog anyway.
+create or replace function levada.report_command(event text, tag text, seen pg_snapshot) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+declare
+  objects oid[];
+  place tid;
+begin
+  if current_setting('transaction_isolation') like 'read %' or levada.avoidable() or not levada.triggered() then
+    return;
+  end if;
+  objects := levada.objects_touched(event, tag);
+  if objects is distinct from '{}' then
+    insert into levada.touched (command) values (jsonb_build_object('objects', objects::bigint[],
+      'next', pg_snapshot_xmax(seen)::text::bigint, 'open', array(select pg_snapshot_xip(seen)::text::bigint)))
+    returning ctid into place;
+    delete from levada.touched where ctid = place; -- a search would conflict with other SERIALIZABLE migrations
+  end if;
+end $$;
+
 -- Ends the epoch at a migration whose note has failed for a reason that nobody foresaw.
 create or replace function levada.fail_to_note(cause text) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -364,6 +412,7 @@ language plpgsql stable security definer set search_path = pg_catalog, pg_temp s
 declare
   names text[];
 begin
+  perform levada.report_command(tg_event, tg_tag, pg_current_snapshot());
   names := levada.take_event(tg_event, tg_tag);
   begin
     perform levada.note_tables(names) where names <> '{}';

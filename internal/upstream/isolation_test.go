@@ -1,0 +1,78 @@
+package upstream
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// These tests are about migrations above READ COMMITTED, whose event triggers have only the transaction's snapshot.
+
+const isolated = `
+create type mood as enum ('sad', 'glad');
+create table a (id int primary key, k int); insert into a values (1, 1);
+create table b (id int primary key, k int); insert into b values (1, 1);
+create table late (id int primary key, k int, moods mood[]); insert into late values (1, 1, '{sad}');
+create table p (id int primary key) partition by range (id)`
+
+func TestAMigrationWithAnOldSnapshotHidesWhatItCouldNotSee(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ table, ddl string }{
+		{"p", "drop table p1"},
+		{"p", "alter table p detach partition p1"},
+		{"late", "alter table late alter k type int using k * 100"},
+		{"late", relabel("sad", "blue")},
+	} {
+		t.Run(c.ddl, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, isolated), tables("a", "p"))
+			old := f.open("set transaction isolation level repeatable read; select 1")
+			f.exec("create table p1 partition of p default; insert into p values (1)")
+			_, err := newFixture(t, f.url, tables("a", "p", "late")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+			f.must(err)
+			f.verify()
+			f.tail.Close()
+			f.goOn(old, c.ddl+"; commit")
+			after := f.heartbeat()
+			f.retail(TailOptions{})
+			for f.version < after {
+				_, err := f.step()
+				f.must(err)
+			}
+			if f.schema.Table(c.table) != nil || f.schema.Table("a") == nil {
+				t.Fatalf("after the migration, the schema is %s", f.schema.Text())
+			}
+			f.wantSameEpoch()
+		})
+	}
+}
+
+// wantNoBackfill runs migrations, and checks that each column of the tables a and b is served at every version.
+func (f *fixture) wantNoBackfill(migrate func()) {
+	f.Helper()
+	f.catchUp()
+	migrate()
+	for end := f.heartbeat(); f.version < end; {
+		_, err := f.step()
+		f.must(err)
+		for _, name := range []string{"a", "b"} {
+			if t := f.schema.Table(name); t == nil || len(t.Lacks) > 0 {
+				f.Fatalf("%s is being backfilled: %s", name, f.schema.Text())
+			}
+		}
+	}
+	f.wantSameEpoch()
+}
+
+func TestAnOrdinaryMigrationWithAnOldSnapshotNeedsNoBackfill(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+	f.wantNoBackfill(func() {
+		old := f.open("set transaction isolation level repeatable read; select 1")
+		f.exec("alter table a add c int")
+		f.goOn(old, `alter table b add c int default 1; savepoint s; alter table b add d int; release s; update b set d = 2;
+			alter table b add e int; create index on a (k); comment on table a is 'x'; grant select on a to public;
+			create temp table a (id int); drop table a; create table child (a int references a); drop table late; commit`)
+	})
+}
