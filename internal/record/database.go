@@ -20,6 +20,8 @@ func parseURL(url string) (*pgxpool.Config, error) {
 	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
 	settings.ConnConfig.RuntimeParams["search_path"] = "pg_catalog, pg_temp"              // others may put functions in public
 	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
+	// At a higher level, a write of a record that another node has just written would fail, and not be fenced off.
+	settings.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
 	pghosts.SkipSilent(&settings.ConnConfig.Config)
 	return settings, nil
 }

@@ -76,6 +76,33 @@ func TestAFormerOwnerCannotOverwrite(t *testing.T) {
 	expect(t, former, typical("c", 8), fence)
 }
 
+func TestAWriteThatWaitsForAnotherSucceedsWhateverTheDefaultIsolation(t *testing.T) {
+	url := pgtest.Database(t, `do $$ begin
+		execute format('alter database %I set default_transaction_isolation = serializable', current_database()); end $$`)
+	s := open(t, Config{URL: url})
+	put(t, s, typical("c", 1), 1)
+	other := pgtest.Connect(t, url)
+	if _, err := other.Exec(t.Context(), "begin; update levada.record set touched = now()"); err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error, 1)
+	go func() {
+		_, err := s.pool.Exec(t.Context(), "update levada.record set touched = now()")
+		done <- err
+	}()
+	until(t, "the write waited", func() (waits bool) {
+		err := other.QueryRow(t.Context(),
+			"select exists (select from pg_locks where not granted and pg_backend_pid() = any (pg_blocking_pids(pid)))").Scan(&waits)
+		return err == nil && waits
+	})
+	if _, err := other.Exec(t.Context(), "commit"); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestRecordsOutlastAnOutageAndAWipe(t *testing.T) {
 	server := pgtest.Server(t, localpg.Options{})
 	cfg := Config{URL: server.URL("postgres")}
