@@ -93,6 +93,8 @@ create table if not exists levada.synced (
   name text primary key,
   note jsonb not null
 );
+-- A row's next version should fit on its page. A new entry in the index would conflict with every SERIALIZABLE migration.
+alter table levada.synced set (fillfactor = 10, toast_tuple_target = 128);
 
 -- The relations of each note's shape, as levada.depended_on has them. The event triggers and levada.vouch look here.
 create table if not exists levada.watched (

@@ -34,18 +34,24 @@ func TestAMigrationWithAnOldSnapshotHidesWhatItCouldNotSee(t *testing.T) {
 			f.verify()
 			f.tail.Close()
 			f.goOn(old, c.ddl+"; commit")
-			after := f.heartbeat()
-			f.retail(TailOptions{})
-			for f.version < after {
-				_, err := f.step()
-				f.must(err)
-			}
-			if f.schema.Table(c.table) != nil || f.schema.Table("a") == nil {
-				t.Fatalf("after the migration, the schema is %s", f.schema.Text())
-			}
-			f.wantSameEpoch()
+			f.wantOnlyHidden(c.table, "a")
 		})
 	}
+}
+
+// wantOnlyHidden opens the next Tail, and checks that the commits so far hide one table and spare another.
+func (f *fixture) wantOnlyHidden(hidden, spared string) {
+	f.Helper()
+	after := f.heartbeat()
+	f.retail(TailOptions{})
+	for f.version < after {
+		_, err := f.step()
+		f.must(err)
+	}
+	if f.schema.Table(hidden) != nil || f.schema.Table(spared) == nil {
+		f.Fatalf("after the migration, the schema is %s", f.schema.Text())
+	}
+	f.wantSameEpoch()
 }
 
 // wantNoBackfill runs migrations, and checks that each column of the tables a and b is served at every version.
@@ -75,4 +81,49 @@ func TestAnOrdinaryMigrationWithAnOldSnapshotNeedsNoBackfill(t *testing.T) {
 			alter table b add e int; create index on a (k); comment on table a is 'x'; grant select on a to public;
 			create temp table a (id int); drop table a; create table child (a int references a); drop table late; commit`)
 	})
+}
+
+const serializable = "set transaction isolation level serializable; "
+
+func TestSerializableMigrationsOfTwoTablesMayOverlap(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"default", "17"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			var url string
+			if major == "default" {
+				url = pgtest.Database(t, isolated)
+			} else {
+				url = onPostgres(t, major, isolated)
+			}
+			f := follow(t, url, tables("a", "b"))
+			f.exec("vacuum analyze levada.synced")
+			f.wantNoBackfill(func() {
+				first := f.open(serializable + "alter table a add c int unique")
+				second := f.open(serializable + "alter table b add c int unique")
+				f.goOn(first, "commit")
+				f.goOn(second, "commit")
+
+				f.goOn(second, "begin; "+serializable+"create temp table scratch (id int)")
+				f.goOn(first, "begin; "+serializable+"alter table a add d int; commit")
+				f.goOn(second, "alter table b add d int; commit")
+			})
+		})
+	}
+}
+
+// Postgres chooses at which read or write it reports a conflict, so this test makes the trigger fail by hand.
+func TestASerializationFailureInTheTriggerCostsOnlyItsTable(t *testing.T) {
+	t.Parallel()
+	for _, function := range []string{"tables_changed(names text[])", "tables_near(relations oid[])"} {
+		t.Run(function, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+			f.tail.Close()
+			f.goOn(f.open(serializable+"alter table a add c int"), `create or replace function levada.`+function+` returns text[]
+				language plpgsql as 'begin raise serialization_failure; end';
+				alter table a alter k type int using k * 100; commit`)
+			f.wantOnlyHidden("a", "b")
+		})
+	}
 }

@@ -11,11 +11,14 @@ import (
 // command is a row of levada.touched: a DDL whose event trigger could read only its transaction's snapshot.
 type command struct {
 	Objects []uint32 // the tables and types that it has touched; nil if that may be any
-	Next    uint64   // the snapshot shows the transactions before this one,
-	Open    []uint64 // but for these
+	Next    uint64   // the snapshot shows the transactions before this one; 0 if the trigger has failed
+	Open    []uint64 // the transactions before Next that it does not show
 }
 
-func (c *command) saw(xid uint64) bool { return xid < c.Next && !slices.Contains(c.Open, xid) }
+// saw reports whether the trigger, which ran in the transaction own, could read a note.
+func (c *command) saw(n *note, own uint32) bool {
+	return c.Next != 0 && (uint32(n.Writer) == own || n.Writer < c.Next && !slices.Contains(c.Open, n.Writer))
+}
 
 func (c *command) touches(shape *tableShape) bool {
 	return c.Objects == nil || slices.ContainsFunc(c.Objects, func(oid uint32) bool {
@@ -30,8 +33,7 @@ func (d *decoder) hideOverlooked(c *command) {
 	entries := cmp.Or(d.draft, d.state).Entries
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		n := entries[name].Note
-		seen := c.saw(n.Writer) || uint32(n.Writer) == d.xid
-		if !seen && name != row.Ledger().Name && c.touches(&n.Shape) {
+		if !c.saw(&n, d.xid) && name != row.Ledger().Name && c.touches(&n.Shape) {
 			d.drafted().doubt(name, n.Shape.Key)
 		}
 	}

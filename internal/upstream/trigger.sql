@@ -212,6 +212,7 @@ begin
     union all
     select name from levada.synced where name = any (array(
       select unnest(array[relname::text, (select nspname from pg_namespace n where n.oid = relnamespace) || '.' || relname])
+        collate "default" -- which the index has
       from pg_class where oid = any (relations) and relpersistence <> 't')));
 end $$;
 
@@ -407,8 +408,10 @@ end $$;
 
 -- Any role can fire this, with settings of its own choice. None of them may change how a shape is printed.
 -- A stable function has the snapshot with which the command began, and leaves its writes to volatile ones.
+-- Notes are read one by one: under SERIALIZABLE, any other scan would conflict with the migrations of other tables.
 create or replace function levada.after_ddl() returns event_trigger
-language plpgsql stable security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off
+  set enable_seqscan = off set enable_indexonlyscan = off set jit = off as $$
 declare
   names text[];
 begin
@@ -416,10 +419,14 @@ begin
   names := levada.take_event(tg_event, tg_tag);
   begin
     perform levada.note_tables(names) where names <> '{}';
-  exception when others then
+  exception when serialization_failure then
+    raise;
+  when others then
     perform levada.fail_to_note(sqlerrm);
   end;
-exception when others then
+exception when serialization_failure then
+  perform levada.report_command(tg_event, tg_tag, null); -- as one that has seen no note, so only its tables are hidden
+when others then
   -- The app's migration must not fail for our sake.
   raise warning 'levada could not check this schema change: %', sqlerrm;
 end $$;
