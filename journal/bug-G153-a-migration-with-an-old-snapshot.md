@@ -21,4 +21,5 @@ a migration beside one of another table, an index, a comment and a temporary tab
 **What it cost.** One more table in the schema and the publication, and an insert and a delete for each such command. An `ALTER TABLE` that changes no rows, such as one that sets `fillfactor`,
 now has its table backfilled if another transaction has noted the same table since its snapshot. So has an `ALTER SCHEMA` or `ALTER PUBLICATION`, for every table that was noted since.
 
-**What is left.** The report leaves out indexes, and the first transaction of `DETACH PARTITION ... CONCURRENTLY`, whose snapshot is as old as that one statement. The comparison every 5 s covers those.
+**What is left.** The report leaves out indexes, and the first transaction of `DETACH PARTITION ... CONCURRENTLY`, whose snapshot is as old as that one statement.
+A note that is made before the migration commits, and itself commits after it, ends the hiding early. The comparison every 5 s covers all three.
