@@ -10,14 +10,15 @@ So each migration had read what the other wrote. A serialization failure outside
 
 **The fix,** in two parts.
 
-- A serialization failure in the trigger no longer ends the epoch. The trigger reports the command as it does for [G153](bug-G153-a-migration-with-an-old-snapshot.md), as one that has seen no note, so only its own tables are backfilled.
+- Above `READ COMMITTED`, a failure to make a note no longer ends the epoch. The trigger reports the command as it does for [G153](bug-G153-a-migration-with-an-old-snapshot.md), as one that has seen no note, so only its own tables are backfilled.
   From Postgres 17 the tailer finds the migration by itself.
 - The trigger reads only the notes that it needs, by their index. Scans of the table and of the index alone are off, since those lock the table or a page. One search had the catalog's collation, and so could not use the index.
   The table's pages are kept nearly empty, so that an update adds no entry to the index.
 
 **What is still open.** `levada.watched` has a row for each index and partition. Postgres locks its index by the page, so two migrations conflict if each adds to it after the other has read it.
-`TestSerializableMigrationsMayIndexTwoTablesAtOnce` shows that. Postgres also locks a whole page of `levada.synced` once a transaction has read three notes on it, so two migrations of many tables each may conflict; that was not tried.
-A serialization failure at the end of the first transaction of `DETACH PARTITION ... CONCURRENTLY` still ends the epoch.
+`TestSerializableMigrationsMayIndexTwoTablesAtOnce` shows that. Two migrations of one table, as of an enum and of a table that uses it, conflict over its note.
+Postgres also locks a whole page of `levada.synced` once a transaction has read three notes on it, so two migrations of many tables each may conflict; that was not tried.
+A serialization failure at the end of the first transaction of `DETACH PARTITION ... CONCURRENTLY` hides its table through `levada.unnoted`; no test reaches that.
 
 **What was rejected.** There would be no conflict if the trigger wrote nothing under `SERIALIZABLE`, and left the note to the tailer. But such a note is not exact, so every added or renamed column would be backfilled, also where no migrations overlap.
 

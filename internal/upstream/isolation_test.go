@@ -90,13 +90,7 @@ func TestSerializableMigrationsOfTwoTablesMayOverlap(t *testing.T) {
 	for _, major := range []string{"default", "17"} {
 		t.Run(major, func(t *testing.T) {
 			t.Parallel()
-			var url string
-			if major == "default" {
-				url = pgtest.Database(t, isolated)
-			} else {
-				url = onPostgres(t, major, isolated)
-			}
-			f := follow(t, url, tables("a", "b"))
+			f := followIsolated(t, major)
 			f.exec("vacuum analyze levada.synced")
 			f.wantNoBackfill(func() {
 				first := f.open(serializable + "alter table a add c int unique")
@@ -126,4 +120,29 @@ func TestASerializationFailureInTheTriggerCostsOnlyItsTable(t *testing.T) {
 			f.wantOnlyHidden("a", "b")
 		})
 	}
+}
+
+// No trigger notes the first change. The old snapshot then shows the table's old file beside the column's new stamp, and a
+// note of that would split the rewrite into two harmless halves.
+func TestNoNoteIsMadeFromACatalogThatHasChangedSinceTheSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"default", "17"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			f := followIsolated(t, major)
+			f.tail.Close()
+			old := f.open("set transaction isolation level repeatable read; select 1")
+			f.exec("vacuum full a")
+			f.goOn(old, "alter table a alter k type int using k * 100; commit")
+			f.wantSameEpoch()
+		})
+	}
+}
+
+// followIsolated follows the tables a and b on a major version of Postgres, or on the "default" one.
+func followIsolated(t *testing.T, major string) *fixture {
+	if major == "default" {
+		return follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+	}
+	return follow(t, onPostgres(t, major, isolated), tables("a", "b"))
 }

@@ -176,6 +176,24 @@ begin
     order by name);
 end $$;
 
+-- Whether a volatile function has a new snapshot in this transaction.
+create or replace function levada.reads_afresh() returns boolean
+language sql stable set search_path = pg_catalog, pg_temp
+return current_setting('transaction_isolation') in ('read committed', 'read uncommitted');
+
+-- Whether the snapshot shows a row of these tables' catalog that a later commit has replaced, as TRUNCATE does with no note.
+-- It may show that row in place of this transaction's own, or both, so a shape that is read from it never was.
+create or replace function levada.sees_replaced(names text[]) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  relations oid[] := array(select relation from levada.watched where name = any (names));
+begin
+  return exists (
+    select from levada.catalog_rows(relations), cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next
+    where case when replaced::text <> '0' then
+      pg_xact_status((next + ((replaced::text::bigint - next) << 32 >> 32))::text::xid8) = 'committed' end);
+end $$;
+
 -- Notes those of these tables whose catalog has changed in this transaction. It is declared stable only so that it keeps
 -- its caller's snapshot for levada.may_cover_up.
 create or replace function levada.note_tables(names text[]) returns void
@@ -185,6 +203,9 @@ declare
   relations oid[];
   writers oid[];
 begin
+  if not levada.reads_afresh() and levada.sees_replaced(names) then
+    raise serialization_failure;
+  end if;
   foreach changed in array levada.tables_changed(names) loop
     perform levada.identify_partitions(changed);
     continue when levada.tables_changed(array[changed]) = '{}'; -- that has fired the trigger, which has made the note
@@ -308,13 +329,14 @@ end $$;
 -- Above READ COMMITTED no function has a new snapshot. So the trigger overlooks a table or a partition that was noted after
 -- the transaction began, and cannot tell that it has. The tailers can, if they know the snapshot: they hide each table that
 -- the command has touched, and whose note the snapshot lacks. Where levada.avoidable, they look at the catalog anyway.
+-- A trigger that has failed gives no snapshot, and so has seen no note.
 create or replace function levada.report_command(event text, tag text, seen pg_snapshot) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
   objects oid[];
   place tid;
 begin
-  if current_setting('transaction_isolation') like 'read %' or levada.avoidable() or not levada.triggered() then
+  if levada.reads_afresh() or levada.avoidable() or not levada.triggered() then
     return;
   end if;
   objects := levada.objects_touched(event, tag);
@@ -343,7 +365,11 @@ begin
   delete from levada.detaching;
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
   return null;
-exception when others then
+exception when serialization_failure then
+  insert into levada.unnoted (name)
+  select distinct unnest(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
+  return null;
+when others then
   perform levada.fail_to_note(sqlerrm);
   return null;
 end $$;
@@ -419,13 +445,15 @@ begin
   names := levada.take_event(tg_event, tg_tag);
   begin
     perform levada.note_tables(names) where names <> '{}';
-  exception when serialization_failure then
-    raise;
-  when others then
-    perform levada.fail_to_note(sqlerrm);
+  exception when others then
+    if levada.reads_afresh() then
+      perform levada.fail_to_note(sqlerrm);
+    else
+      perform levada.report_command(tg_event, tg_tag, null);
+    end if;
   end;
 exception when serialization_failure then
-  perform levada.report_command(tg_event, tg_tag, null); -- as one that has seen no note, so only its tables are hidden
+  perform levada.report_command(tg_event, tg_tag, null);
 when others then
   -- The app's migration must not fail for our sake.
   raise warning 'levada could not check this schema change: %', sqlerrm;
