@@ -30,26 +30,66 @@ var (
 	tagMark = rand.Text()
 )
 
-// encodeArgs is json.Marshal with tags for bytes and bigints.
-func encodeArgs(args any) ([]byte, error) {
-	text, err := jsonv2.Marshal(args, jsonv1.DefaultOptionsV1(), withTags)
+// encodeArgs is json.Marshal with tags for bytes and bigints. The library that can write tags differs from json.Marshal
+// in rare cases, so it gets only the arguments that need one.
+func encodeArgs(args any) (text []byte, err error) {
+	if mayNeedTag(reflect.ValueOf(args), 0) {
+		text, err = jsonv2.Marshal(args, jsonv1.DefaultOptionsV1(), withTags)
+	} else {
+		text, err = json.Marshal(args)
+	}
 	return bytes.ReplaceAll(fieldToEscape.ReplaceAll(text, []byte("${1}$$${2}")), []byte(tagMark), nil), err
 }
 
-// withTags is offered a pointer to each value inside the arguments.
-var withTags = jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, pointer any) error {
-	var replacement any
-	switch v := pointer.(type) {
-	case *big.Int:
-		replacement = map[string]string{tagMark + bigintField: v.String()}
-	case *json.Number: // which only encoding/json knows to be no string
-		replacement = v
-	default:
-		data, ok := plainBytes(reflect.ValueOf(pointer).Elem())
-		if !ok {
-			return errors.ErrUnsupported
+// mayNeedTag looks for bytes and bigints in the parts of a value that json.Marshal reads.
+func mayNeedTag(v reflect.Value, depth int) bool {
+	const maybeACycle = 1000 // which the encoder reports
+	if !v.IsValid() {
+		return false
+	}
+	if _, ok := plainBytes(v); ok || v.Type() == reflect.TypeFor[big.Int]() || depth > maybeACycle {
+		return true
+	}
+	found := false
+	switch kind := v.Kind(); {
+	case kind == reflect.Pointer || kind == reflect.Interface:
+		found = mayNeedTag(v.Elem(), depth+1)
+	case isMarshaler(v.Type()) || v.CanAddr() && marshalsItself(v.Type()):
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := 0; !found && i < v.Len(); i++ {
+			found = mayNeedTag(v.Index(i), depth+1)
 		}
+	case kind == reflect.Map:
+		for entry := v.MapRange(); !found && entry.Next(); {
+			found = mayNeedTag(entry.Value(), depth+1)
+		}
+	case kind == reflect.Struct:
+		for i := 0; !found && i < v.NumField(); i++ {
+			field := v.Type().Field(i)
+			found = (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" && mayNeedTag(v.Field(i), depth+1)
+		}
+	}
+	return found
+}
+
+// withTags is offered a pointer to each value inside the arguments, and to each key of a map.
+var withTags = jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, pointer any) error {
+	if number, ok := pointer.(*json.Number); ok { // which the library would take for a string
+		return jsonv1.Number(*number).MarshalJSONTo(to)
+	}
+	if kind, tokens := to.StackIndex(to.StackDepth()); kind == '{' && tokens%2 == 0 { // a key has no tag
+		return errors.ErrUnsupported
+	}
+	var replacement any
+	v := reflect.ValueOf(pointer).Elem()
+	if n, ok := pointer.(*big.Int); ok {
+		replacement = map[string]string{tagMark + bigintField: n.String()}
+	} else if data, ok := plainBytes(v); ok {
 		replacement = map[string]any{tagMark + bytesField: literal(data)}
+	} else if v.Kind() == reflect.Interface && v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil() {
+		replacement = pointer // the library can panic at this
+	} else {
+		return errors.ErrUnsupported
 	}
 	text, err := json.Marshal(replacement)
 	if err != nil {
@@ -67,10 +107,10 @@ func plainBytes(v reflect.Value) (data []byte, ok bool) {
 	return v.Bytes(), true
 }
 
-func marshalsItself(t reflect.Type) bool {
-	pointer := reflect.PointerTo(t)
-	return pointer.Implements(reflect.TypeFor[json.Marshaler]()) ||
-		pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+func marshalsItself(t reflect.Type) bool { return isMarshaler(reflect.PointerTo(t)) }
+
+func isMarshaler(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
 }
 
 // decodeValue is json.Unmarshal for what a mutator returned.

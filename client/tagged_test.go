@@ -56,6 +56,59 @@ func TestBytesAndOwnFieldsTravelAsTheBackendSpellsThem(t *testing.T) {
 	}
 }
 
+func TestArgumentsKeepTheirSpellingBesideBytes(t *testing.T) {
+	price := json.Number("12345678901234567.891")
+	for _, args := range []any{
+		struct {
+			A json.Number  `json:",string"`
+			B *json.Number `json:",string"`
+			C []json.Number
+			D json.Number
+		}{price, &price, []json.Number{price}, price},
+		map[json.Number]json.Number{"1": "2"}, map[*big.Int]int{big.NewInt(1): 2},
+		[]json.Marshaler{(*big.Int)(nil), nil},
+	} {
+		want, _ := json.Marshal([]any{args, map[string]string{"$bytes": `\x01`}})
+		if got, err := encodeArgs([]any{args, []byte{1}}); string(got) != string(want) {
+			t.Errorf("got %s, %v; want %s", got, err, want)
+		}
+	}
+}
+
+type appender struct{ X int }
+
+func (appender) AppendText(b []byte) ([]byte, error) { return append(b, "appended"...), nil }
+
+func TestArgumentsWithoutTagsAreLeftToJSONMarshal(t *testing.T) {
+	args := struct {
+		A appender
+		B int    `json:"€"`
+		C int    `json:"c,format:unix"`
+		D []byte `json:"-"`
+	}{D: []byte{1}}
+	want, _ := json.Marshal(args)
+	if got, err := encodeArgs(args); string(got) != string(want) {
+		t.Errorf("got %s, %v; want %s", got, err, want)
+	}
+}
+
+func TestBytesAndBigintsAreFoundWhereverTheyAre(t *testing.T) {
+	type inner struct{ Data blob }
+	for _, args := range []any{
+		[]byte{}, &blob{1}, big.NewInt(1), *big.NewInt(1), [1][]any{{1, inner{blob{1}}}}, Values{"a": 1, "b": []byte{1}},
+		struct{ inner }{inner{blob{1}}}, struct{ *inner }{&inner{blob{1}}}, []json.Marshaler{big.NewInt(1)},
+	} {
+		if got, err := encodeArgs(args); !strings.Contains(string(got), `{"$b`) {
+			t.Errorf("%#v: got %s, %v", args, got, err)
+		}
+	}
+	cycle := Values{}
+	cycle["a"], cycle["b"] = cycle, cycle
+	if _, err := encodeArgs(cycle); err == nil {
+		t.Error("a cycle was encoded")
+	}
+}
+
 type level uint8
 
 func (level) MarshalText() ([]byte, error) { return []byte("high"), nil }
