@@ -68,3 +68,21 @@ test.for([1, 2, -1])(
     ]);
   },
 );
+
+test("after a restore, a lost row is known though its write alternated between tables 260 times", async () => {
+  const sql =
+    "CREATE TABLE memo (id serial PRIMARY KEY, name text); CREATE TABLE tag (id serial PRIMARY KEY, name text)";
+  const { rig, connect } = await startWorld(sql, ["memo", "tag"]);
+  const client = connect();
+  await client.write((rows: any) => {
+    for (let i = 0; i < 520; i++) rows.insert(i % 2 ? "tag" : "memo", { name: "lost" });
+  }).outcome;
+  client.setOffline(true);
+  const removal = client.delete("memo", { id: 1 });
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0, rejected = '[]';
+    DELETE FROM memo; DELETE FROM tag; INSERT INTO memo VALUES (1, 'new')`);
+  await connect().catchUp();
+  client.setOffline(false);
+  expect(await removal.outcome).toMatchObject({ status: "rejected", code: "missing_id" });
+  expect(await rig.saved("SELECT name FROM memo")).toEqual(["new"]);
+});

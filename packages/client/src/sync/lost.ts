@@ -13,8 +13,8 @@ export type Insert = [write: number, table: string, first: string, last: string]
 
 /** Adds an id to the inserts of one write. */
 export function addId(inserts: Insert[], write: number, table: string, id: string): void {
-  const run = inserts.at(-1);
-  if (run?.[1] === table && BigInt(id) - BigInt(run[3]) === 1n) run[3] = id;
+  const run = inserts.findLast(([, name]) => name === table);
+  if (run && BigInt(id) - BigInt(run[3]) === 1n) run[3] = id;
   else inserts.push([write, table, id, id]);
 }
 
