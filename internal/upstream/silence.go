@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
@@ -21,10 +23,10 @@ const (
 // errSilent ends a Tail, so that the next one has new connections.
 var errSilent = errors.New("a connection to Postgres has gone silent; a firewall or a proxy may have dropped it")
 
-// watchedConn is a connection that can tell any goroutine for how long a read has been waiting.
+// watchedConn is a connection that can tell any goroutine for how long its user has been waiting.
 type watchedConn struct {
 	net.Conn
-	readingSince atomic.Int64 // in Unix nanoseconds; 0 between reads
+	waitingSince atomic.Int64 // in Unix nanoseconds; 0 while its user neither reads nor writes
 }
 
 func watching(dial pgconn.DialFunc) pgconn.DialFunc {
@@ -37,10 +39,29 @@ func watching(dial pgconn.DialFunc) pgconn.DialFunc {
 	}
 }
 
-func (c *watchedConn) Read(into []byte) (int, error) {
-	c.readingSince.Store(time.Now().UnixNano())
-	defer c.readingSince.Store(0)
-	return c.Conn.Read(into)
+// watchedIO is what a frontend reads and writes. The socket's own reads would not do: after a write that took 15 ms,
+// pgconn reads in the background, and can leave a read waiting on a connection from which no answer is due.
+type watchedIO struct {
+	from io.Reader
+	to   net.Conn
+}
+
+// watchIO takes the arguments of pgconn's BuildFrontend.
+func watchIO(r io.Reader, w io.Writer) watchedIO { return watchedIO{r, w.(net.Conn)} }
+
+func (w watchedIO) Read(into []byte) (int, error)  { return w.await(w.from.Read, into) }
+func (w watchedIO) Write(data []byte) (int, error) { return w.await(w.to.Write, data) }
+
+func (w watchedIO) await(transfer func([]byte) (int, error), data []byte) (int, error) {
+	conn := watched(w.to)
+	conn.waitingSince.Store(time.Now().UnixNano())
+	defer conn.waitingSince.Store(0)
+	return transfer(data)
+}
+
+func watchedFrontend(r io.Reader, w io.Writer) *pgproto3.Frontend {
+	both := watchIO(r, w)
+	return pgproto3.NewFrontend(both, both)
 }
 
 func watched(conn net.Conn) *watchedConn {
@@ -70,11 +91,11 @@ func (t *Tail) watchForSilence() func() error {
 				return nil
 			}
 			for pid, conn := range conns {
-				since := conn.readingSince.Load()
+				since := conn.waitingSince.Load()
 				if since == 0 || time.Since(time.Unix(0, since)) < suspectAfter {
 					continue
 				}
-				if asked = time.Now(); t.isAbandoned(pid) && conn.readingSince.Load() == since {
+				if asked = time.Now(); t.isAbandoned(pid) && conn.waitingSince.Load() == since {
 					t.fail(errSilent)
 					_ = conn.Close() // or the Tail would wait for Postgres to hang up
 					return errSilent

@@ -79,7 +79,7 @@ func (db *DB) openStream(ctx context.Context, slot string, second, text bool) (*
 	config := db.configureReplication("tailer",
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		s.source = r
+		s.source = watchIO(r, w)
 		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)

@@ -167,7 +167,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	config := pool.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	pghosts.ChoosePrimary(&config.Config)
-	config.DialFunc = watching(config.DialFunc)
+	config.DialFunc, config.BuildFrontend = watching(config.DialFunc), watchedFrontend
 	config.AfterConnect = liftTransactionTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
