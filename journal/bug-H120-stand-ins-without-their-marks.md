@@ -4,14 +4,16 @@
 
 - The row was read while its insert was pending, and is saved after the outcome. [Letting the mark count then](bug-H180-H181-H182-marks-outlived-their-stand-ins.md) lost edits.
 - The row is copied to another table, or by an upsert to another key.
-- The row has been through JSON or `structuredClone`, or its fields were copied one by one. That loses its symbols.
+- The row has been through JSON or `structuredClone`, or its fields were copied one by one, as Solid's `reconcile` does. That loses its symbols.
+- The row is deleted, and the same object is inserted again, as an undo does.
+- A form inserts a copy under another key, and then updates that copy from the same object, whose mark still names the first row.
 - The row is in a mutator's arguments.
 - A trigger sets the column. The schema does not say so, and the NULL that is shown has no mark.
 - The client is Go's, which shows NULL for every column that was left out, and whose `Values` the app fills one by one.
 
 A stand-in is also saved from an old copy of the row, if another write on the device has changed that cell since.
 
-**Found by.** A tester of the clients, by reading, and the developer who fixed H107.
+**Found by.** A tester of the clients, by reading, and the developer who fixed H107. A tester of the fixes showed the upsert, the undo, the form and `reconcile`.
 
 **What was tried.** A row in a mutator's arguments listed its stand-ins in a field `$standIns`, from which the backend made the marks again. That was taken out before it landed, because arguments cannot be trusted.
 With `tx.update("post", { ...args, reviewers: [] })`, a user could send `reviewers: []` as a stand-in, and the column that the mutator meant to clear would have been left alone.

@@ -23,3 +23,26 @@ test("a row that was read while its insert was pending keeps its defaults when i
   await client.update("doc", { ...row, title: "edited" }).outcome;
   expect(await rig.saved("SELECT number FROM doc"), "the stand-in was saved").toEqual(["1"]);
 });
+
+test.for(["an upsert of a copy", "an undone delete", "an update of a copy", "a store that copies fields"])(
+  "a pending row keeps its defaults after %s",
+  async (way) => {
+    const sql = "CREATE TABLE doc (id int PRIMARY KEY, title text, number serial)";
+    const { rig, q, connect } = await startWorld(sql, ["doc"]);
+    const client = connect();
+    await client.fetch(q.doc);
+    client.insert("doc", { id: 1 });
+    const row = { ...client.watch(q.doc).current.data[0], title: "edited" };
+    const copy = { ...row, id: 2 };
+    if (way === "an upsert of a copy") await client.upsert("doc", copy).outcome;
+    else if (way === "an undone delete") {
+      client.delete("doc", row);
+      await client.insert("doc", row).outcome;
+    } else if (way === "an update of a copy") {
+      client.insert("doc", copy);
+      await client.update("doc", copy).outcome;
+    } else await client.update("doc", Object.fromEntries(Object.entries(row))).outcome; // as Solid's reconcile does
+    const held = await rig.saved("SELECT count(*) FROM doc WHERE title = 'edited' AND number > 0");
+    expect(held, "the stand-in was saved").toEqual(["1"]);
+  },
+);

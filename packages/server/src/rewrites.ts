@@ -18,7 +18,7 @@ const scanned = (oid: string) =>
 
 /** The tables and views as the snapshot knows them. */
 const tables = `(SELECT c.oid, c.xmin, c.xmax, n.xmin AS schema_xmin, n.xmax AS schema_xmax, relkind, relnamespace,
-    format('%I.%I', nspname, relname) AS name
+    relname, relfilenode, relnatts, reloptions, format('%I.%I', nspname, relname) AS name
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
   WHERE c.oid >= ${firstUserOid} AND relkind IN ('r', 'p', 'm', 'v') AND relpersistence <> 't')`;
 
@@ -33,6 +33,22 @@ const above = (xid: string, oldest: string) => `(age('${oldest}'::xid8::xid)::in
 const outdated = (xmax: string, oldest: string) =>
   `(NOT ${xmax} = 0 AND CASE WHEN NOT ${xmax} = 0 AND ${above(xmax, oldest)} >= 0
     THEN pg_xact_status((${oldest} + ${above(xmax, oldest)})::text::xid8) = 'committed' END)`;
+
+/**
+ * Whether the table `t` may have traded places with its namesake in another schema, since both schemas have `changed`.
+ * Renaming a schema waits for no lock, and once it has been renamed back, it cannot be told from a GRANT.
+ */
+const swappable = (changed: (table: string) => string) =>
+  `(${changed("t")} AND EXISTS (SELECT FROM ${tables} o WHERE o.relname = t.relname AND o.oid <> t.oid AND ${changed("o")}))`;
+
+/** What a rewrite or redefinition of the table or view `t` changes, and a GRANT does not. */
+const shape = `(t.oid, name, relfilenode,
+  ARRAY(SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = t.oid ORDER BY attnum),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = t.oid ORDER BY rulename))::text`;
+
+/** The name that a column has in the latest catalogue, if there is such a column. */
+const latestName = (oid: string, attnum: string) =>
+  `(pg_identify_object_as_address('pg_catalog.pg_class'::regclass, ${oid}, ${attnum})).object_names[3]`;
 
 const list = (names: unknown[]) =>
   `ARRAY[${names.map((name) => `E'${String(name).replace(/['\\]/g, "$&$&")}'`).join(", ")}]::text[]`;
@@ -54,23 +70,28 @@ type Excused = string[] | "all";
 const mostUnprovenRepeats = 2;
 
 /**
- * Lists the changes that matter to this transaction, but for the tables and views in `held`, and the unproven uses of `excused`.
+ * Lists the changes that matter to this transaction, but for the unproven uses of `excused`. No lock holds off a GRANT, so a table
+ * that is `held` goes by its name alone, and one that was locked `late` by its name, file, definition and the names of its columns.
  *
  * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
  * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
  * partitioned tables and functions have no counts. An exclusive lock proves nothing, since a deferred trigger gets one on what it
  * creates, and the snapshot does not know of that either. A view goes by its name and definition, since a GRANT alters it too.
  */
-const changes = (oldest: string, held: unknown[], excused: Excused) => `
+const changes = (oldest: string, held: unknown[], late: unknown[], excused: Excused) => `
   WITH locked AS (
     SELECT relation, every(mode <> 'AccessExclusiveLock') AS used FROM pg_catalog.pg_lock_status()
     WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid} GROUP BY relation
+  ), late AS (
+    SELECT oid FROM ${tables} t WHERE ${late.length > 0} AND name = ANY (${list(late)})
+      AND relfilenode = coalesce(pg_relation_filenode(oid), 0) AND ${latestName("oid", "relnatts + 1")} IS NULL
   ), redefined AS (
     SELECT ev_class FROM pg_catalog.pg_rewrite WHERE ${outdated("xmax", oldest)}
     UNION SELECT inhparent FROM pg_catalog.pg_inherits WHERE ${outdated("xmax", oldest)}
     UNION SELECT attrelid FROM pg_catalog.pg_attribute
       WHERE attrelid = ANY (ARRAY(SELECT relation FROM locked UNION SELECT oid FROM ${tables} t WHERE ${scanned("oid")}))
         AND ${outdated("xmax", oldest)}
+        AND (attrelid NOT IN (TABLE late) OR attname IS DISTINCT FROM ${latestName("attrelid", "attnum")})
   ), altered AS (
     SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
     UNION TABLE redefined
@@ -84,9 +105,11 @@ const changes = (oldest: string, held: unknown[], excused: Excused) => `
     SELECT now.identity AS name, used FROM candidates, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
     WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
       SELECT name FROM ${tables} t WHERE oid = relation
-        AND (relkind = 'm' OR oid NOT IN (TABLE altered) OR relkind = 'v' AND oid NOT IN (TABLE redefined)))
+        AND (relkind = 'm' OR oid NOT IN (TABLE altered)
+          OR (name = ANY (${list(held)}) OR (relkind = 'v' OR oid IN (TABLE late)) AND oid NOT IN (TABLE redefined))
+            AND NOT ${swappable((table) => outdated(`${table}.schema_xmax`, oldest))}))
     UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}
-  ) found WHERE name <> ALL (${list(held)}) AND (used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`})`;
+  ) found WHERE used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`}`;
 
 /** A plain query can raise an error only by a cast that fails. This text, and then the changes, are what it fails on. */
 const notice = "levada will run a mutator again, because of ";
@@ -106,6 +129,8 @@ export class Rewrites {
   #locked: unknown[] = [];
   /** The others, which the role may not name in a LOCK, and reaches only through a view or a SECURITY DEFINER function. */
   #lockedLate: unknown[] = [];
+  /** The shapes that the suspects have in this run's snapshot. */
+  #shapes: unknown[] = [];
   /** The names for which a run has been repeated with no proof of their use. Each gets one repeat, or a job could always win. */
   readonly #unproven: string[] = [];
   /** How many runs have been repeated for such names alone. */
@@ -121,12 +146,13 @@ export class Rewrites {
   /**
    * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
    * Each is the weakest that the role's privilege allows. If there is a table on which it has none, this waits for the job.
+   * So it does for a `security_invoker` view, since LOCK would ask for privileges on the whole of the view's tables.
    */
   async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
       `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
-         has_schema_privilege(relnamespace, 'USAGE')
+         has_schema_privilege(relnamespace, 'USAGE') AND coalesce(reloptions::text, '') !~* 'security_invoker=(t|y|on|1)'
            AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
        FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm' ORDER BY name`,
     );
@@ -140,7 +166,12 @@ export class Rewrites {
 
   /** Takes the other locks. The run has its snapshot by now, so a job can still win, but only if it has begun in between. */
   async lockLate(): Promise<void> {
-    if (this.#lockedLate.length > 0) await this.#ask(share(this.#lockedLate));
+    if (this.#suspects.length === 0) return;
+    const rows = await this.#ask(
+      `${share(this.#lockedLate)};
+       SELECT ${shape} AS shape FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm'`,
+    );
+    this.#shapes = rows.map((row) => row.shape);
   }
 
   /**
@@ -151,7 +182,7 @@ export class Rewrites {
     if (!this.#possible) return void (await this.#session.query("COMMIT"));
     await this.#ask(
       `${noJit}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
-       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${changes(oldest, this.#locked, this.#excused)}) c`,
+       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${this.#changes(oldest)}) c`,
     );
     await this.#session.query("COMMIT; CLOSE levada_check").catch((error: Error) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
@@ -176,14 +207,15 @@ export class Rewrites {
   async rollBackAndCheck(oldest: string, commitError: unknown): Promise<void> {
     if (this.#possible && this.#session.lastError) return this.#checkAfterError(oldest, commitError);
     if (this.#possible) {
-      this.#repeatFor((await this.#ask(`${noJit}; ${changes(oldest, this.#locked, this.#excused)}`)) as Change[]);
+      this.#repeatFor((await this.#ask(`${noJit}; ${this.#changes(oldest)}`)) as Change[]);
     }
     await this.#session.query("ROLLBACK");
   }
 
   /**
    * An error takes the snapshot and the locks with it. So this suspects whatever may have been read, and has been altered by
-   * `oldest` or by a later transaction, or is partitioned, since a dropped partition leaves no trace.
+   * `oldest` or by a later transaction, or is partitioned, since a dropped partition leaves no trace. A suspect that has
+   * kept its shape is `intact`.
    *
    * The counts of scans last only until the connection is idle, which it has been after a COMMIT that failed. Then every table
    * may have been read, and is locked if `failAsCommitDid` could not tell either.
@@ -199,22 +231,26 @@ export class Rewrites {
          UNION ALL SELECT ev_class, xmin FROM pg_catalog.pg_rewrite
          UNION ALL SELECT attrelid, xmin FROM pg_catalog.pg_attribute
        )
-       SELECT name, relkind <> 'v' AS used, (oid, name, CASE WHEN relkind <> 'm' THEN v.xmin END)::text AS state
+       SELECT name, relkind <> 'v' AS used, (oid, name, CASE WHEN relkind <> 'm' THEN v.xmin END)::text AS state,
+         CASE WHEN name = ANY (${list(this.#suspects)}) THEN ${shape} = ANY (${list(this.#shapes)})
+           AND NOT ${swappable((table) => recent(`${table}.schema_xmin`))} END AS intact
        FROM ${tables} t JOIN versions v USING (oid)
        WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p')
-       UNION SELECT name, false, (name, xmin)::text FROM ${functions} f WHERE ${recent("xmin")}`,
+       UNION SELECT name, false, (name, xmin)::text, false FROM ${functions} f WHERE ${recent("xmin")}`,
     );
     const excused = this.#excused;
-    const found = (altered as (Change & { state: string })[]).filter(
-      ({ name, used, state }) =>
-        !this.#older.has(state) &&
-        !this.#locked.includes(name) &&
-        (used || (excused !== "all" && !excused.includes(name))),
+    const found = (altered as (Change & { state: string; intact: boolean | null })[]).filter(
+      ({ name, used, state, intact }) =>
+        !this.#older.has(state) && !intact && (used || (excused !== "all" && !excused.includes(name))),
     );
     for (const { state } of altered) this.#older.add(state);
     const first = commitError && !this.#commitError;
     if (commitError) this.#commitError = commitError;
     this.#repeatFor(first ? found.map(({ name }) => ({ name, used: false })) : found);
+  }
+
+  #changes(oldest: string): string {
+    return changes(oldest, this.#locked, this.#lockedLate, this.#excused);
   }
 
   get #excused(): Excused {

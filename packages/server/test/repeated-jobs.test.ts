@@ -1,0 +1,59 @@
+/** A job that waits for no lock commits during run after run of one mutator. */
+import { randomUUID } from "node:crypto";
+import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
+import { startBackend } from "./backend.ts";
+
+const swap = `INSERT INTO next.price VALUES (1); ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+  ALTER SCHEMA old RENAME TO next; DELETE FROM next.price`;
+
+test("a mutator sees the row although two schemas swap names, or swap and swap back, in several runs", async () => {
+  let [runs, statement, back] = [0, "", false];
+  const { pool, post } = await startBackend(
+    `CREATE SCHEMA live CREATE TABLE price (n int) CREATE VIEW shown AS TABLE price; INSERT INTO live.price VALUES (1);
+     CREATE SCHEMA next CREATE TABLE price (n int) CREATE VIEW shown AS TABLE price; CREATE TABLE seen (n int)`,
+    async (tx) => {
+      const due = ++runs <= 4;
+      if (due) await pool.query(swap);
+      await sql(tx, statement).finally(() => due && back && pool.query(swap));
+    },
+  );
+  for (back of [false, true])
+    for (const count of ["count(*)", "1 / count(*)"])
+      for (const from of ["live.price", "live.shown"]) {
+        [runs, statement] = [0, `INSERT INTO seen SELECT ${count} FROM ${from}`];
+        const seen = [await post(randomUUID()), (await pool.query("DELETE FROM seen RETURNING n")).rows];
+        expect.soft(seen, `${statement}, back: ${back}`).toEqual(["done", [{ n: 1 }]]);
+      }
+});
+
+test("a job that repeats a GRANT does not starve a mutator whose role may not lock what it reads", async () => {
+  const role = `backend_${randomUUID().slice(0, 8)}`;
+  let [runs, job, statement] = [0, "", ""];
+  const { pool, post } = await startBackend(
+    `CREATE ROLE ${role}; CREATE TABLE own (n int); CREATE TABLE base (n int); CREATE TABLE part (n int, secret int);
+     CREATE VIEW shown AS TABLE base; CREATE VIEW invoked WITH (security_invoker) AS SELECT n FROM part;
+     GRANT SELECT ON own, shown, invoked TO ${role}; GRANT SELECT (n) ON part TO ${role};
+     GRANT USAGE ON SCHEMA levada TO ${role}; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA levada TO ${role}`,
+    async (tx) => {
+      runs++;
+      await pool.query(`SET LOCAL ROLE NONE; SET LOCAL lock_timeout = 1; ${job}`).catch(() => {}); // a real job would wait
+      await sql(tx, statement);
+    },
+  );
+  pool.on("acquire", (client) => void client.query(`SET ROLE ${role}`));
+  for (const [text, from] of [
+    ["GRANT SELECT ON ALL TABLES IN SCHEMA public TO pg_monitor", "shown"],
+    ["GRANT USAGE ON SCHEMA public TO pg_monitor", "shown"],
+    ["GRANT USAGE ON SCHEMA public TO pg_monitor", "own"],
+    ["GRANT SELECT (n) ON part TO pg_monitor", "part"],
+    ["CREATE OR REPLACE VIEW invoked WITH (security_invoker) AS SELECT n FROM part", "invoked"],
+  ] as const)
+    for (const [count, outcome] of [
+      ["count(n)", "done"],
+      ["1 / count(n)", "rejected"],
+    ]) {
+      [runs, job, statement] = [0, text, `SELECT ${count} FROM ${from}`];
+      expect.soft([await post(randomUUID()), runs <= 3], `${job}; ${statement}`).toEqual([outcome, true]);
+    }
+});
