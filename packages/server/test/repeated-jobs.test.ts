@@ -57,3 +57,37 @@ test("a job that repeats a GRANT does not starve a mutator whose role may not lo
       expect.soft([await post(randomUUID()), runs <= 3], `${job}; ${statement}`).toEqual([outcome, true]);
     }
 });
+
+test("a migration between a repeated run's snapshot and its late lock is noticed", async () => {
+  const role = `backend_${randomUUID().slice(0, 8)}`;
+  let [runs, due, statement] = [0, "", ""];
+  const asOwner = (text: string) => pool.query(`SET LOCAL ROLE NONE; ${text}`);
+  const { pool, post } = await startBackend(
+    `CREATE ROLE ${role}; CREATE TABLE seen (n int); GRANT ALL ON seen TO ${role};
+     GRANT USAGE ON SCHEMA levada TO ${role}; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA levada TO ${role}`,
+    async (tx) => {
+      if (++runs === 1) await asOwner("GRANT SELECT ON stock TO pg_monitor");
+      await sql(tx, runs === 1 ? "SELECT count(*) FROM stock" : statement);
+    },
+  );
+  pool.on("acquire", (client) => {
+    const query = Object.getPrototypeOf(client).query.bind(client);
+    void query(`SET ROLE ${role}`);
+    client.query = (async (...args: unknown[]) => {
+      if (runs === 1 && JSON.stringify(args[0]).includes("AS shape")) await asOwner(due);
+      return query(...args);
+    }) as never;
+  });
+  for (const [migration, column] of [
+    ["TRUNCATE stock; INSERT INTO stock VALUES (1)", "n"],
+    ["UPDATE stock SET next = n; ALTER TABLE stock DROP n; ALTER TABLE stock RENAME next TO n", "n"],
+    [`ALTER TABLE stock ADD added int; UPDATE stock SET added = 1; GRANT SELECT (added) ON stock TO ${role}`, "added"],
+  ] as const)
+    for (const count of [`count(${column})`, `1 / count(${column})`]) {
+      await asOwner(`DROP TABLE IF EXISTS stock; CREATE TABLE stock AS SELECT 1 AS n, null::int AS next;
+        GRANT SELECT (n, next) ON stock TO ${role}`);
+      [runs, due, statement] = [0, migration, `INSERT INTO seen SELECT ${count} FROM stock`];
+      const seen = [await post(randomUUID()), runs, (await pool.query("DELETE FROM seen RETURNING n")).rows];
+      expect.soft(seen, `${due}; ${statement}`).toEqual(["done", 3, [{ n: 1 }]]);
+    }
+});
