@@ -8,7 +8,7 @@ test("a pending row keeps its defaults when it is saved whole after a write that
   await client.fetch(q.doc);
   client.insert("doc", { id: 1 });
   const abandoned = () =>
-    client.write((tx) => {
+    client.write((tx: any) => {
       tx.update("doc", { id: 1, number: 7 });
       throw new Error("changed my mind");
     });
