@@ -52,7 +52,7 @@ func (o *operation) enter(tables []*row.Table) statement {
 // tables returns the operation's table, and then the others that its rules read.
 func (o *operation) tables() []*row.Table {
 	tables := []*row.Table{o.table}
-	for _, rule := range []*query.Cond{o.stored.Before, o.stored.After, o.fresh, o.read, o.readFixed, o.readGiven} {
+	for _, rule := range []*query.Cond{o.stored.Before, o.stored.After, o.fresh, o.read, o.readFixed} {
 		tables = appendTablesRead(tables, rule)
 	}
 	for _, unsure := range o.unsure {

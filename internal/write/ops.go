@@ -64,8 +64,6 @@ type operation struct {
 	bounds *deleteBounds // of a delete that has no rule of its own
 	// readFixed is read, and that the user may read the fixed columns, which a rule of their own may hide.
 	readFixed *query.Cond
-	// readGiven is the like for the given columns, of an operation that may insert and gives its key.
-	readGiven *query.Cond
 	relies    *grants // of the whole write
 	// givable says that the client could itself have given each column that it left out and that fresh reads.
 	givable bool

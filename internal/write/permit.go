@@ -24,9 +24,6 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 	if o.verb == insert || o.verb == upsert {
 		o.fresh = p.rules.Writes.Permission(o.table, query.Insert, claims).After
 		o.unwanted = p.checkInsert(o)
-		if !slices.ContainsFunc(o.table.Key, o.lacks) {
-			o.readGiven = p.rules.ReadColumns(o.table, o.columns, claims)
-		}
 	}
 	if o.verb == update || o.verb == upsert {
 		o.stored = p.rules.Writes.Permission(o.table, query.Update, claims)

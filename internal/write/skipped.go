@@ -92,14 +92,8 @@ func (b *opBuilder) judgeSkippedFresh() {
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
 	case slices.ContainsFunc(b.table.Key, b.lacks):
 		b.add(sqlSkipped)
-	default: // only a user who may read the values of a row that was in the way learns anything of them
-		b.add("coalesce((SELECT ", sqlSkipped)
-		b.fromRow()
-		b.add(" AND NOT (", rowTouched, ") AND ")
-		b.cond(b.readGiven, b.row)
-		b.add(" IS NOT TRUE), ")
+	default:
 		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
-		b.add(")")
 	}
 }
 
