@@ -26,7 +26,7 @@ func (f *fixture) tryInOddStyles(rule, op, want string) {
 	}
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table("closed", 1, "id int8", "at timestamptz", "x float8"),
 		table("slot", 1, "id int8", "at timestamptz", "x float8", "n int8")})
-	schema.Rules = []byte(`{"slot": {"write": ` + rule + `, "insert": {"columns": ["id", "n"]}, "update": {"before": true, "columns": "all"}}}`)
+	schema.Rules = []byte(`{"slot": {"write": ` + rule + `, "insert": {"columns": ["id", "n"]}, "update": {"before": true, "after": ` + rule + `, "columns": "all"}}}`)
 	f.exec("DELETE FROM levada.ledger")
 	f.send(w, schema, ops(1, op))
 	f.want("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger", want)
