@@ -347,3 +347,5 @@ Single runs, while those were mended:
 |--:|---|---|
 | 320001 | restores and failovers, after the fix of H140 | **`within-a-second`**, with a p99 of 3,561 ms before any fault, at a load of 73 and with other tests on its cores; all else held |
 | 3201, 3202 | restores, with 660 reloads | held |
+| 330001, 330002 | `apply-rules` and `apply-queries` over `roll-back-postgres`, with 7 restores | held, with 537 and 217 refusals for closed tables |
+| 330003 | the same over 6 failovers to an asynchronous standby | held, and no table was closed |

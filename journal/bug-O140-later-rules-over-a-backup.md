@@ -10,6 +10,6 @@
 
 The older path, by which a running tailer stores its rules again after a restore without the schema `levada`, had the same fault. There are no rules of the backup's to compare with, so it closes each table that has come back with a column that it did not know. [U121](bug-U121-a-backup-without-rules.md) is what is left of that.
 
-**Tests.** `TestTheLaterRulesAreNotPutInForceOverABackup`, `TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn` and `TestOnlyALaterConfigurationOfTheSameDatabaseClosesTables`. The tests of O10, and two of restores without the schema, now expect the refusal and then apply a file. The black-box check applies again after a round that had both an apply and a restore, as an operator must.
+**Tests.** `TestTheLaterRulesAreNotPutInForceOverABackup`, `TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn` and `TestOnlyALaterConfigurationOfTheSameDatabaseClosesTables`. The tests of O10, and two of restores without the schema, now expect the refusal and then apply a file. After a round that had both an apply and a restore, the black-box check waits for the new epoch and applies again, as an operator must. It allows this refusal only there, and not after a failover, unless `failover_may_lose_writes` is set.
 
 **Cost.** After such a restore, those tables are unavailable until an operator acts, even if only an index or a declared query differs. So is a table that a developer makes anew with a further column, by dropping the database under a running node.
