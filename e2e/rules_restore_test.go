@@ -109,6 +109,31 @@ func TestTheLaterRulesAreNotPutInForceOverABackup(t *testing.T) {
 	}
 }
 
+// Postgres's note of the node's last start goes back with the backup, and by that the file seems to have changed.
+func TestALoneNodesRestartDoesNotUndoTheApplyAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	restore := w.snapshotDisks()
+	w.exec("ALTER TABLE account DROP pin")
+	released := bank.but(bankColumns, ``)
+	w.must(w.Nodes[0].Stop())
+	w.writeFile(released)
+	w.restart(w.Nodes[0])
+	w.exec("DELETE FROM account WHERE id = 1")
+	w.settled()
+	w.must(w.Nodes[0].Stop())
+	restore()
+	w.apply(bank)
+	w.writeFile(released)
+	w.restart(w.Nodes[0])
+	u := w.connect(1, client.Options{})
+	accounts := u.open(teamAccounts, u.team())
+	u.await("it has followed the restore", startsAt(accounts, 1))
+	if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+		t.Errorf("it was sent %v", pin)
+	}
+}
+
 func startsAt(q *client.Query, id int64) func(*client.Snapshot) bool {
 	return func(s *client.Snapshot) bool {
 		rows := s.Results[q.ID()].Rows

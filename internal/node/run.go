@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,6 +67,10 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
 		n.db.Remember(database)
 	}
+	lastStart := filepath.Join(o.Data, "started")
+	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
+		n.db.LastStart = kept
+	}
 	n.db.MayInstall = n.follower.CheckFolder
 	identity, err := o.install(ctx, n.db, n.follower.Check, n.follower.Schema())
 	if err != nil {
@@ -73,6 +78,9 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	if now := n.db.Address() + " " + identity.Database; now != string(text) {
 		_ = os.WriteFile(note, []byte(now), 0o600) // without it, such a restore only needs the folder to be emptied
+	}
+	if o.Log == "" {
+		_ = os.WriteFile(lastStart, n.db.LastStart, 0o600) // without it, Postgres's note counts
 	}
 	close(n.installed)
 	n.secret.Store(&identity.Secret)
@@ -188,7 +196,7 @@ func (s Shared) install(
 		if err == nil {
 			err = s.configure(ctx, db, identity, had)
 		}
-		if err == nil && s.Log == "" && !identity.Restarted {
+		if err == nil && s.Log == "" {
 			err = db.NoteStart(ctx)
 		}
 		if err == nil {
@@ -264,8 +272,8 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 	return nil
 }
 
-// applyFile does nothing once Postgres has gone back to earlier rules. The note of the last start has gone back with
-// them, so the file may only seem to have changed, and nobody may have judged it against the restored data.
+// applyFile does nothing once Postgres has gone back to earlier rules. Nobody may have judged the file against the
+// restored data, even if it has changed.
 func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string, had *row.Schema) error {
 	if err := db.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
 		return err

@@ -92,8 +92,8 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	}
 	var stored, triggered bool
 	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
-		err = conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool,
-			exists (select from levada.applied where started_with = $1)`, db.sources).Scan(&triggered, &identity.Restarted)
+		err = conn.QueryRow(ctx, "select (levada.footing()->'triggered')::bool, "+restartedSQL, db.sources, db.LastStart).
+			Scan(&triggered, &identity.Restarted)
 	}
 	if err != nil {
 		return Identity{}, err

@@ -42,11 +42,13 @@ end $$;
 alter table levada.ledger add if not exists retired boolean not null default false;
 
 -- When a configuration was last applied, in microseconds, even if it was in force already; 0 if by an earlier release.
--- started_with is the configuration with which a node that has its own log last started, which need not be in force.
+-- started_with is when a node that has its own log last started, and with which tables, which need not be in force.
 create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null, started_with jsonb);
 -- When the first epoch was minted here, if this database is a copy of another; likewise in microseconds.
 alter table levada.applied add if not exists copied_at bigint not null default 0;
 insert into levada.applied (at) values (0) on conflict do nothing;
+-- A dump from before this table was made, if restored in place, brings back its rules and leaves the later time here.
+update levada.applied set at = 0 from levada.meta where version < 25;
 
 -- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.
 create table if not exists levada.written (name text primary key);
@@ -70,6 +72,16 @@ create table if not exists levada.sender (began timestamptz primary key, seen_at
 
 -- The physical slots that a tailer has seen, whether or not they are standbys'.
 create table if not exists levada.physical_slot (name text primary key);
+
+-- Only its epoch shows that a dump was made elsewhere, and the next mint will not find that. The test is elsewhereSQL.
+do $$
+begin
+  if to_regclass('levada.epoch') is not null then
+    update levada.applied set copied_at = extract(epoch from clock_timestamp()) * 1e6
+    from levada.epoch, pg_control_system(), pg_database d
+    where datname = current_database() and (system_id, slot) <> (system_identifier::text, 'levada_' || d.oid);
+  end if;
+end $$;
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;

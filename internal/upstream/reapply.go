@@ -94,7 +94,10 @@ func (c *configuration) closeDiffering(ctx context.Context, conn *pgx.Conn) (dif
 		return false, err
 	}
 	tables, alike := map[string]wantedTable{}, map[string]bool{row.Ledger().Name: true}
-	maps.Copy(tables, c.Tables)
+	for name, t := range c.Tables {
+		t.Rules = nil // the last release does not know what closed means, and would put them in force
+		tables[name] = t
+	}
 	for _, n := range notes {
 		name := n.Wanted.Name
 		earlier, _ := json.Marshal(n.Wanted) // both came out of JSON
@@ -128,15 +131,21 @@ func (db *DB) Closed(ctx context.Context) (names []string, _ error) {
 }
 
 // NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.
+// A restore takes that note back, so it also becomes LastStart, for the caller to keep.
 func (db *DB) NoteStart(ctx context.Context) error {
 	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
 	if err != nil {
 		return err
 	}
 	defer hangUp(conn)
-	_, err = conn.Exec(ctx, "update levada.applied set started_with = $1", db.sources)
-	return err
+	return conn.QueryRow(ctx, `update levada.applied
+		set started_with = jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb)
+		returning started_with`, db.sources).Scan(&db.LastStart)
 }
+
+// restartedSQL says whether the last start was with the tables $1, by the later of Postgres's note and the note $2.
+const restartedSQL = `(select coalesce(note->'tables' = $1, false)
+	from levada.applied, unnest(array[started_with, $2]) note order by note->'at' desc nulls last limit 1)`
 
 // ApplyDurably is Apply, but also waits until a failover could not take the configuration back. No node hears of it sooner.
 func (db *DB) ApplyDurably(

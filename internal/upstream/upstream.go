@@ -110,6 +110,8 @@ type DB struct {
 	FailoverMayLoseWrites bool
 	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
 	MayInstall func(database string) error
+	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.
+	LastStart json.RawMessage
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables
