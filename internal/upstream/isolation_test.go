@@ -146,3 +146,42 @@ func followIsolated(t *testing.T, major string) *fixture {
 	}
 	return follow(t, onPostgres(t, major, isolated), tables("a", "b"))
 }
+
+// The GRANT replaces rows of the catalog that the migration's snapshot still shows.
+func TestAMigrationThatGetsNoNoteIsStillHiddenAndMayUpdate(t *testing.T) {
+	t.Parallel()
+	const keyed = "create table t (id int primary key, k int); insert into t values (1, 1)"
+	for name, c := range map[string]struct{ table, ddl string }{
+		"a new key": {keyed, "alter table t drop constraint t_pkey; update t set k = 2; alter table t add primary key (k)"},
+		"a rewrite": {keyed, "alter table t alter k type int using k * 100"},
+		"a new partition": {`create table t (id int not null unique, k int) partition by range (id);
+			create table t0 partition of t for values from (0) to (10)`,
+			"create table t1 partition of t for values from (10) to (20); insert into t values (10, 1); update t set k = 2"},
+		"a dropped trigger": {`create table t (id int primary key, k int, v int generated always as (k * 2) stored);
+			insert into t values (1, 1)`, "drop trigger levada_generated on t; update t set k = 5"},
+		"a dropped index": {`create table t (id int not null, k int not null unique); create unique index by_id on t (id);
+			alter table t replica identity using index by_id; insert into t values (1, 1)`,
+			"drop index by_id; insert into t values (1, 2)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, isolated+"; "+c.table), tables("a", "t"))
+			f.tail.Close()
+			old := f.open("set transaction isolation level repeatable read; select 1")
+			f.exec("grant select on t to public")
+			f.goOn(old, c.ddl+"; commit")
+			f.wantOnlyHidden("t", "a")
+		})
+	}
+}
+
+func TestAnOldSnapshotMayRelabelAnEnumOfAnArrayThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+	old := f.open("set transaction isolation level repeatable read; select 1")
+	f.exec("alter table b add moods mood[] default '{sad}'")
+	f.verify()
+	f.tail.Close()
+	f.goOn(old, relabel("sad", "blue")+"; commit")
+	f.wantOnlyHidden("b", "a")
+}

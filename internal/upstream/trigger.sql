@@ -117,6 +117,17 @@ begin
   return false;
 end $$;
 
+-- Hides a migrated table until a tailer has noted it. Its shape is recorded too if these are still the relations' writers.
+create or replace function levada.leave_unnoted(of_name text, relations oid[], writers oid[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  insert into levada.unnoted (name, shape)
+  select name, case when relations is not null and levada.writers(relations) = writers then now end
+  from levada.synced, levada.table_shape(note->'wanted') now
+  where name = of_name and levada.migrated(note->'shape', now); -- a lesser change, such as an index, can wait for a tailer
+  perform levada.unpublish_keyless(of_name);
+end $$;
+
 -- Notes a migration of one table in its own transaction, or else leaves the table unnoted. It polls for the locks that
 -- it needs, and never queues: whoever has them may be waiting for this transaction, and Postgres would end one of the two.
 -- It outwaits another migration of the table unless that waits for this one, or for a minute, since one script may drive both.
@@ -160,11 +171,7 @@ begin
     end if;
     perform pg_sleep(0.025);
   end loop;
-  insert into levada.unnoted (name, shape)
-  select name, case when not covers and levada.writers(relations) = writers then now end
-  from levada.synced, levada.table_shape(note->'wanted') now
-  where name = of_name and levada.migrated(note->'shape', now); -- a lesser change, such as an index, can wait for a tailer
-  perform levada.unpublish_keyless(of_name);
+  perform levada.leave_unnoted(of_name, case when not covers then relations end, writers);
 end $$;
 
 -- Those of these tables whose catalog is no longer as their notes have it. It is volatile, so it has a new snapshot.
@@ -203,12 +210,13 @@ declare
   relations oid[];
   writers oid[];
 begin
-  if not levada.reads_afresh() and levada.sees_replaced(names) then
-    raise serialization_failure;
-  end if;
   foreach changed in array levada.tables_changed(names) loop
     perform levada.identify_partitions(changed);
     continue when levada.tables_changed(array[changed]) = '{}'; -- that has fired the trigger, which has made the note
+    if not levada.reads_afresh() and levada.sees_replaced(array[changed]) then
+      perform levada.leave_unnoted(changed, null, null);
+      continue;
+    end if;
     relations := array(select relation from levada.watched where name = changed and levada.avoidable());
     writers := levada.writers(relations);
     perform levada.note_migration(changed, relations, writers,
@@ -314,7 +322,7 @@ begin
       where object_type in ('table', 'table column') and not is_temporary);
   elsif event = 'ddl_command_start' or tag = 'COMMENT' then
     return '{}';
-  elsif tag in ('ALTER SCHEMA', 'ALTER PUBLICATION') then
+  elsif tag in ('ALTER SCHEMA', 'ALTER PUBLICATION', 'ALTER TYPE') then -- the snapshot may lack an array or a domain of a type
     return null;
   end if;
   objects := array(select objid from pg_event_trigger_ddl_commands()
@@ -346,6 +354,18 @@ begin
     returning ctid into place;
     delete from levada.touched where ctid = place; -- a search would conflict with other SERIALIZABLE migrations
   end if;
+end $$;
+
+-- Hides those of these tables that the command has touched, and in which a replaced row may conceal what it has done.
+create or replace function levada.hide_concealed(event text, tag text, names text[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  if levada.reads_afresh() or levada.avoidable() then
+    return;
+  end if;
+  insert into levada.unnoted (name)
+  select distinct name from unnest(names) name, levada.objects_touched(event, tag) objects
+  where (objects is null or name = any (levada.tables_near(objects))) and levada.sees_replaced(array[name]);
 end $$;
 
 -- Ends the epoch at a migration whose note has failed for a reason that nobody foresaw.
@@ -444,7 +464,7 @@ begin
   perform levada.report_command(tg_event, tg_tag, pg_current_snapshot());
   names := levada.take_event(tg_event, tg_tag);
   begin
-    perform levada.note_tables(names) where names <> '{}';
+    perform levada.hide_concealed(tg_event, tg_tag, names), levada.note_tables(names) where names <> '{}';
   exception when others then
     if levada.reads_afresh() then
       perform levada.fail_to_note(sqlerrm);
