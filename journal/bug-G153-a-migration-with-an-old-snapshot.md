@@ -23,3 +23,4 @@ now has its table backfilled if another transaction has noted the same table sin
 
 **What is left.** The report leaves out indexes, and the first transaction of `DETACH PARTITION ... CONCURRENTLY`, whose snapshot is as old as that one statement.
 A note that is made before the migration commits, and itself commits after it, ends the hiding early. The comparison every 5 s covers all three.
+They stay open under this number, and `TestAnOldSnapshotMayDropTheKeyOfATableThatWasListedSince` shows the first.

@@ -10,6 +10,7 @@ The tailer's next note had the new file with the same stamp. A column counts as 
 
 **The fix.** Above `READ COMMITTED`, the trigger makes no note if it sees a row of the table's catalog that a committed transaction has replaced. It reports the command as in
 [G153](bug-G153-a-migration-with-an-old-snapshot.md), which hides the table. From Postgres 17 the tailer finds the migration before the next delivery.
+[G210](bug-G210-giving-up-a-note-gave-up-too-much.md) has since changed how the table is hidden.
 
 **The test.** `TestNoNoteIsMadeFromACatalogThatHasChangedSinceTheSnapshot`.
 

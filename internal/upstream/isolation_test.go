@@ -159,9 +159,6 @@ func TestAMigrationThatGetsNoNoteIsStillHiddenAndMayUpdate(t *testing.T) {
 			"create table t1 partition of t for values from (10) to (20); insert into t values (10, 1); update t set k = 2"},
 		"a dropped trigger": {`create table t (id int primary key, k int, v int generated always as (k * 2) stored);
 			insert into t values (1, 1)`, "drop trigger levada_generated on t; update t set k = 5"},
-		"a dropped index": {`create table t (id int not null, k int not null unique); create unique index by_id on t (id);
-			alter table t replica identity using index by_id; insert into t values (1, 1)`,
-			"drop index by_id; insert into t values (1, 2)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -184,4 +181,20 @@ func TestAnOldSnapshotMayRelabelAnEnumOfAnArrayThatItCannotSee(t *testing.T) {
 	f.tail.Close()
 	f.goOn(old, relabel("sad", "blue")+"; commit")
 	f.wantOnlyHidden("b", "a")
+}
+
+// A tailer of the last release can start an epoch during a rolling upgrade, and does not publish levada.touched.
+func TestAReportThatNoTailerWouldGetEndsTheEpoch(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+	f.tail.Close()
+	f.exec(`update levada.epoch set footing = footing #- array['publication', '2', (
+			select count(*)::text from pg_publication_rel r, pg_publication_rel touched
+			where touched.prrelid = 'levada.touched'::regclass and r.oid < touched.oid
+				and r.prrelid::regclass::text like 'levada.%')];
+		alter publication levada drop table levada.touched`)
+	f.wantSameEpoch()
+	f.tail.Close()
+	f.goOn(f.open("set transaction isolation level repeatable read"), "alter table a add c int; commit")
+	f.wantNewEpoch(TailOptions{})
 }
