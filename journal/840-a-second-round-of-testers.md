@@ -24,3 +24,5 @@ The last repairs had no tester, and the testers found new bugs up to their last 
 - One user's parallel prefetches can meet the limit on connections.
 - Two tabs that send the same probe might wrongly conclude that their node is behind.
 - `until: "complete"` may stay suspended if the client goes offline just after a snapshot.
+- An upgrade of a dump from the last release may miss that the database is a copy (`meta.copied`).
+- A tailer of the last release does not read `levada.touched`, so G153 can show while one holds the slot.

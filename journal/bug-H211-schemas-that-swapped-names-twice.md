@@ -14,3 +14,6 @@ A swap that has been undone looks like a `GRANT` on both schemas. So a table or 
 **Test.** `packages/server/test/repeated-jobs.test.ts`.
 
 **Cost.** One more round trip in a run that is repeated for a table. A job that swaps schemas during every run holds the write up: [W163](bug-W163-a-job-that-keeps-changing-two-schemas.md).
+
+**A cost that a tester measured (H222).** Each commit plans the further subqueries, so a trivial mutator takes 5.1 to 5.5 ms of Postgres's CPU time. It took 4.3 to 4.5 ms before this fix, and 2.5 to 2.8 ms before H61's.
+Leaving them out of a first run gave 4.3 to 4.9 ms. We did not keep that, since it makes two checks of one.
