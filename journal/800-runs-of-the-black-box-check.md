@@ -349,3 +349,24 @@ Single runs, while those were mended:
 | 3201, 3202 | restores, with 660 reloads | held |
 | 330001, 330002 | `apply-rules` and `apply-queries` over `roll-back-postgres`, with 7 restores | held, with 537 and 217 refusals for closed tables |
 | 330003 | the same over 6 failovers to an asynchronous standby | held, and no table was closed |
+
+## Seed 340106 at `e0da0c7d`: 21 runs of 22 held
+
+Eight runs at once had 32 cores, with other tests beside their start. They used the seeds 340106 to 340127, and judged 828,572 states under 265 faults. None of them met a closed table.
+
+Seed 340111 (restores and failovers, with reloads) broke **`within-a-second`**, with a p99 of 3,147 ms before any fault. Every patch reached its device within 624 ms. The devices that showed it late all had the imitation of IndexedDB, in one process, whose loop was 118 ms late.
+That points to a starved process of clients, but is not proved, so the run counts as broken. Two runs by a tester of the restores had also broken only this promise, on an overloaded machine.
+
+To see whether the fixes had slowed the client, we ran those flags and that seed once in each of six ways, on cores of their own:
+
+| cores | p99 before any fault, at `5deba89b` | at `e0da0c7d` |
+|--:|--:|--:|
+| 8 | 39 ms | 43 ms |
+| 4 | 192 ms | 140 ms |
+| 2 | no verdict within our 200 s | 365 ms |
+
+The five that ended held.
+
+**The plants, at seed 340001: 26 of 27 were caught.** `false-save` took the ledger's mark of a restore for a rejection, and so saved nothing falsely. It now strikes only at a real rejection, and was caught at the seeds 340201 to 340203.
+
+**A reading of the checker** found two excuses a little too wide. In a round with both an apply and a restore, it excuses the closure of any table, and not only of those that differ. And it waives the check of a withdrawn query after any overlapping restore.
