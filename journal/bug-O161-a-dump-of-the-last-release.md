@@ -14,3 +14,5 @@
 **Test.** `TestADumpOfTheLastReleaseClosesTablesToo`. Both cases were also run with a dump of the real last release.
 
 **Cost.** None beyond O140's.
+
+**What failed at first.** The script took any table `levada.epoch` for its own. Where the app had one of that name, `levada apply` gave an error about a column in place of the advice to rename the schema. `TestTheSchemaLevadaIsNotMadeWhereItWouldMixWithTheApps` caught that, and the script now looks for the column first.

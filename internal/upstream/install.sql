@@ -76,7 +76,7 @@ create table if not exists levada.physical_slot (name text primary key);
 -- Only its epoch shows that a dump was made elsewhere, and the next mint will not find that. The test is elsewhereSQL.
 do $$
 begin
-  if to_regclass('levada.epoch') is not null then
+  if exists (select from pg_attribute where attrelid = to_regclass('levada.epoch') and attname = 'system_id') then -- ours
     update levada.applied set copied_at = extract(epoch from clock_timestamp()) * 1e6
     from levada.epoch, pg_control_system(), pg_database d
     where datname = current_database() and (system_id, slot) <> (system_identifier::text, 'levada_' || d.oid);
