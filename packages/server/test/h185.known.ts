@@ -13,7 +13,7 @@ class Branch {
 }
 
 test("a tree whose nodes keep their parent in an accessor can be a mutator's argument", async () => {
-  const { connect } = await startWorldWithBackend("SELECT", [], { it() {} });
+  const { connect } = await startWorldWithBackend("SELECT 1", [], { it() {} });
   const [root, child] = [new Branch(), new Branch()];
   child.parent = root;
   root.children.push(child);
