@@ -1,12 +1,15 @@
-# H213. A write that throws leaves a stand-in unmarked (open)
+# H213. A write that threw left a stand-in unmarked
 
-**How it shows.** While a row's insert is pending, a `client.write` updates a column that shows a stand-in, and then throws. If the app reads the row again and saves all of it, the stand-in replaces Postgres's default.
-By reading, the same holds for a mutator whose guess throws. The last release saved every stand-in.
+**How it showed.** While a row's insert was pending, a `client.write` updated a column that showed a stand-in, and then threw. If the app read the row again and saved all of it, the stand-in replaced Postgres's default.
+The same happened after a write that was refused as too large, and after one whose guess failed. The last release saved every stand-in.
 
 **Found by.** A tester of the fixes.
 
-**Cause.** `standInsOf` in `packages/client/src/replica/standins.ts` takes the column off the shown row's list at once, since the next operation may come before this one is shown. Nothing puts it back if the write is never made.
+**Cause.** An operation took the column off the shown row's list of stand-ins at once, since the next operation may come before this one is shown. Nothing put it back if the write was never shown.
 
-**What could work.** Nothing was built. The lists must be restored wherever a write can fail before it is queued: in `collect`, in `submit` and in a mutator's guess. That takes a log of these changes for each write.
+**Fix** (packages/client/src/replica/standins.ts). A row's list never changes. A write notes for itself which stand-ins it leaves, and hands that note to the replica once the write is accepted.
+The replica keeps such notes only until it is next shown. By then each guess that worked has made a new row, with its own list. So nothing has to be undone.
 
-**Test.** `packages/client/test/h213.known.ts`.
+**Test.** "a pending row keeps its defaults when it is saved whole after a write that throws", and four more ways to fail, in packages/server/test/stand-ins.test.ts.
+
+**Cost.** None. A row that is saved while such a mutator is still running is an old copy of a changed cell, as in [H120](bug-H120-stand-ins-without-their-marks.md).

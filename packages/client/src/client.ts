@@ -18,6 +18,7 @@ import { sqlTable, sqlWrite } from "./names.ts";
 import { PagedList } from "./pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
+import type { StandInsLeft } from "./replica/replica.ts";
 import { reporter } from "./report.ts";
 import type { Schema } from "./schema.ts";
 import type { PendingWrite } from "./screen.ts";
@@ -87,6 +88,8 @@ function refusal(group: Group, json: string): Problem | undefined {
 
 interface Submission {
   readonly body: WriteBody;
+  /** Counts for other writes only once this one is made. */
+  readonly left?: StandInsLeft;
   /** What the outcome has besides its status, if the write is saved. */
   readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
   readonly guessed?: (value: unknown) => void;
@@ -106,7 +109,7 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   return uses.size > 0 ? [...uses] : undefined;
 }
 
-function submit(group: Group, schema: Schema, { body, saved, guessed, objection }: Submission): Write {
+function submit(group: Group, schema: Schema, { body, left, saved, guessed, objection }: Submission): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     const outcome = Promise.resolve(objection).then((reason): Outcome => {
       if (!reason) return { status: "saved" };
@@ -137,6 +140,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
       };
     }),
   };
+  left?.forEach((columns, row) => group.screen.replica.standInsLeft.set(row, columns));
   group.write({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
   return write;
 }
@@ -144,12 +148,12 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
 /** The methods of a client that make writes. */
 function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
-  /** Returns the body of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
+  /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, block] = [[] as Op[], newBlock()];
+    const [ops, block, left] = [[] as Op[], newBlock(), new Map() as StandInsLeft];
     let over = false;
     const { replica } = group.screen;
-    const rows = rowWriter(schema, replica, idsOf({ block }), (op) => {
+    const rows = rowWriter(schema, replica, idsOf({ block }), left, (op) => {
       if (!over) return insertedId(schema, ops[ops.push(replica.asShown(op)) - 1]!);
       tooLate?.();
       throw new TypeError(late.message);
@@ -163,25 +167,29 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
-    return { ops, block: ops.some((op) => op.serial) ? block : undefined };
+    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined }, left };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
-    submit(group, schema, { body: collect((rows) => rows[verb](table, row)) });
+    submit(
+      group,
+      schema,
+      collect((rows) => rows[verb](table, row)),
+    );
   return {
     write(operations: Parameters<typeof collect>[0]) {
       let reason: Problem | undefined;
-      const body = collect(operations, () => (reason = late));
+      const collected = collect(operations, () => (reason = late));
       async function awaitLateOperations() {
         for (let i = 0; i < LATE_MICROTASKS; i++) await Promise.resolve();
         return reason;
       }
-      return submit(group, schema, { body, objection: awaitLateOperations() });
+      return submit(group, schema, { ...collected, objection: awaitLateOperations() });
     },
     update: change("update"),
     upsert: change("upsert"),
     delete: change("delete"),
     insert(table: string, row: object) {
-      const body = collect((rows) => rows.insert(table, row));
+      const { body } = collect((rows) => rows.insert(table, row));
       const id = insertedId(schema, body.ops[0]!);
       const saved: Submission["saved"] = ({ ids }) =>
         id === undefined ? undefined : { id: readId(schema, table, ids?.[String(id)] ?? id) };

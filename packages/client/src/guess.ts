@@ -8,7 +8,7 @@ import { cell, splitCells } from "./replica/bytes.ts";
 import { storedIn } from "./replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "./replica/json.ts";
 import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
-import type { Replica } from "./replica/replica.ts";
+import type { Replica, StandInsLeft } from "./replica/replica.ts";
 import { idIn, standInsOf } from "./replica/standins.ts";
 import { holdsJson, originOf, type Stored } from "./replica/stored.ts";
 import type { Report } from "./report.ts";
@@ -111,12 +111,13 @@ export function rowWriter<Returns>(
   schema: Schema,
   replica: Replica,
   newId: NewId,
+  left: StandInsLeft,
   run: (op: () => Op) => Returns,
 ): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
       const columns = own(schema, table)?.columns;
-      const standIns = standInsOf(replica, table, name, row);
+      const standIns = standInsOf(replica, table, name, row, left);
       const given = writtenFields(own(schema, table), name, row).filter(([column]) => !standIns.includes(column));
       let keep: string[] | undefined;
       const literals = Object.fromEntries(
@@ -234,7 +235,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, replica, idsOf(body), (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, replica, idsOf(body), replica.standInsLeft, (op) => during(() => apply(op()))),
     location: "client",
     claims: copyOf(claims) as Claims,
     read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),
@@ -252,8 +253,8 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
       }
+      resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);
-      resolve();
     };
     // A mutator that waits only for `tx` is done before any timer can fire.
     const timer = setTimeout(() => {

@@ -13,6 +13,10 @@ async function start() {
     async copy(tx, { from, to }) {
       await tx.insert("doc", { ...(await tx.read(q.doc.where("id", "=", from).one())), id: to });
     },
+    async abandon(tx, { id }) {
+      await tx.update("doc", { id, number: 7n });
+      throw new Error("changed my mind");
+    },
   });
   const { rig, connect } = world;
   const q: any = world.q;
@@ -81,6 +85,38 @@ test("a value that the app has chosen ends the stand-in, even before it is shown
   await client.update("doc", { ...two, roles: [] }).outcome;
   expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND number > 0")).toEqual(["5"]);
 });
+
+test.for(["throws", "has a getter that throws", "is too large", "is a mutator that throws", "cannot be guessed"])(
+  "a pending row keeps its defaults when it is saved whole after a write that %s",
+  async (way) => {
+    const { rig, client, read, insert } = await start();
+    client.setOffline(true);
+    insert(1);
+    const write = (then: (rows: any) => void) =>
+      client.write((rows: any) => {
+        rows.update("doc", { id: 1, number: 7n });
+        then(rows);
+      });
+    if (way === "throws") expect(() => write(() => JSON.parse(""))).toThrow(SyntaxError);
+    else if (way === "is too large") write((rows) => rows.update("doc", { id: 1, title: "x".repeat(1 << 20) }));
+    else if (way === "is a mutator that throws") await client.mutate.abandon({ id: 1 }).guess;
+    else if (way === "cannot be guessed") write((rows) => rows.insert("doc", { id: 1 }));
+    else
+      expect(() =>
+        client.update("doc", {
+          id: 1,
+          number: 7n,
+          get title() {
+            return JSON.parse("");
+          },
+        }),
+      ).toThrow(SyntaxError);
+    const edit = client.update("doc", { ...read(1), title: "edited" });
+    client.setOffline(false);
+    await edit.outcome;
+    expect(await rig.saved(`SELECT title FROM doc WHERE ${hasDefaults}`)).toEqual(["edited"]);
+  },
+);
 
 async function startMemos(keyType = "int") {
   const sql = `CREATE TABLE memo (id ${keyType} PRIMARY KEY, tags text[] NOT NULL DEFAULT string_to_array('', ','));

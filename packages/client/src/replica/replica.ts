@@ -10,6 +10,9 @@ import { Table, type Row } from "./table.ts";
 export type Move = readonly [before: Row | undefined, after: Row | undefined];
 export type Moves = ReadonlyMap<Table, readonly Move[]>;
 
+/** The columns of rows that still count as stand-ins, after operations that are not shown yet. */
+export type StandInsLeft = Map<Row, readonly number[]>;
+
 type Undo = readonly [table: Table, id: Sortable, before: Row | undefined];
 
 // Past this many bytes in one change, building the indexes again is cheaper than searching them for each row.
@@ -22,6 +25,8 @@ export class Replica {
   digest = 0;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: readonly Table[];
+  /** After the writes that were made since `takeMoves`. From then on, their guesses say which stand-ins are left. */
+  readonly standInsLeft: StandInsLeft = new Map();
   #guesses: Undo[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
@@ -109,6 +114,7 @@ export class Replica {
       first.set(table, (first.get(table) ?? new Map()).set(id, before));
     }
     this.#edits = [];
+    this.standInsLeft.clear();
     const moves = new Map<Table, Move[]>();
     for (const [table, rows] of first) {
       const list: Move[] = [];

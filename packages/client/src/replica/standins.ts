@@ -7,7 +7,7 @@ import { fieldOf, toLiteral } from "../ast.ts";
 import { cell, splitCells } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { parseLiteral, writtenLiteral } from "./literal.ts";
-import type { Replica } from "./replica.ts";
+import type { Replica, StandInsLeft } from "./replica.ts";
 import { PENDING, type Table } from "./table.ts";
 
 /** The id of the row that has the same key as an app's object. It throws if the key does not fit. */
@@ -20,9 +20,10 @@ export const idIn = (table: Table, row: object): Sortable =>
 
 /**
  * The columns in which an update or an upsert gives a pending row its own stand-ins back, or an insert copies them.
- * The other columns that it gives are stand-ins no more, at once, since the next operation may come before this one is shown.
+ * The other columns that it gives are stand-ins no more. `left` is told so, since the next operation may come before
+ * this one is shown. The row stays as it is, since the write may yet fail.
  */
-export function standInsOf(replica: Replica, name: string, verb: string, row: object): string[] {
+export function standInsOf(replica: Replica, name: string, verb: string, row: object, left: StandInsLeft): string[] {
   try {
     const table = replica.table(name);
     const [from, readId] = (row as { [PENDING]?: [string, Sortable] })[PENDING] ?? [];
@@ -31,7 +32,7 @@ export function standInsOf(replica: Replica, name: string, verb: string, row: ob
     if (!shown?.standIns) return [];
     const cells = splitCells(shown.bytes);
     const columns: string[] = [];
-    const kept = shown.standIns.filter((at) => {
+    const kept = (left.get(shown) ?? replica.standInsLeft.get(shown) ?? shown.standIns).filter((at) => {
       const { name: column, type } = table.layout.columns[at]!;
       const value = fieldOf(row, column);
       if (value === undefined) return true;
@@ -39,7 +40,7 @@ export function standInsOf(replica: Replica, name: string, verb: string, row: ob
       if (same) columns.push(column);
       return same;
     });
-    if (verb !== "insert") shown.standIns = kept;
+    if (verb !== "insert") left.set(shown, kept);
     return columns;
   } catch {
     return []; // the row does not fit the replica; a node will say if that is wrong

@@ -21,8 +21,8 @@ export interface Row {
   value: object | undefined;
   /** The app has read it, or some of its columns. */
   read: boolean;
-  /** The columns that show stand-ins, if its insert is pending. A write that gives one of them takes it off the list. */
-  standIns?: readonly number[] | undefined;
+  /** The columns that show stand-ins, if its insert is pending. */
+  readonly standIns?: readonly number[] | undefined;
 }
 
 /** One value that is equal for two rows just if these cells are. */
