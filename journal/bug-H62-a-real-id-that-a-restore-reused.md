@@ -18,5 +18,9 @@ The TypeScript client shows the write's guess until its rejection comes, a round
 **What lost.** To reject every write that was queued before a restore, or each that names one of the client's own inserts, needs no new field. But most of those writes are good.
 The first fix also rejected writes to every higher id of the table, which threw good writes away: [H140](bug-H140-a-restore-threw-away-good-writes.md).
 
+**A second fix: foreign keys.** A card that was added offline to a lost list went into the list that now had its id. The TypeScript client now also looks at each column that a relation of the written table joins to a `serial` key.
+It still goes only by the ids of its own lost inserts. The test is "no queued write refers to a new row by a lost row's id" in lost.test.ts.
+The cost: if `withRelations` joins one column to several tables, a write is rejected when its value is a lost id in any of them.
+
 **What is left, and why.** The client must have inserted the row itself, among its last 500 runs of consecutive ids (in Go, the last 10,000 ids), and be told `ledger_behind`, which it is not [after a dump without the ledger](bug-H143-a-dump-without-the-ledger.md). Otherwise nothing says where the sequence stood: a node sees it only once the app may have inserted again.
-An id in a foreign key or in a mutator's arguments is not recognised, nor in Go one in a key of several columns. packages/client/test/h62.known.ts shows a row that someone else had inserted.
+An id in a mutator's arguments is not recognised. Nor in Go, whose client knows no relations, is one in a foreign key or in a key of several columns. packages/client/test/h62.known.ts shows a row that someone else had inserted.

@@ -86,3 +86,48 @@ test("after a restore, a lost row is known though its write alternated between t
   expect(await removal.outcome).toMatchObject({ status: "rejected", code: "missing_id" });
   expect(await rig.saved("SELECT name FROM memo")).toEqual(["new"]);
 });
+
+test("after a restore, no queued write refers to a new row by a lost row's id", async () => {
+  const sql = `CREATE TABLE list (id serial PRIMARY KEY, name text);
+    CREATE TABLE card (id int PRIMARY KEY, list_id int REFERENCES list, rank int);
+    CREATE TABLE pin (list_id int REFERENCES list, place int, PRIMARY KEY (list_id, place));
+    INSERT INTO card VALUES (2, NULL, 0)`;
+  const { rig, connect } = await startWorld(sql, ["list", "card", "pin"]);
+  const client = connect();
+  const kept = await client.insert("list", { name: "kept" }).outcome;
+  const lost = await client.insert("list", { name: "lost" }).outcome;
+  client.setOffline(true);
+  const writes = [
+    client.insert("card", { id: 3, list_id: lost.id }),
+    client.update("card", { id: 2, list_id: lost.id }),
+    client.delete("pin", { list_id: lost.id, place: 1 }),
+    client.insert("card", { id: 4, list_id: kept.id, rank: lost.id }),
+    client.update("card", { id: 2, list_id: null, rank: lost.id }),
+    client.insert("card", { id: 5, list_id: client.insert("list", { name: "new" }).id }),
+  ];
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 1, rejected = '[]';
+    UPDATE list SET name = 'another''s' WHERE id = 2; INSERT INTO pin VALUES (2, 1)`);
+  await connect().catchUp();
+  client.setOffline(false);
+  const outcomes = await Promise.all(writes.map(({ outcome }) => outcome));
+  expect(outcomes.map(({ status, code }) => code ?? status).join(" ")).toBe(
+    "missing_id missing_id missing_id saved saved saved",
+  );
+  expect(await client.insert("card", { id: 6, list_id: lost.id }).outcome).toEqual({ status: "saved" });
+  await client.catchUp();
+  expect(await rig.saved("SELECT id FROM card WHERE list_id = 2 UNION ALL SELECT place FROM pin")).toEqual(["6", "1"]);
+});
+
+test("after a restore, a write may refer to a new row that was given a lost row's id for a temporary one", async () => {
+  const sql = "CREATE TABLE memo (id serial PRIMARY KEY, parent_id int REFERENCES memo)";
+  const { rig, connect } = await startWorld(sql, ["memo"]);
+  const client = connect();
+  await client.insert("memo", {}).outcome;
+  client.setOffline(true);
+  const child = client.insert("memo", { parent_id: client.insert("memo", {}).id });
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0, rejected = '[]';
+    DELETE FROM memo; ALTER SEQUENCE memo_id_seq RESTART`);
+  await connect().catchUp();
+  client.setOffline(false);
+  expect(await child.outcome).toEqual({ status: "saved", id: 2 });
+});

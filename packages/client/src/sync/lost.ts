@@ -3,6 +3,7 @@
  * the old rows would reach other ones. Only the client's own inserts are known to be lost: a row with a higher id may be
  * an older one.
  */
+import { own } from "../ast.ts";
 import type { Op } from "../guess.ts";
 import { serialColumn } from "../ids.ts";
 import { sqlTable } from "../names.ts";
@@ -24,11 +25,17 @@ export interface LostRows {
   readonly upTo?: number;
 }
 
-/** Whether an operation names, by its real id, a row that was lost with one of these inserts. */
-export function namesLostRow(schema: Schema, { update, upsert, delete: deleted, row }: Op, lost: LostRows): boolean {
-  const table = update ?? upsert ?? deleted ?? "";
-  const key = String(row[serialColumn(schema, table)!]);
-  const hasKey = ([, name, first, last]: Insert) =>
-    name === sqlTable(schema, table) && BigInt(first) <= BigInt(key) && BigInt(key) <= BigInt(last);
-  return /^-?\d+$/.test(key) && lost.inserts.some(hasKey);
+/** Whether an operation names, by its real id, a row that was lost with one of these inserts: as its own, or by a relation. */
+export function namesLostRow(schema: Schema, op: Op, lost: LostRows): boolean {
+  const isLost = (table: string, column: string | undefined) => {
+    const id = String(op.row[column!]);
+    const hasId = ([, name, first, last]: Insert) =>
+      name === sqlTable(schema, table) && BigInt(first) <= BigInt(id) && BigInt(id) <= BigInt(last);
+    return /^-?\d+$/.test(id) && lost.inserts.some(hasId);
+  };
+  const written = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+  if (!op.insert && isLost(written, serialColumn(schema, written))) return true;
+  return Object.values(own(schema, written)?.relations ?? {}).some(
+    ({ table, on, via }) => !via && isLost(table, on[serialColumn(schema, table)!]),
+  );
 }
