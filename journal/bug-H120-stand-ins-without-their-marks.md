@@ -18,6 +18,10 @@ A stand-in is also saved from an old copy of the row, if another write on the de
 **What was tried.** A row in a mutator's arguments listed its stand-ins in a field `$standIns`, from which the backend made the marks again. That was taken out before it landed, because arguments cannot be trusted.
 With `tx.update("post", { ...args, reviewers: [] })`, a user could send `reviewers: []` as a stand-in, and the column that the mutator meant to clear would have been left alone.
 
+We also built stand-ins as fields that are not enumerable, so that every copy of a row lacks them. All six cases of this bug's test passed, and so did that of [H184](bug-H184-a-chosen-value-is-taken-for-a-stand-in.md).
+But a copy then lacks what its type promises: with `created timestamptz NOT NULL DEFAULT now()`, `{ ...row, selected: false }.created.slice(0, 2)` threw for every new row. That use is far commoner than the bug, so we took it out.
+It also brought back the first case of H184, and lost an undo that saves the very row that was read.
+
 **What was not built.** Leaving the fields out of the arguments breaks a mutator that reads one, such as `row.tags.length`. Refusing such a row refuses every offline edit of a new row that has `created_at DEFAULT now()`.
 Going by the value alone, which is all that Go has, would drop an update that sets the column to NULL on purpose.
 

@@ -18,3 +18,5 @@
 
 **What is left** (packages/client/test/h184.known.ts) is the third. `{ ...row, due: null }` and `{ ...row }` are equal objects, so no rule can tell them apart.
 One of the two must go wrong, and Postgres's default does less harm than a token of zeros. It lasts only while the insert is pending and the column shows that very value.
+
+**A further attempt, which failed.** The two objects differ if a stand-in is not enumerable. That passed the test, but [broke every app that reads such a column from a copy of the row](bug-H120-stand-ins-without-their-marks.md).

@@ -22,3 +22,10 @@ The Go client has no such fault: it sends nothing before its mark is stored.
 
 **What is left.** A client's row in the ledger holds 64 KiB of results, which is some 600 inserts. A client on a full disk that has more must let the ledger forget the earlier ones, or stop writing for as long as the disk is full.
 If it closes after that and before the child is sent, the parent's id is nowhere, and the child is rejected as before. packages/client/test/h51.known.ts shows this.
+
+**A further attempt, which failed.** We had a client whose ledger row was full move to a new client id, so that the ledger forgot nothing. When the next start repeated a write, `levada.advance_from` looked for a result with its origin in the user's other rows.
+The tests of this bug and of [H50](bug-H50-unknown-before-the-first-connection.md) then passed. We took it out for two reasons.
+
+- It applied writes twice. A node can say that the row is full before the patches that settle the last writes have come, and a write that was sent at once has no origin. With those patches held back, six imports of 1,000 rows made 9,000 rows; without the change they made 6,000.
+  The client would have to know that it has seen the whole of the old row, which the protocol does not say.
+- The search reads all of a user's results. For 1,024 rows of 400 results it took 160 ms, and a user can cause it at will by repeating a write.
