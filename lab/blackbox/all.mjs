@@ -41,8 +41,11 @@ const SMALL = "--seconds 12 --clients 12 --calm 3";
 const PLANTS = {
   "late-row": "one-version", "late-aggregate": "aggregates one-version", "lost-delete": "only-needed-rows", "false-save": "saved-means-committed", zombie: "rejected-shown", "bad-digest": "no-wrong-patch",
   double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
-  "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows",
+  "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows", "wide-closure": "no-needless-refusal", "kept-query": "declared-only",
 };
+// These need faults. The image of Postgres is taken first, so the restore takes the apply back.
+const RESTORED = "--overlap 2 --in-order --faults roll-back-postgres";
+const PLANT_FAULTS = { "lost-save": "--standby sync --faults failover --seconds 20", "wide-closure": `${RESTORED},apply-rules`, "kept-query": `${RESTORED},apply-queries` };
 // These are planted in a scene, which each names first.
 const SCENE_PLANTS = {
   "byte-order": ["words --locale icu --seconds 4", "one-version"], "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"], "half-commit": ["writes --seconds 4", "whole-or-nothing"],
@@ -64,7 +67,7 @@ const COVERS = {
 
 const runs = plants
   ? [
-    ...Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${name === "lost-save" ? "--standby sync --faults failover --seconds 20" : "--faults none"}`, undefined, PLANTS[name]]),
+    ...Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${PLANT_FAULTS[name] ?? "--faults none"}`, undefined, PLANTS[name]]),
     ...Object.entries(SCENE_PLANTS).map(([name, [flags, caughtBy]]) => [`--scene ${flags} --plant ${name}`, undefined, caughtBy]),
   ]
   : [CROWD, ...RUNS];
