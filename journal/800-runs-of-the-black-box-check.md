@@ -369,4 +369,58 @@ The five that ended held.
 
 **The plants, at seed 340001: 26 of 27 were caught.** `false-save` took the ledger's mark of a restore for a rejection, and so saved nothing falsely. It now strikes only at a real rejection, and was caught at the seeds 340201 to 340203.
 
-**A reading of the checker** found two excuses a little too wide. In a round with both an apply and a restore, it excuses the closure of any table, and not only of those that differ. And it waives the check of a withdrawn query after any overlapping restore.
+**A reading of the checker** found two excuses a little too wide. In a round with both an apply and a restore, it excuses the closure of any table, and not only of those that differ. And it waives the check of a withdrawn query after any overlapping restore. Both are narrowed [below](#two-excuses-narrowed-on-the-product-of-789b465e).
+
+## Seed 350106 at `789b465e`: all 22 runs held
+
+Four runs at once had ten cores and a network namespace, at a load of about 14 to 40. A build ran on those cores at the start, at the lowest priority. The check still had the two wide excuses, but no run of a pass has an apply and a restore in one round.
+The runs judged 769,056 states under 254 faults.
+
+| seed | states | faults | outcome |
+|--:|--:|--:|---|
+| 350106 | 189,720 | 6 | held |
+| 350107 | 96,106 | 11 | held |
+| 350108 | 60,964 | 16 | held |
+| 350109 | 65,435 | 22 | held |
+| 350110 | 49,045 | 15 | held |
+| 350111 | 51,364 | 10 | held |
+| 350112 | 65,671 | 30 | held |
+| 350113 | 43,757 | 12 | held |
+| 350114 | 32,796 | 24 | held |
+| 350115 | 9,140 | 5 | held |
+| 350116 to 350117 | 52,722 | 4 | held |
+| 350118 to 350127 | 52,336 | 99 | held |
+
+**Seed 340111 ran once more, at `789b465e`, with its flags and ten idle cores to itself. It held,** with 63,551 states and 12 faults. Its p99 before any fault was 36 ms, and `harness_loop_p99_ms` was 9.
+That fits a starved process of clients as the cause at `e0da0c7d`. It does not prove that, and does not replace the run that failed.
+
+## Two excuses narrowed, on the product of `789b465e`
+
+- **A closed table.** Postgres's history now has each setting that an apply turns, so the check knows which of those a restore lost. A refusal is excused only if such a setting changes the table that it names, and the query names that table too.
+  An earlier migration no longer excuses such a refusal either.
+- **A withdrawn query.** That check is never waived now. If a restore's image is from before the withdrawal had ended, the query must be refused once the check has applied again. After any other restore it must be refused with no such help.
+  The wait for a declared query is likewise given up only for an image from before the declaration had ended.
+
+Each has a new plant, so there are 29. We ran only these two. At most four runs went at once, on ten cores, and `harness_loop_p99_ms` was at most 20.
+
+| seed | plant | the former check | now |
+|--:|---|---|---|
+| 350204 | `wide-closure`: a restore also closes `star` | **not caught**, on the same record | caught: `no-needless-refusal`, 15 times |
+| 350203 | `kept-query`: the withdrawal does nothing | **not caught**, in a run of its own | caught: `declared-only` |
+
+These runs looked for false alarms. The applies are `apply-rules`, `reword-rules` and `apply-queries`, or some of them.
+
+| seed | run | states | restores and failovers | refusals excused as closed | outcome |
+|--:|---|--:|--:|--:|---|
+| 350201 | applies over restores, with reloads | 34,771 | 5 | 1,485 | held |
+| 350202 | a copy of the check that cuts clients off during each withdrawal; three images were from before it, and two from after | 11,571 | 5 | 54 | held |
+| 350205 | applies over four kinds of restore, in chains | 36,243 | 12 | 455 | held |
+| 350206 | applies over restores, `--alone` | 30,398 | 7 | 287 | **`no-needless-refusal`**, nine times |
+| 350207 | applies over restores and failovers to an asynchronous standby | 33,920 | 10 | 542 | held |
+| 350208 | applies over restores and migrations, four at once | 34,794 | 5 | 886 | held |
+| 350209, 350210 | `shapes`, `writes` | 6,935 | | | held |
+| 350211 | applies over failovers to a synchronous standby, on Postgres 17 | 14,753 | 5 | 0 | held |
+
+**Seed 350206 is a false alarm, and an older one:** the former check gives the same nine on that record. One device was rightly told that `account` was closed, and went offline before the apply that opened it.
+Still offline, and 4 s after that round had ended, it opened the same page again and showed the nine refusals that it had. The check dates a refusal by when it is shown, and not by when it was sent.
+**That is not mended,** since these changes were only to make the check stricter. It could skip a refusal that a device repeats with no patch in between.
