@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +77,7 @@ type result struct {
 	failed  int    // the statement that gave err; one past the last for the commit; -1 if nothing was sent
 	verdict string // of the last statement that succeeded
 	overran bool   // it used up the time for a statement or for an attempt, with nothing in its way
+	stale   bool   // it may have failed only because its connection is older than a migration
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
@@ -103,6 +103,8 @@ type conn struct {
 	schema   *row.Schema
 	used     time.Time
 	wear     int
+
+	copiedTypes string // as they were before it had run any function
 }
 
 // semaphore relies on a channel serving its senders in order.
@@ -161,7 +163,7 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 	}
 
 	r := p.runOn(ctx, p.takeIdle(), a)
-	if mayBeStale(r.err) {
+	if r.stale {
 		r = p.runOn(ctx, nil, a)
 	}
 	return r
@@ -186,7 +188,7 @@ func (p *pool) runOn(ctx context.Context, idle *conn, a attempt) result {
 	}
 	if c.IsClosed() {
 		p.closeIdle(time.Now()) // whatever ended this one has probably ended them all
-	} else if c == idle && mayBeStale(r.err) {
+	} else if r.stale = c.stale(ctx, r); r.stale && c == idle {
 		c.close()
 	}
 	return r
@@ -225,16 +227,6 @@ func spoilsConnection(failure *pgconn.PgError) bool {
 	return !raised(failure) && slices.Contains([]string{"26000", "42P05", "25006"}, failure.Code)
 }
 
-// mayBeStale reports whether an error may come from a function that its connection compiled before a migration.
-// PL/pgSQL keeps the types that it first saw for the life of a session, whether or not they are in the synced schema.
-// Only a new connection can tell that from a function which is broken. A client must not be able to cause that with a
-// bad value, which fails either before any function runs, or as a syntax error, as in to_tsquery.
-func mayBeStale(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && strings.Contains(failure.Where, "PL/pgSQL") && !raised(failure) &&
-		failure.Code != "42501" && failure.Code != "42601" && slices.Contains([]string{"0A", "42", "XX"}, class(failure))
-}
-
 // takeIdle returns the connection that was used last, or nil.
 func (p *pool) takeIdle() (c *conn) {
 	p.mu.Lock()
@@ -263,6 +255,10 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (*conn, e
 			return nil, err
 		}
 		c = &conn{PgConn: fresh, prepared: map[string]string{}}
+		if c.copiedTypes, err = copiedTypes(ctx, fresh); err != nil {
+			c.close()
+			return nil, err
+		}
 	}
 	if err := p.expectHistory(ctx, c, history); err != nil {
 		c.close()

@@ -57,3 +57,30 @@ func TestABadValueCostsNoConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestAWidenedColumnWidensATriggersVariable(t *testing.T) {
+	for _, column := range []string{"audit.n%TYPE", `public."audit"."n" % type`, "Public.AUDIT.N%Type"} {
+		t.Run(column, func(t *testing.T) {
+			f := newFixture(t, `
+				CREATE TABLE audit (n int);
+				CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE n `+column+` := NEW.n; BEGIN
+				  INSERT INTO audit VALUES (n); RETURN NEW; END $$;
+				CREATE TRIGGER audit AFTER INSERT ON event FOR EACH ROW EXECUTE FUNCTION audit()`)
+			w := f.node(Config{})
+			backend := func() string {
+				return w.pool.run(f.Context(), attempt{statements: []statement{{sql: "SELECT pg_backend_pid()"}}}).verdict
+			}
+			const large = `{"insert": "event", "row": {"id": 3, "n": 5000000000}}`
+			before := backend()
+			f.settle(w, "a", time.Now(), ops(1, large))
+			f.want("SELECT rejected->0->>'code' FROM levada.ledger", "bad_write")
+			if after := backend(); after != before {
+				t.Errorf("a bad value took the connection from process %s to %s", before, after)
+			}
+			f.exec("ALTER TABLE audit ALTER n TYPE bigint")
+			f.settle(w, "b", time.Now(), ops(1, large))
+			f.want("SELECT rejected FROM levada.ledger WHERE client = 'b'", "[]")
+			f.want("SELECT n FROM audit", "5000000000")
+		})
+	}
+}
