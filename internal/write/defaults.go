@@ -1,12 +1,16 @@
 package write
 
 import (
+	"context"
 	"slices"
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
+
+// appsPath is the SQL of the search path that levada.enter has set.
+const appsPath = "pg_catalog.current_setting('search_path')"
 
 // checkOnceMade adds the verdict on a new row of which only some columns are known, since Postgres makes the others from
 // their defaults or generates them. If the rule holds with those, the user may be told why Postgres refuses the row.
@@ -37,24 +41,60 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 		}
 	}
 	target, wantedArg := b.target(), b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))
-	okIfHolds := func(function string, known []int, more string) {
+	whenHolds := func(function string, known []int, more string) {
 		b.add(" WHEN EXISTS (SELECT")
 		made := b.fromPacked(b.table, function+"("+target+", "+b.packed(s, known)+", "+wantedArg+", "+more+")")
 		b.add(" WHERE ")
 		b.cond(rule, made)
-		b.add(") THEN ", sqlOK)
+		b.add(") THEN ")
 	}
-	const path = "pg_catalog.current_setting('search_path')"
 	b.add("CASE")
-	okIfHolds("levada.with_defaults", columns, strconv.FormatBool(!inserts || b.givable)+", "+path)
+	whenHolds("levada.with_defaults", columns, strconv.FormatBool(!inserts || b.givable)+", "+appsPath)
+	if inserts {
+		b.okUnlessOverwritten()
+	} else {
+		b.add(sqlOK)
+	}
 	switch {
 	case b.number != b.grants.failedOp || !b.checking:
 	case inserts:
-		okIfHolds("levada.with_triggers", given, path)
+		whenHolds("levada.with_triggers", given, appsPath)
+		b.add(sqlOK)
 	default:
-		okIfHolds("levada.with_triggers", given, path+", "+textOf("r.*"))
+		whenHolds("levada.with_triggers", given, appsPath+", "+textOf("r.*"))
+		b.add(sqlOK)
 	}
 	b.add(" ELSE '", verdictUnchecked, "' END")
+}
+
+// okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. If they make it
+// fail, its user is a stranger, who must not be told of a constraint. Like checkOnceMade, this never refuses a row itself.
+func (b *opBuilder) okUnlessOverwritten() {
+	if b.number != b.grants.doubtedOp {
+		b.add(sqlOK)
+		return
+	}
+	s := subject{table: b.table, values: make([]string, len(b.given))}
+	for _, column := range b.columns {
+		s.values[column] = b.value(column)
+	}
+	b.add("CASE WHEN EXISTS (SELECT")
+	made := b.fromPacked(b.table, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
+	b.add(" WHERE (")
+	b.cond(b.fresh, made)
+	b.add(") IS NOT TRUE) THEN '", verdictUnchecked, "' ELSE ", sqlOK, " END")
+}
+
+// mayOverwrite reports whether a trigger may set a column that the rule for an operation's new row reads.
+func (w *Writer) mayOverwrite(ctx context.Context, o *operation, a attempt) (bool, error) {
+	if o == nil || len(columnsRead(o.fresh, o.table)) == 0 {
+		return false, nil
+	}
+	b := o.newBuilder()
+	sql := "SELECT " + b.triggerSets(o.fresh, true)
+	a.statements = []statement{{sql: sql, args: b.args}}
+	r := w.pool.run(ctx, a)
+	return r.verdict == "t", r.err
 }
 
 // target returns the SQL of the operation's table, as a regclass.
@@ -63,11 +103,16 @@ func (b *opBuilder) target() string { return b.arg([]byte(b.name)) + "::text::re
 // triggerSets returns the test of whether a BEFORE trigger may set a column that a rule reads. An operation that is left
 // to its triggers meets the table's constraints before its rule, so a given value is left only to one that may change it.
 func (b *opBuilder) triggerSets(rule *query.Cond, inserts bool) string {
+	return "levada.trigger_sets(" + b.target() + ", " + strconv.FormatBool(inserts) + ", " + b.namesRead(rule) + ")"
+}
+
+// namesRead returns the SQL of an array with the names of the columns that a rule reads.
+func (b *opBuilder) namesRead(rule *query.Cond) string {
 	var names []row.Cell
 	for _, column := range columnsRead(rule, b.table) {
 		names = append(names, row.Cell(b.table.Columns[column].Name))
 	}
-	return "levada.trigger_sets(" + b.target() + ", " + strconv.FormatBool(inserts) + ", " + b.arg(arrayText(&row.Type{Kind: row.Text}, names)) + ")"
+	return b.arg(arrayText(&row.Type{Kind: row.Text}, names))
 }
 
 // leaveToTriggers adds the arm of a CASE for a row that fails its rule as proposed, if the test says that a trigger may

@@ -28,6 +28,7 @@ type manner struct {
 	bansItself bool // a not exists did not hold to the end of a firm run
 	atCommit   bool // its deferred triggers failed when they were run early; see ending.go
 	failedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
+	doubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
 }
 
 // grants is what one attempt at a write relies on.

@@ -9,19 +9,12 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// The rule holds as the row is given, but the trigger lets the user write no row at all.
-func TestADuplicateTellsNoStrangerWhetherAnUpsertsRowIsHidden(t *testing.T) {
-	f := newFixture(t, `CREATE TABLE page (id int8 PRIMARY KEY, owner text, name text UNIQUE);
-		INSERT INTO page VALUES (1, 'you', 'taken'), (2, 'you', 'hidden');
-		CREATE FUNCTION own() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.owner := 'you'; RETURN NEW; END $$;
-		CREATE TRIGGER own BEFORE INSERT OR UPDATE ON page FOR EACH ROW EXECUTE FUNCTION own()`)
+// The trigger lets the user write no row at all, and asks for its table's id, so it gets no stand-in.
+func TestADuplicateTellsNoStrangerOfAHiddenKeyWithoutAStandIn(t *testing.T) {
+	f := newFixture(t, pagesWith("IF TG_RELID > 0 THEN NEW.owner := 'you'; END IF;"))
 	w := f.node(Config{})
-	schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id int8", "owner text", "name text")})
-	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": ["owner", "=", "me"], "write": ["owner", "=", "me"]}}`)
 	probe := func(id string) string {
-		f.exec("DELETE FROM levada.ledger")
-		f.send(w, schema, ops(1, `{"upsert": "page", "row": {"id": `+id+`, "owner": "me", "name": "taken"}}`))
-		return f.value("SELECT rejected->0->>'code' FROM levada.ledger")
+		return f.writePage(w, `{"upsert": "page", "row": {"id": `+id+`, "owner": "me", "name": "taken"}}`)
 	}
 	if hidden, missing := probe("2"), probe("3"); hidden != missing {
 		t.Errorf("a hidden key was told %s, and a missing one %s", hidden, missing)

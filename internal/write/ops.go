@@ -215,7 +215,9 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts})
+		statements = append(statements, statement{
+			sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts, inserts: b.inserts,
+		})
 	}
 	return statements
 }
@@ -228,7 +230,8 @@ type opBuilder struct {
 	row      subject
 	given    []string // by column, the expression for its value, once it has been used
 	refusals []*protocol.Error
-	upserts  bool // as in statement
+	upserts  bool       // as in statement
+	inserts  *operation // likewise
 }
 
 func (o *operation) newBuilder() *opBuilder {
@@ -384,7 +387,7 @@ func (b *opBuilder) checkFresh(unwanted *protocol.Error) {
 		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), b.refusal(unwanted))
 	case decidable:
 		b.add("CASE")
-		b.whenGranted(b.fresh, b.proposed(b.fresh, b.columns), func() { b.add(sqlOK) })
+		b.whenGranted(b.fresh, b.proposed(b.fresh, b.columns), b.okUnlessOverwritten)
 		b.leaveToTriggers(b.triggerSets(b.fresh, true), freshUnchecked, onceMade)
 		b.add(" ELSE 'forbidden' END")
 	case unwanted != nil:
@@ -546,6 +549,7 @@ func (b *opBuilder) set() {
 }
 
 func (b *opBuilder) insertValues() {
+	b.inserts = b.operation
 	b.add("INSERT INTO ", b.name, " AS r ")
 	if len(b.columns) == 0 {
 		b.add("DEFAULT VALUES")

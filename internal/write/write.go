@@ -232,12 +232,22 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		}
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
-			wears: t.failedOp > 0,
+			wears: t.failedOp > 0 || t.doubtedOp > 0,
 		})
 		o = judge(statements, r)
 		var failed statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]
+		}
+		if failed.op > t.doubtedOp && r.verdict != verdictUnchecked {
+			doubted, err := w.mayOverwrite(ctx, failed.inserts, attempt{patient: patient, user: p.user()})
+			if err != nil {
+				return outcome{retry: err}, false
+			}
+			if doubted {
+				t.doubtedOp = failed.op
+				continue
+			}
 		}
 		refused := o.rejection != nil && o.rejection.Code == protocol.Forbidden
 		switch {

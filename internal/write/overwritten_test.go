@@ -1,0 +1,74 @@
+package write
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// pagesWith makes a table with two hidden rows, and a trigger that counts its runs and then runs some statements.
+func pagesWith(statements string) string {
+	return `CREATE TABLE page (id int8 PRIMARY KEY, owner text DEFAULT 'me', name text UNIQUE CHECK (name <> 'bad'));
+		INSERT INTO page VALUES (1, 'you', 'taken'), (2, 'you', 'hidden');
+		CREATE SEQUENCE runs;
+		CREATE FUNCTION own() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  PERFORM nextval('runs'); ` + statements + ` RETURN NEW; END $$;
+		CREATE TRIGGER own BEFORE INSERT OR UPDATE ON page FOR EACH ROW EXECUTE FUNCTION own()`
+}
+
+// writePage returns the code of an operation's outcome.
+func (f *fixture) writePage(w *Writer, op string) string {
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id int8", "owner text", "name text")})
+	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": ["owner", "=", "me"], "write": ["owner", "=", "me"]}}`)
+	f.exec("DELETE FROM levada.ledger; ALTER SEQUENCE runs RESTART")
+	f.send(w, schema, ops(1, op))
+	return f.value("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger")
+}
+
+// The rule holds as the row is given, or by its default, but the trigger lets the user write no row at all.
+func TestADuplicateTellsNoStrangerWhetherAnUpsertsRowIsHidden(t *testing.T) {
+	f := newFixture(t, pagesWith("NEW.owner := 'you';"))
+	w := f.node(Config{})
+	for _, form := range []string{
+		`{"upsert": "page", "row": {"id": %d, "owner": "me", "name": %q}}`, `{"upsert": "page", "row": {"id": %d, "name": %q}}`,
+		`{"insert": "page", "row": {"id": %d, "owner": "me", "name": %q}}`, `{"insert": "page", "row": {"id": %d, "name": %q}}`,
+	} {
+		runs := map[string]bool{}
+		for _, id := range []int{2, 3} {
+			for _, name := range []string{"taken", "free", "bad"} {
+				op := fmt.Sprintf(form, id, name)
+				if code := f.writePage(w, op); code != "forbidden" {
+					t.Errorf("%s was told %s", op, code)
+				}
+				runs[f.value("SELECT last_value FROM runs")] = true
+			}
+		}
+		if len(runs) > 1 {
+			t.Errorf("the trigger's runs tell the cases of %s apart: %v", form, runs)
+		}
+	}
+}
+
+func TestAUserWhomATriggerLetsInIsStillToldOfAConstraint(t *testing.T) {
+	for _, statements := range []string{"NEW.owner := 'me';", "IF TG_RELID > 0 THEN NEW.owner := 'me'; END IF;", "NEW.name := lower(NEW.name);"} {
+		t.Run(statements, func(t *testing.T) {
+			f := newFixture(t, pagesWith(statements))
+			w := f.node(Config{})
+			for id, verb := range map[int]string{3: "insert", 4: "upsert"} {
+				for _, c := range [][2]string{{"taken", "constraint"}, {"bad", "constraint"}, {verb, "saved"}} {
+					op := fmt.Sprintf(`{%q: "page", "row": {"id": %d, "owner": "me", "name": %q}}`, verb, id, c[0])
+					if code := f.writePage(w, op); code != c[1] {
+						t.Errorf("%s was told %s", op, code)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestADuplicateRunsOnceIfNoTriggerSetsWhatItsRuleReads(t *testing.T) {
+	f := newFixture(t, pagesWith("NEW.name := lower(NEW.name);"))
+	f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`)
+	f.want("SELECT last_value FROM runs", "1")
+}
