@@ -137,6 +137,8 @@ type Welcome struct {
 	GraceMS  int64           `json:"grace_ms"`
 	// QuickBeatMS is the longest silence after any frame but an idle Beat, and after a message of the client's.
 	QuickBeatMS int64 `json:"quick_beat_ms,omitempty"`
+	// TimeMS is the node's time, in milliseconds since 1970. A client names the origins of its writes by it.
+	TimeMS int64 `json:"time_ms,omitempty"`
 }
 
 // Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep

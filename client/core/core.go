@@ -73,7 +73,7 @@ type Core struct {
 	schema   schema
 	replica  *replica.Replica // nil before the first patch
 	salt     protocol.Salt    // of every content that it sends
-	run      string           // names this run of the app in the origins of its writes
+	run      run              // names the origins of its writes
 	claims   replica.Values   // that the replica's rows follow
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
@@ -97,7 +97,6 @@ type schema struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
-	c.run = runName(now, uint64(c.salt))
 	c.link.EarlyHello = config.EarlyHello
 	c.token.refreshAt = now
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}

@@ -34,6 +34,7 @@ type harness struct {
 	epoch   string
 	history string
 	rewound bool
+	nodeMS  int64
 	client  string
 	notes   map[int64]string // that the client should hold
 	results map[uint32]Result
@@ -119,7 +120,7 @@ func (h *harness) connect() *protocol.Hello {
 	hello := h.take().Send[0].(*protocol.Hello)
 	h.say(&protocol.Welcome{
 		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound,
-		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
+		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(), TimeMS: h.nodeMS,
 	})
 	return hello
 }

@@ -81,6 +81,7 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 		c.client, c.out.Save = w.Client, true
 	}
 	c.welcome = w
+	c.run.hear(w.TimeMS, c.now)
 	return nil
 }
 

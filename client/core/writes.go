@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
@@ -126,7 +124,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
 	if c.config.Stored {
-		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
+		w.Origin = fmt.Sprintf("%s.%d", c.run.name(c.now, uint64(c.salt)), w.Ref)
 	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
@@ -134,13 +132,6 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
 	c.show(&c.writes.pending[len(c.writes.pending)-1])
 	return w.Ref, nil
-}
-
-// runName is eight digits of the time and eight at random, in base 36. The ledger forgets the least names first.
-func runName(now time.Time, random uint64) string {
-	const eightDigits = 36 * 36 * 36 * 36 * 36 * 36 * 36 * 36
-	return fmt.Sprintf("%08s%08s",
-		strconv.FormatUint(uint64(now.UnixMilli())%eightDigits, 36), strconv.FormatUint(random%eightDigits, 36))
 }
 
 func (c *Core) show(w *pendingWrite) {

@@ -214,7 +214,7 @@ func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
-		QuickBeatMS: plan.quickMS(),
+		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(),
 	}
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema

@@ -17,7 +17,9 @@ import { Watches } from "./watches.ts";
 
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
-  readonly json: string | undefined;
+  json: string | undefined;
+  /** Its name is final, since it may be in storage. */
+  dated?: boolean;
   /** Unset until it is stored. */
   number?: number;
   /** The client's id, if the write was marked as sent when it was first stored. */

@@ -105,3 +105,45 @@ test.for([
   await expect.poll(() => restored.status.current.pendingWrites).toBe(0);
   expect(failures).toEqual(["unknown"]);
 });
+
+test("a device with a slow clock may queue writes once it has been connected, and its backup repeats none", async () => {
+  const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const load = (db: InstanceType<typeof DatabaseSync>) =>
+    createClient({ ...options, schema, storage: sqliteStorage((sql, params) => db.prepare(sql).all(...params)) });
+  const [day, now, db] = [86_400_000, Date.now, new DatabaseSync(":memory:")];
+  let slowBy = 100 * day;
+  const clock = vi.spyOn(Date, "now").mockImplementation(() => now() - slowBy);
+  onTestFinished(() => clock.mockRestore());
+
+  const first = load(db);
+  await first.insert("note", { body: "before it knew the time" }).outcome;
+  await rig.saved(
+    `INSERT INTO levada.origin_horizon SELECT DISTINCT owner, '${(now() - day).toString(36)}' FROM levada.ledger`,
+  );
+  await rig.saved("DELETE FROM levada.origin");
+  first.setOffline(true);
+  first.insert("note", { body: "in that run" });
+  await first.close();
+  for (const body of ["in the next", "after a reset"]) {
+    const client = load(db);
+    client.setOffline(true);
+    client.insert("note", { body }); // before it has read its storage
+    await client.close();
+    slowBy = 1000 * day;
+  }
+
+  // The backup's id has expired, or it would know its writes by their ids.
+  const backup = copyOf(db);
+  const saved = async (from: typeof db) => {
+    const client = load(from);
+    await client.insert("note", { body: "before it closes" }).outcome;
+    await client.close();
+    return rig.saved("SELECT body FROM note WHERE body NOT LIKE 'before%' ORDER BY id");
+  };
+  const all = ["in that run", "in the next", "after a reset"];
+  expect(await saved(db)).toEqual(all);
+  await rig.saved("UPDATE levada.ledger SET retired = true");
+  expect(await saved(backup)).toEqual(all);
+});
