@@ -16,6 +16,6 @@ A backend cannot ask its pool for a new connection. So after a 42804 inside a fu
 
 **Cost.** While a trigger is really broken, each write that meets it runs twice, and a row operation also costs a new connection.
 
-**What is left** is [H131](bug-H131-stale-types-of-variables.md). A variable that is declared with `%TYPE` keeps its old type in an old session, as it does in the app's own. After its column is widened, a value that only fits the new type still fails there, in class 22.
+**What was left,** and has since been narrowed, is [H131](bug-H131-stale-types-of-variables.md). A variable that is declared with `%TYPE` keeps its old type in an old session, as it does in the app's own. After its column is widened, a value that only fits the new type still fails there, in class 22.
 That class is not tried again, since any client could then make the node open a connection for each write.
 A backend's session also keeps a variable's type that was dropped and made again; `DISCARD PLANS` does not compile a function anew.

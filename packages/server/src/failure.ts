@@ -51,6 +51,13 @@ export function isConflict(error: unknown): boolean {
 export const mayBeStalePlan = (error: unknown) =>
   isPostgresError(error) && error.code === "42804" && !!error.where && error.routine !== "exec_stmt_raise";
 
+/** A value did not fit in PL/pgSQL, perhaps only for a variable's old type. See stale.ts. */
+export const mayBeStaleType = (error: unknown) =>
+  isPostgresError(error) &&
+  /^(22|23514)/.test(error.code) &&
+  !!error.where?.includes("PL/pgSQL") &&
+  error.routine !== "exec_stmt_raise";
+
 export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 
 /**

@@ -5,6 +5,7 @@ import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, ma
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
+import { expectFresh, StaleConnection } from "./stale.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
@@ -66,10 +67,16 @@ export function createMutatorHandler<S extends Schema>(
     const write = { mutator: call.mutator, client: call.client, id: call.id };
     let verdict: Verdict;
     let used: Session | undefined;
+    const run = (again: boolean): Promise<Verdict> =>
+      inSession(options, async (session, restart) => {
+        used = session;
+        if (again) await expectFresh(options.pool, session);
+        const verdict = await decide(options, call, session, restart, budget);
+        if (verdict.outcome === "rejected" && session.doubtsTypes) await expectFresh(options.pool, session);
+        return verdict;
+      }).catch((error) => (error instanceof StaleConnection ? run(true) : Promise.reject(error)));
     try {
-      verdict = await inSession(options, (session, restart) =>
-        decide(options, call, (used = session), restart, budget),
-      );
+      verdict = await run(false);
     } catch (error) {
       report(error, write);
       const status = used?.claimed ? statusOf(error, used.connected) : 503;

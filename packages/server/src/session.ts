@@ -1,5 +1,5 @@
 /** One borrowed connection, for one write. */
-import { isMomentary, mayBeStalePlan, RetryLater } from "./failure.ts";
+import { isMomentary, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
 
 export interface QueryResult {
   readonly command: string;
@@ -40,6 +40,8 @@ export class Session {
   claimed = false;
   /** Each transaction begins by discarding the connection's plans, so that none of them can be stale. */
   replans = false;
+  /** A statement has failed in a way that it might not on a new connection. */
+  doubtsTypes = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   readonly #began = Date.now();
@@ -70,6 +72,7 @@ export class Session {
       return result;
     } catch (error) {
       this.lastError ??= error;
+      this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;
     } finally {

@@ -237,6 +237,34 @@ test("a backend with a role of its own is told the grants that it lacks, and wor
   await own.end();
 });
 
+test("a widened column widens a trigger's variable on every connection, and a bad value then costs none", async () => {
+  const own = new pg.Pool({ connectionString: dev.upstream, max: 3, idleTimeoutMillis: 0 });
+  let opened = 0;
+  own.on("connect", () => opened++);
+  await pool.query(`CREATE TABLE wanted AS SELECT 1::int8 AS n; CREATE TABLE audit (n int);
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE v audit.n%TYPE := (TABLE wanted); BEGIN
+      INSERT INTO audit VALUES (v); RETURN NEW; END $$;
+    CREATE TRIGGER audit BEFORE UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()`);
+  try {
+    const connections = await Promise.all([own.connect(), own.connect(), own.connect()]);
+    for (const connection of connections) await connection.query("BEGIN; UPDATE users SET id = id; ROLLBACK");
+    for (const connection of connections) connection.release();
+    await pool.query("UPDATE wanted SET n = 5000000000");
+    const misfit = rejected("Postgres refused it (SQLSTATE 22003)");
+    expect(await post(count, request(), { pool: own })).toEqual(misfit);
+    const before = opened;
+    expect(await post(count, request(), { pool: own })).toEqual(misfit);
+    expect(opened).toBe(before);
+
+    await pool.query("ALTER TABLE audit ALTER n TYPE bigint");
+    expect(await post(count, request(), { pool: own })).toEqual(done);
+    expect(await state()).toEqual({ counted: 1, claimed: 1 });
+  } finally {
+    await pool.query("DROP FUNCTION audit CASCADE; DROP TABLE audit, wanted");
+    await own.end();
+  }
+});
+
 test("a migration that retypes what a trigger reads rejects no mutator", async () => {
   const one = new pg.Pool({ connectionString: dev.upstream, max: 1, idleTimeoutMillis: 0 });
   await pool.query(`CREATE TABLE quota AS SELECT 1000 AS most;
