@@ -12,7 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// The horizon is an hour ahead of this device, as if its clock were that much slower than the age of its user's oldest run.
+// The horizon is an hour ahead of the nodes' time, as if devices with fast clocks had named its user's latest runs before they first connected.
 func TestADeviceWithASlowClockMayQueueWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{})
