@@ -22,6 +22,18 @@ func (s *slowStorage) Save([]byte) error {
 
 func TestPatchesThatWaitShareOneSave(t *testing.T) { patchesShareSaves(t, Observer{}) }
 
+func TestObservedPatchesThatWaitShareOneSave(t *testing.T) {
+	var seen atomic.Uint64
+	patchesShareSaves(t, Observer{Applied: func(p *protocol.Patch, to protocol.Position) {
+		if step := seen.Add(1); to.Step != step || to.Version != p.Version {
+			t.Errorf("patch %d, to version %d, was said to lead to %v", step, p.Version, to)
+		}
+	}})
+	if seen.Load() != 1001 {
+		t.Errorf("it saw %d patches", seen.Load())
+	}
+}
+
 func patchesShareSaves(t *testing.T, observer Observer) {
 	const patches = 1000
 	addrs, peers := listen(t, 1)

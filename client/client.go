@@ -69,9 +69,10 @@ type Observer struct {
 	Sent     func(frame []byte)
 	Received func(frame []byte, binary bool)
 
-	// Applied sees each patch. While it is set, each is stored and shown by itself, so a large replica may fall behind.
-	// Otherwise the patches that have come while the client was at work are stored and shown together.
+	// Applied sees each patch. Those that have come while the client was at work are stored and shown together.
 	Applied func(patch *protocol.Patch, to protocol.Position)
+	// Stepwise is for tests that check a snapshot after each patch. Each is then stored by itself, which is slow for a large replica.
+	Stepwise bool
 
 	Shown        func(s *Snapshot, changed []uint32) // after patches, and whenever else a result changes
 	Settled      func(Outcome)                       // also for an earlier Client's writes; after a crash, one may come twice
@@ -255,9 +256,9 @@ func (c *Client) show(effects core.Effects) {
 			}
 		}
 	}
-	for _, patch := range effects.Applied {
+	for _, applied := range effects.Applied {
 		if observer.Applied != nil {
-			observer.Applied(patch, status.Position)
+			observer.Applied(applied.Patch, applied.To)
 		}
 	}
 	c.snapshot.Store(next)

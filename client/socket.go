@@ -143,7 +143,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 	c.tell(func(now time.Time) { c.core.Connected(now, s.number) })
 	c.workers.Go(func() { c.write(ctx, s, conn) })
 	in, applied := newInbox(maxInboxFrames), make(chan struct{})
-	if c.options.Observer.Applied != nil {
+	if c.options.Observer.Stepwise {
 		in.most = 1
 	}
 	go func() { c.apply(ctx, s, in); close(applied) }()

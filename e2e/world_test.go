@@ -200,6 +200,7 @@ func (w *world) connect(person int, options client.Options) *user {
 	if options.Token == nil {
 		options.Token = client.StaticToken(sign(person, time.Hour, nil))
 	}
+	options.Observer.Stepwise = true
 	options.Observer.Applied = func(patch *protocol.Patch, _ protocol.Position) {
 		u.mu.Lock()
 		defer u.mu.Unlock()

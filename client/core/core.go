@@ -49,9 +49,15 @@ type Effects struct {
 
 	NeedToken bool // answer with SetToken or TokenFailed
 
-	Applied []*protocol.Patch
+	Applied []Applied
 	Changed []Change // in the order of their ids; to be shown together
 	Settled []Outcome
+}
+
+// Applied is a patch, and the position to which it took the replica.
+type Applied struct {
+	Patch *protocol.Patch
+	To    protocol.Position
 }
 
 // Stats counts what should be rare.

@@ -114,7 +114,7 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.settle(p.Ledger)
 	}
 	c.replayWrites()
-	c.out.Save, c.out.Applied = true, append(c.out.Applied, p)
+	c.out.Save, c.out.Applied = true, append(c.out.Applied, Applied{p, c.position})
 	return nil
 }
 

@@ -248,7 +248,8 @@ func (c *liveClient) observer() client.Observer {
 				c.locked(func() { c.learnTables(welcome) })
 			}
 		},
-		Applied: func(p *protocol.Patch, _ protocol.Position) { patch = p },
+		Applied:  func(p *protocol.Patch, _ protocol.Position) { patch = p },
+		Stepwise: true,
 		Shown: func(s *client.Snapshot, _ []uint32) {
 			if patch != nil {
 				c.locked(func() { c.check(patch, s) })

@@ -70,8 +70,8 @@ func (c *simClient) act() {
 	for _, change := range e.Changed {
 		c.results[change.ID] = change.Result
 	}
-	for _, p := range e.Applied {
-		c.checkPatch(p, e.Settled)
+	for _, applied := range e.Applied {
+		c.checkPatch(applied.Patch, e.Settled)
 	}
 	for _, m := range e.Send {
 		c.sent(m)

@@ -68,7 +68,7 @@ func newFull(u *user) (f *full, err error) {
 		NoRetry:  true, // a refusal for load counts as a miss, as it does for a thin client
 		Mutators: map[string]client.Mutator{backend.Apply: guess, backend.Refuse: guess},
 		Observer: client.Observer{
-			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,
+			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled, Stepwise: true,
 			Hello: f.beforeHello, Disconnected: f.disconnected,
 		},
 	})
