@@ -82,4 +82,22 @@ Refusing only for rare characters, and answering for the common ones, would buy 
 **Asking Postgres.** An order does not depend on the version of the data, so a node could have Postgres rank the doubtful texts. But the device sorts too: its own pending writes, while it is offline, with texts that Postgres has never seen.
 Ranks would also have to be keys of the node's indexes, and be sent with the rows. So each such commit would wait for a query to Postgres, and the index could no longer be built from the log alone.
 
-What remains is ICU's own data for each version, as above. Until then, `byte_order` or the collation `C` gives an order that is exact.
+## A fifth attempt: ICU's own data for each version
+
+We built a prototype, which we did not keep. It reads the weights of every code point and contraction out of an ICU library, through `ucol_next`, and sorts by those alone.
+We compared its order with that same library's `ucol_strcoll`, which is what Postgres calls, on random texts of one to four characters.
+
+| | texts, drawn from all code points, assigned ones, one block, or one contraction | neighbours the other way round | the order of the assigned characters alone, gzipped |
+|---|---|---|---|
+| ICU 60 | 331,441 | 0 | 63 KB |
+| ICU 72 | 332,131 | 0 | 74 KB |
+
+So a table can be exact for the library that it was read from. We did not put it in the product, for three reasons.
+
+- **The version that Postgres reports does not name the order.** Postgres gives only `ucol_getVersion`. That is 153.120 for both ICU 72.1 and ICU 73.2, yet the first sorts `O'Neil` before `O’Brien`, and the second after it.
+  A probe tells those two apart. But no probe shows that a library which we have never seen, and which reports a known version, has a known order. So this way cannot be exact either.
+- **It must refuse every version that we lack.** ICU has two releases a year. An update of a managed Postgres would then stop every sorted list, also in plain English, until Levada had a new release and every app had shipped it.
+- **Each table is larger than the whole client,** before its accents, cases and expansions. A device sorts while it is offline, so it would have to fetch and store the table with its schema, and nodes would build their indexes again with each change.
+
+Choosing the nearest table in place of refusing would leave fewer wrong answers than today, at the third cost. That is a narrowing, and we have not built it.
+`byte_order` or the collation `C` gives an order that is exact.
