@@ -13,7 +13,7 @@ A PL/pgSQL trigger declares `n audit.n%TYPE`, and a migration widens that unsync
 
 **Tests.** `TestAWidenedColumnWidensATriggersVariable`, and "a widened column widens a trigger's variable on every connection, and a bad value then costs none".
 
-**Cost.** A node has one more round trip for each new connection and each rejection. If the app uses `%TYPE`, the first such failure in a backend's process replaces its pool's connections, even without a migration.
+**Cost.** A node has one more round trip for each new connection and each rejection. It takes 1 ms, or 200 ms with 2,000 functions of 5 KB that all use `%TYPE`. If the app uses `%TYPE`, the first such failure in a backend's process replaces its pool's connections, even without a migration.
 
 **What is left.** An old type that rounds gives no error. After `numeric(5, 1)` has become `numeric(6, 2)`, the variable still has one decimal place, as on the app's own connections. `TestAColumnWithMoreDigitsGivesThemToATriggersVariable` shows it.
 Asking in every write would find that, but each write would then search the source of every function. We did not build that.

@@ -47,7 +47,7 @@ const copiedTypesSQL = `
 			AND relname = ANY(ARRAY(SELECT name FROM named UNION SELECT lower(name) FROM named)::name[])))`
 
 const (
-	identifierPattern = `("[^"]+"|[\w$]+)`
+	identifierPattern = `("[^"]+"|(?:[\w$]|[^[:ascii:]])+)`
 	typePattern       = `%\s*type`
 )
 

@@ -16,7 +16,7 @@ const question = `
     SELECT oid FROM pg_catalog.pg_class WHERE relpersistence <> 't'
       AND relname = ANY (ARRAY(SELECT name FROM named UNION SELECT lower(name) FROM named)::name[])))`;
 
-const identifier = String.raw`("[^"]+"|[\w$]+)`;
+const identifier = String.raw`("[^"]+"|(?:[\w$]|[^[:ascii:]])+)`;
 const type = String.raw`%\s*type`;
 const patterns = [String.raw`${identifier}\s*\.\s*${identifier}\s*${type}`, type];
 
