@@ -8,6 +8,7 @@ import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "./ids.ts";
 import { differ, throwLater } from "./live.ts";
 import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
 import { reversed } from "./names.ts";
+import { Run } from "./run.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { Backlog, overtakes } from "./storage/backlog.ts";
@@ -37,17 +38,14 @@ export interface GroupConfig extends App, SessionConfig {
   readonly driver: StorageDriver | undefined;
 }
 
-/** How far the name of a run may be from the present. Each name takes one of its user's rows in Postgres. */
-const RENAME_AFTER_MS = 86_400_000;
-
 export class Group {
   readonly screen: Screen;
   readonly loaded: Promise<void>;
   /** Why the client has ended. */
   ended: Problem | undefined;
   readonly #config: GroupConfig;
-  /** It has the time, since an app may seed `Math.random` alike in each run. */
-  readonly #tab = (Date.now().toString(36) + Math.random().toString(36).slice(2)).padEnd(16, "0").slice(0, 16);
+  readonly #run = new Run();
+  readonly #tab = this.#run.tab;
   #storage: Storage = new MemoryStorage(firstState);
   /** It stays open after it has failed, to hear of a logout. */
   #device: DeviceStorage | undefined;
@@ -66,10 +64,6 @@ export class Group {
   #choice: (TabMessage & { type: "offline" }) | undefined;
   /** The number of the last stored write. */
   #last = 0;
-  /** How many writes this tab has named. */
-  #named = 0;
-  /** The time in the name of this run of the app. */
-  #namedAt = -Infinity;
   /** Set once the device has failed. While the tab still has `#tabs`, it is a retiring leader. */
   #left: Leftovers | undefined;
   /** Whether this tab has tried to read its storage. It stores nothing before, so that a full disk is still read. */
@@ -116,9 +110,9 @@ export class Group {
     return performance.now() >= this.#replaceableAt;
   }
 
-  /** A name that no other write of the user has. Only a write that is stored needs one. `#date` completes it. */
+  /** A name that no other write of the user has. Only a write that is stored needs one. */
   nameWrite(): string | undefined {
-    return this.#config.driver && `${this.#tab}.${++this.#named}`;
+    return this.#config.driver && this.#run.name();
   }
 
   write(write: PendingWrite): void {
@@ -212,23 +206,6 @@ export class Group {
     return fresh.filter((_, i) => !reasons[i]);
   }
 
-  /**
-   * Puts the nodes' time in a write's name, once the stored state has been read. Postgres forgets the least names first, and then
-   * refuses all below them, so the device's own time will not do. A write that may have been stored must keep its name.
-   */
-  #date(write: PendingWrite): void {
-    const { name } = write.body;
-    if (!name || write.dated) return;
-    const [now, [heard, ahead] = [0, 0]] = [Date.now(), this.screen.state.clock];
-    // The device's clock may have been reset. Its last digits still keep runs apart.
-    const at = now + ahead < heard ? heard + (now % 60_000) : now + ahead;
-    if (Math.abs(at - this.#namedAt) > RENAME_AFTER_MS) this.#namedAt = at;
-    const dated = Math.round(this.#namedAt).toString(36).slice(0, 8) + name.slice(8);
-    Object.assign(write.body, { name: dated });
-    write.json = write.json!.replace(`"name":"${name}"`, `"name":"${dated}"`);
-    write.dated = true;
-  }
-
   /** Has the loop trade with storage. */
   wake(): void {
     this.#wanted = true;
@@ -255,7 +232,7 @@ export class Group {
     if (this.ended && adding.length === 0 && !unstored) return;
     if (first) adding = [];
     else if (adding.length > 0) adding = await this.#admit(adding);
-    for (const write of adding) this.#date(write);
+    for (const write of adding) this.#run.date(write, screen.state);
     const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
     if (first || given) shareSpansWithTab();
     const queued = this.#backlog.noted() ?? this.#last > screen.state.settled;
