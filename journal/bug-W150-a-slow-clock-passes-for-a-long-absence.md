@@ -17,7 +17,7 @@ Postgres judges origins exactly as before, and a stored write never changes its 
 
 **Tests.** `TestARunIsNamedByTheNodesTime`, and "a device with a slow clock may queue writes once it has been connected, and its backup repeats none".
 
-**Cost.** One field in the welcome and in both stored states, which older nodes and clients do without. A run that lasts takes one row for each day on which it queues writes.
+**Cost.** One field in the welcome and in both stored states, which older nodes and clients do without. The bundle grew by 0.3 KB, and its limit to 51 KB. A run that lasts takes one row for each day on which it queues writes.
 
 **What is left.**
 
