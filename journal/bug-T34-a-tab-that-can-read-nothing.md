@@ -1,14 +1,16 @@
-# T34. A tab that can read neither its database nor `localStorage` rejects writes until a reload
+# T34. A tab that could read neither its database nor `localStorage` rejected writes until a reload
 
-This bug is open. No write is lost or repeated: each is rejected at once, with the advice to reload.
+No write was lost or repeated: each was rejected at once, with the advice to reload.
 
-**How it shows.** A tab's storage fails, also for reading, while writes are queued. It has no `localStorage`, as in a worker. It goes on rejecting writes as `storage` after the leading tab has sent the queue.
-The outcome that promise 59 first stated for such a tab is that it goes on in memory.
+**How it showed.** A tab's storage failed, also for reading, while writes were queued. It had no `localStorage`, as in a worker. It went on rejecting writes as `storage` after the leading tab had sent the queue.
 
 **Found by.** The developer who fixed [P60](bug-P60-a-tab-without-localstorage-stays-blocked.md), of which this is the rest.
 
-**Cause.** The tab must not write ahead of the queue, and learns that the queue is gone only from the database or from the note in `localStorage`.
+**Cause.** The tab must not write ahead of the queue, and learned that the queue was gone only from the database or from the note in `localStorage`.
 
-**Why it is open.** No further fix was built. The leader could tell the tab, but that is a new message between tabs, and a mistake in it would reorder writes, which is worse than this refusal.
+**Fix.** Such a tab asks the other tabs to do P60's read of the database for it (`queuedByOtherTab` in packages/client/src/tabs.ts), and judges the answer as it would its own read. So there is no new rule about the order of writes.
+With no answer it rejects the write, as it must: the queue may still be there. A tab of the last release ignores the question.
 
-**Test.** packages/client/test/t34.known.ts, which is expected to fail.
+**Tests.** "a tab that can read neither its database nor localStorage writes again once the queue has been sent", and the next one, in packages/client/test/unread.test.ts.
+
+**Cost.** Two more messages between tabs, and 0.2 KB of the bundle. If no tab answers, each such rejection takes half a second, in which that tab shows no new patch.

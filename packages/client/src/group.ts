@@ -173,7 +173,7 @@ export class Group {
       // After a logout, opening the database again would make it anew.
       this.#device = new DeviceStorage(await open(), () => (this.ended === loggedOut ? Promise.reject() : open()));
       this.#tabs = shared
-        ? await Tabs.join(name, this.#tab, {
+        ? await Tabs.join(name, this.#tab, this.#device, {
             heard: (message) => this.#hear(message),
             leading: (leading) => this.#lead(leading),
           })

@@ -4,6 +4,7 @@
  * A paused tab misses what is posted, so each tab gives its interests again whenever the leader answers an ask, and
  * says again whether the app wants to be offline.
  */
+import type { DeviceStorage } from "./storage/device.ts";
 import type { Interest } from "./sync/queries.ts";
 import type { Connection } from "./sync/session.ts";
 
@@ -11,6 +12,8 @@ import type { Connection } from "./sync/session.ts";
 // That the leader is stuck does not count as one.
 const ASK_MS = 2000;
 const UNANSWERED_ASKS = 3;
+/** A tab that cannot read its database waits so long for another tab to read it. */
+const READ_WAIT_MS = 500;
 
 /** The leader cannot connect, for a reason that another tab may not have, with its own token and its own code. */
 const isStuck = ({ connection, error }: Connection) =>
@@ -21,6 +24,9 @@ export type TabMessage =
   | { readonly type: "stored"; readonly last: number }
   /** Tabs repeat the latest that they know of, and `at` says which that is. */
   | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
+  /** From a tab that cannot read which writes are queued, and the answer of any tab that can. */
+  | { readonly type: "read"; readonly id: number; readonly seen: number; readonly upTo: number | undefined }
+  | { readonly type: "queued"; readonly id: number; readonly numbers: number[] }
   /** To the leader. */
   | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
   | { readonly type: "ask" | "damaged" }
@@ -38,6 +44,18 @@ export type OtherTabs = Pick<Tabs, "lastHeard" | "post" | "onDeath" | "takeLead"
 
 /** For storage that belongs to one client. */
 export const noOtherTabs: OtherTabs = { lastHeard: 0, post() {}, onDeath() {}, takeLead() {}, mute() {}, close() {} };
+
+/** Has another tab run `DeviceStorage.queued` for one that has left them. Gives `undefined` if none answers in time. */
+export function queuedByOtherTab(name: string, seen: number, upTo?: number): Promise<number[] | undefined> {
+  const [channel, id] = [new BroadcastChannel(name), Math.random()];
+  return new Promise<number[] | undefined>((resolve) => {
+    setTimeout(resolve, READ_WAIT_MS);
+    channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
+      if (data.type === "queued" && data.id === id) resolve(data.numbers);
+    };
+    channel.postMessage({ type: "read", id, seen, upTo } satisfies TabMessage);
+  }).finally(() => channel.close());
+}
 
 export class Tabs {
   /** The number of the last write that another tab has said is stored. A muted tab still hears this. */
@@ -57,7 +75,7 @@ export class Tabs {
   /** This tab has led since the group was last online, and was stuck too. Two such tabs must not take turns for ever. */
   #tried = false;
 
-  private constructor(name: string, listener: TabListener) {
+  private constructor(name: string, device: DeviceStorage, listener: TabListener) {
     this.#name = name;
     this.#listener = listener;
     this.#channel = new BroadcastChannel(name);
@@ -68,16 +86,19 @@ export class Tabs {
         if (data.connection.connection === "online") this.#tried = false;
         if (this.#tried || !isStuck(data.connection)) this.#unanswered = 0;
       }
-      listener.heard(data);
+      if (data.type !== "read") return listener.heard(data);
+      void device
+        .queued(data.seen, data.upTo)
+        .then((numbers) => numbers && this.post({ type: "queued", id: data.id, numbers }));
     };
   }
 
   /** Resolves once this tab holds a lock of its own, by which the leader learns of its death. */
-  static async join(name: string, tab: string, listener: TabListener): Promise<Tabs> {
+  static async join(name: string, tab: string, device: DeviceStorage, listener: TabListener): Promise<Tabs> {
     const release = await new Promise<() => void>((granted, refused) => {
       navigator.locks.request(`${name} tab ${tab}`, () => new Promise<void>(granted)).catch(refused);
     });
-    const tabs = new Tabs(name, listener);
+    const tabs = new Tabs(name, device, listener);
     void tabs.#closed.then(release);
     tabs.#contend({ signal: tabs.#queued.signal });
     return tabs;

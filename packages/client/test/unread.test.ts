@@ -205,6 +205,47 @@ test("a tab with no localStorage, whose storage is full, writes again once the q
   expect(await other.update("issue", { id: 106, title: "later" }).outcome).toEqual({ status: "saved" });
 });
 
+test("a tab that can read neither its database nor localStorage writes again once the queue has been sent", async () => {
+  fakeLocks();
+  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
+  const leader = newTab();
+  await leader.catchUp();
+  let broken = false;
+  const other = newTab(() => broken && Promise.resolve());
+  await other.loaded;
+  leader.setOffline(true);
+  const earlier = leader.update("issue", { id: 106, title: "earlier" });
+  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  broken = true;
+  await other.update("issue", { id: 106, title: "finds the failure" }).queued;
+  other.setOffline(false);
+  const write = () => other.update("issue", { id: 106, title: "later" }).outcome;
+  expect(await write()).toMatchObject({ status: "rejected", code: "storage" });
+  leader.setOffline(false);
+  expect(await earlier.outcome).toEqual({ status: "saved" });
+  await expect.poll(write).toEqual({ status: "saved" });
+  await expect.poll(() => rig.saved("SELECT title FROM issue WHERE id = 106")).toEqual(["later"]);
+});
+
+test("a tab that can read nothing, and that no other tab answers, does not write ahead of the queue", async () => {
+  fakeLocks();
+  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
+  const leader = newTab();
+  await leader.catchUp();
+  let broken = false;
+  const other = newTab(() => broken && Promise.resolve());
+  await other.loaded;
+  leader.setOffline(true);
+  leader.update("issue", { id: 106, title: "earlier" });
+  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  broken = true;
+  await other.update("issue", { id: 106, title: "finds the failure" }).queued;
+  await leader.close();
+  other.setOffline(false);
+  const ahead = other.update("issue", { id: 106, title: "ahead" });
+  expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+});
+
 test.each([true, false])(
   "two tabs that fail at once with no queue go on in memory (readable: %s)",
   async (readable) => {

@@ -1,5 +1,6 @@
 /** What a tab knows of the writes that are queued on the device, once it cannot read them. Its own must not overtake those. */
 import type { Problem } from "../api.ts";
+import { queuedByOtherTab } from "../tabs.ts";
 import { isFull, type DeviceStorage } from "./device.ts";
 import type { StorageDriver } from "./driver.ts";
 
@@ -16,6 +17,7 @@ export class Backlog {
   blocks = (): boolean => false;
   readonly #name: string;
   readonly #note: StorageDriver["queueNote"];
+  readonly #shared: boolean | undefined;
   /** Reads from the database which of the writes that this tab left there are still queued. */
   #stillQueued: (() => Promise<readonly number[] | undefined>) | undefined;
   /** The writes that this tab has accepted were made before those that block it, and need not wait. */
@@ -25,6 +27,7 @@ export class Backlog {
   constructor(name: string, driver: StorageDriver | undefined) {
     this.#name = name;
     this.#note = driver?.queueNote;
+    this.#shared = driver?.sharedByTabs;
   }
 
   noted(error?: unknown): boolean | undefined {
@@ -48,7 +51,8 @@ export class Backlog {
     let last: number | undefined;
     this.blocks = () => (queued &&= this.noted() ?? true);
     this.#stillQueued = async () => {
-      const numbers = await device.queued(seen, last);
+      let numbers = await device.queued(seen, last);
+      if (this.#shared && this.noted() === undefined) numbers ??= await queuedByOtherTab(this.#name, seen, last);
       last ??= numbers?.at(-1);
       return numbers;
     };
