@@ -1,4 +1,4 @@
-# H109. A relation with a name of its own was sent as a column (narrowed)
+# H109. A relation with a name of its own was sent as a column
 
 **How it showed.** A row of `related("comments", count, "commentCount")` was saved whole, and the write was rejected for having no column `commentCount`.
 
@@ -13,5 +13,5 @@ A mark on each row would have been lost in JSON, and would have made serializers
 
 **Cost.** None.
 
-**What is left** (packages/server/test/h109.known.ts). A backend knows the names only of the queries that it has built, so it still rejects such a field in a row that came as a mutator's argument. Leave the field out there.
-The client cannot leave it out of the arguments, since the mutator may read it.
+**In a mutator's arguments.** A backend knows the names only of the queries that it has built, and the client cannot leave such a field out of the arguments, since the mutator may read it.
+So the client names those fields beside the arguments, as [W162](bug-W162-a-queued-row-with-a-dropped-column.md) describes. The test is packages/server/test/passed-rows.test.ts.

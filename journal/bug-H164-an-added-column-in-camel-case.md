@@ -12,4 +12,4 @@
 
 **Cost.** The contract has one more optional field.
 
-**Still open, as part of H2.** A field whose name is unlike its column's, such as `pages`, is rejected (`h2.known.ts`). Waiting whenever the backend lacks any synced column would cover that, but a mistaken field would then block its device until a release that nobody may plan.
+**A name that is unlike its column's,** such as `pages`, waits because the client tells the column ([W162](bug-W162-a-queued-row-with-a-dropped-column.md)). Waiting whenever the backend lacks any synced column would cover that, but a mistaken field would then block its device until a release that nobody may plan.

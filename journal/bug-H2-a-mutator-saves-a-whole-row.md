@@ -29,5 +29,8 @@ and `levada status` and both logs say to run `levada generate`. If not, it recor
 
 **Cost.** The client's later writes wait too, for as long as the backend is not released. The contract has one more optional field.
 
-**Still open.** With Drizzle, the backend's next release may know `page_count` as `pageCount`, while an older app has it under Postgres's name. That row is rejected (`h2.known.ts`). Taking either name would let a client past a mutator that
-removes a field by its name, as in `const { isAdmin, ...rest } = row`. A row with a column that has since been dropped is [W162](bug-W162-a-queued-row-with-a-dropped-column.md).
+## A column that has two names
+
+With Drizzle, the backend's next release may know `page_count` as `pageCount`, while an older app has it under Postgres's name. Taking either name would let a client past a mutator that
+removes a field by its name, as in `const { isAdmin, ...rest } = row`. So the field is left out if the device says that it is unchanged, and is never written. A newer app also tells Postgres's name for its field, so that its write waits for the backend.
+[W162](bug-W162-a-queued-row-with-a-dropped-column.md) has the mechanism, and what is left.

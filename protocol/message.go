@@ -96,6 +96,8 @@ type Write struct {
 	Ops     []Op            `json:"ops,omitempty"`
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
+	// Hints say, for each table, what the device knows of the fields in Args. A node passes them on to the backend.
+	Hints map[string]Hint `json:"hints,omitempty"`
 	// Bigints says that a long integer in Args is meant digit for digit. A JavaScript client's is a double that it has printed.
 	Bigints bool `json:"bigints,omitempty"`
 	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.
@@ -103,6 +105,16 @@ type Write struct {
 	// Origin identifies a write that has waited on the device, and so may come from a backup under another id. It is
 	// "RUN.NUMBER": a random name for the run of the app that made it, and a number that rises in that run.
 	Origin string `json:"origin,omitempty"`
+}
+
+// Hint lets a backend save a whole row from a mutator's arguments, although the row has fields that it does not know.
+type Hint struct {
+	// Related names the fields that hold related rows.
+	Related []string `json:"related,omitempty"`
+	// Unchanged names the fields that occur only in whole rows, with the values that the device showed for those rows.
+	Unchanged []string `json:"unchanged,omitempty"`
+	// Columns has Postgres's names for fields that the app calls otherwise.
+	Columns map[string]string `json:"columns,omitempty"`
 }
 
 // Op is a row operation. Exactly one of its first four fields names a table.

@@ -51,6 +51,39 @@ type mutatorRequest struct {
 	ID      uint64          `json:"id"`
 	Ticket  string          `json:"ticket"`
 	Exact   string          `json:"exact,omitempty"`
+
+	Hints  map[string]protocol.Hint `json:"hints,omitempty"`
+	Synced map[string][]string      `json:"synced,omitempty"`
+}
+
+// syncedColumns lists the columns of the hinted tables that are synced, or are missing only for the moment. A backend can
+// then tell a column that is newer than itself from one that is gone. It leaves out a table of which it cannot tell.
+func (w *Writer) syncedColumns(p pending) map[string][]string {
+	if len(p.write.Hints) == 0 {
+		return nil
+	}
+	policy, err := w.policyFor(p.schema())
+	if err != nil {
+		return nil
+	}
+	synced := map[string][]string{}
+	for name, hint := range p.write.Hints {
+		t := policy.schema.Table(name)
+		if t == nil || len(hint.Unchanged) == 0 {
+			continue
+		}
+		for _, c := range t.Columns {
+			if c.Name != "" {
+				synced[name] = append(synced[name], c.Name)
+			}
+		}
+		for column, absence := range t.Lacks {
+			if absence.Passing {
+				synced[name] = append(synced[name], column)
+			}
+		}
+	}
+	return synced
 }
 
 var sixteenDigits = regexp.MustCompile(`\d{16}`)
@@ -158,7 +191,7 @@ func newBackend(url, secret string) *backend {
 
 // run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
-func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) outcome {
+func (b *backend) run(ctx context.Context, t ticket, p pending, synced map[string][]string, patient bool) outcome {
 	if p.earlier.hung {
 		leave, err := b.hanging.take(ctx, p.user(), false)
 		if err != nil {
@@ -183,7 +216,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	}
 	answer, err := b.ask(ctx, r, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
-		Exact: exact(p),
+		Exact: exact(p), Hints: p.write.Hints, Synced: synced,
 	})
 	if err != nil {
 		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen), r.age()}}

@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,6 +88,15 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
 	n := len(write.Origin) + len(write.Mutator) + len(write.Args)
+	for table, hint := range write.Hints {
+		n += perOp + len(table)
+		for _, name := range slices.Concat(hint.Related, hint.Unchanged) {
+			n += perColumn + len(name)
+		}
+		for field, column := range hint.Columns {
+			n += perColumn + len(field) + len(column)
+		}
+	}
 	for _, op := range write.Ops {
 		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Serial)
 		for name, value := range op.Row {

@@ -199,7 +199,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if err := w.checkHistory(ctx, p.user(), patient); err != nil {
 			return outcome{retry: err}
 		}
-		o := w.backend.run(ctx, t, p, patient)
+		o := w.backend.run(ctx, t, p, w.syncedColumns(p), patient)
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}

@@ -12,6 +12,7 @@ import {
 import { mapValues } from "./ast.ts";
 import { Group } from "./group.ts";
 import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./guess.ts";
+import { hintsFor } from "./hints.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, readId, serialColumn, wasGiven, withRealIds } from "./ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./mutators.ts";
 import { sqlTable, sqlWrite } from "./names.ts";
@@ -195,10 +196,12 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         id === undefined ? undefined : { id: readId(schema, table, ids?.[String(id)] ?? id) };
       return { ...submit(group, schema, { body, saved }), id };
     },
-    mutate: mapValues(mutators, (_, mutator) => (args: unknown) => {
+    mutate: mapValues(mutators, (_, mutator) => (given: unknown) => {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
-      const body = { mutator, args: encodeArgs(args), ...(tables.length > 0 && { block: newBlock(), tables }) };
+      const [args, { replica }] = [encodeArgs(given), group.screen];
+      const hints = replica.asShown(() => hintsFor(schema, replica, args));
+      const body = { mutator, args, hints, ...(tables.length > 0 && { block: newBlock(), tables }) };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };
       return { ...submit(group, schema, { body, saved, guessed }), guess };

@@ -1,6 +1,7 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "./api.ts";
 import { fieldOf, mapValues, own } from "./ast.ts";
+import type { Hints } from "./hints.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { relatedFields, sqlTable } from "./names.ts";
@@ -30,6 +31,7 @@ export interface WriteBody {
   readonly ops?: readonly Op[];
   readonly mutator?: string;
   readonly args?: Json;
+  readonly hints?: Hints | undefined;
   readonly barrier?: boolean;
   /** The block of its temporary ids, if it may have any. A node ignores this and what follows. */
   readonly block?: number;

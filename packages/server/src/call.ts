@@ -1,10 +1,14 @@
 /** Reads a node's request, without rounding its long integers. */
 import type { Claims, Json } from "@levada/client";
-import { exactClaims, parseJson } from "@levada/client/internal";
+import { exactClaims, parseJson, type Hints } from "@levada/client/internal";
 
 export interface Call {
   readonly mutator: string;
   readonly args?: Json;
+  /** What the device says of the fields in `args`. */
+  readonly hints?: Hints;
+  /** For the tables in `hints`, the columns that are synced, as far as the node can tell. */
+  readonly synced?: Readonly<Record<string, readonly string[]>>;
   readonly claims: Claims;
   readonly client: string;
   readonly id: number;

@@ -1,7 +1,8 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
-import type { ColumnType, Schema } from "@levada/client";
+import type { ColumnType, Schema, TableSchema } from "@levada/client";
 import { holdsJson, originOf, serialColumn, writtenFields, writtenLiteral, type Stored } from "@levada/client/internal";
 import { UnknownColumn } from "./failure.ts";
+import { PassedRows } from "./passed.ts";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
@@ -39,20 +40,41 @@ function writtenAs(type: ColumnType): ColumnType {
   return type.name === "bpchar" && !type.width ? { ...type, name: "text" } : type;
 }
 
-export function change(schema: Schema, verb: Verb, table: string, row: object): Change {
+/**
+ * The fields to write, or an error for one that the schema lacks. What the app has left unchanged need not be written to the row
+ * that it came from, but a new row would lose it. So there may be an error `ifNew`.
+ */
+function knownFields(table: TableSchema, name: string, verb: Verb, row: object, passed: PassedRows) {
+  const given = new Map(writtenFields(table, verb, row));
+  const sqlName = table.sqlName ?? name;
+  const known = Object.entries(table.columns).map(([field, column]) => column.sqlName ?? field);
+  const refusal = (field: string) => {
+    const column = passed.column(sqlName, field);
+    // No release would bring a column that the backend has under another name, so the node must not wait for one.
+    if (known.includes(column)) return new TypeError(`${name} has no column ${field.slice(0, longestName)}`);
+    return new UnknownColumn(sqlName, column.slice(0, longestName), known);
+  };
+  let ifNew: TypeError | undefined;
+  for (const field of given.keys()) {
+    if (Object.hasOwn(table.columns, field)) continue;
+    if (!passed.isRelated(sqlName, field, given)) {
+      if (verb === "insert" || !passed.isLeftOver(sqlName, table.key, known, field, given)) throw refusal(field);
+      ifNew ??= refusal(field);
+    }
+    given.delete(field);
+  }
+  return { given, ifNew };
+}
+
+export function change(schema: Schema, verb: Verb, table: string, row: object, passed = new PassedRows()): Change {
   const target = new Source(schema, table);
   const { key } = target.table;
-  const given = new Map(writtenFields(target.table, verb, row));
+  const { given, ifNew } = knownFields(target.table, table, verb, row, passed);
   const serial = verb === "insert" ? serialColumn(schema, table) : undefined;
   const missing = key.find((column) => !given.has(column) && column !== serial);
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 
   const columns = [...given.keys()];
-  const known = Object.entries(target.table.columns).map(([name, { sqlName }]) => sqlName ?? name);
-  const unknown = columns.find((column) => !Object.hasOwn(target.table.columns, column) && !known.includes(column));
-  if (unknown !== undefined)
-    throw new UnknownColumn(target.table.sqlName ?? table, unknown.slice(0, longestName), known);
-
   const others = columns.filter((column) => !key.includes(column));
   const origins = new Map(columns.map((column) => [column, originOf(row, column)]));
   const json = others.filter((column) => holdsJson(target.type(column)) && !origins.get(column));
@@ -133,6 +155,7 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
 
   async function make(run: Run) {
     const place = verb !== "insert" && findable ? await find(run) : undefined;
+    if (verb === "upsert" && !place && ifNew) throw ifNew;
     if (verb === "upsert" && place && others.length === 0) return undefined;
     // Postgres would want a whole row for an INSERT, and one without a column that is GENERATED ALWAYS AS IDENTITY.
     const { rowCount, rows } = await run(statement(sql[verb === "upsert" && place ? "update" : verb]()));

@@ -3,6 +3,7 @@ import { decodeArgs, type Mutators, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, mayBeStalePlan } from "./failure.ts";
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
+import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
@@ -223,7 +224,8 @@ async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call
 
 async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-  const tx = new PostgresTransaction(options.schema, session, call.claims, options.isolation ?? defaultIsolation);
+  const isolation = options.isolation ?? defaultIsolation;
+  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call));
   const start = () => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never);
   const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options));
   return { result, leftRunning: tx.leftRunning };

@@ -4,6 +4,7 @@ import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import { outOfStep } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
+import type { PassedRows } from "./passed.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
@@ -62,6 +63,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   leftRunning = false;
   readonly #schema: Schema;
   readonly #session: Session;
+  readonly #passed: PassedRows | undefined;
   readonly #savepoints = new Savepoints();
   readonly #trace = new Trace();
   readonly #running = new Set<Promise<unknown>>();
@@ -78,7 +80,8 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** Why the write must fail, even if its mutator goes on and returns. */
   #doom: TypeError | undefined;
 
-  constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation) {
+  constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation, passed?: PassedRows) {
+    this.#passed = passed;
     this.#schema = schema;
     this.#session = session;
     this.claims = claims;
@@ -134,7 +137,7 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
   #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T): Promise<T> {
-    const { make } = change(this.#schema, verb, table, row);
+    const { make } = change(this.#schema, verb, table, row, this.#passed);
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
       return read(await make((statement) => this.#generated(statement)));
