@@ -1,6 +1,6 @@
-# W160. A function that is replaced during a mutator's repeated run can show it no rows (open)
+# W160. A function that is replaced during a mutator's repeated run can show it no rows (narrowed)
 
-**How it shows.** As H61 did: a migration fills a table that was there before and points a function at it, after the mutator's snapshot. The mutator calls the function, sees no rows, and is saved, or wrongly rejected. It takes one of these:
+**How it showed.** As H61 did: a migration fills a table that was there before and points a function at it, after the mutator's snapshot. The mutator calls the function, sees no rows, and is saved, or wrongly rejected. It takes one of these:
 
 - The run is already a repeat for a change of that same function.
 - The mutator has already been repeated twice for changes of unproven use. During a migration that replaces one function after another, that is true of most mutators.
@@ -14,8 +14,15 @@ So is a view in a run that ends in an error of Postgres's, and a table under a n
 
 **What failed.** One repeat for each name, with no bound on their number, closes the second case. It held up every mutator for as long as such a migration ran (H161).
 
+**Fix** (`unexcused` in packages/server/src/rewrites.ts). Each repeated run notes the tables that it has locked or scanned. A function that was pointed at another table leads the next run to a table that no earlier run used, and then no change is excused.
+A migration that is no concern of the mutator's leaves its tables the same, so it still costs two runs at most. The test is packages/server/test/attachments.test.ts.
+
+**Cost.** A mutator that uses other tables in each run, as by choosing a partition at random, can be repeated more often while a migration keeps replacing functions.
+
+**What is left.** The new definition reads new rows of a table that an earlier run has used too.
+
 **What is left to try.** Where `track_functions` is `all`, `pg_stat_get_xact_function_calls` proves a use, except of an SQL function that was inlined.
 
 **To avoid it,** fill the table in one migration, and replace the function in a later one, once the mutators that were running have ended. Or set `isolation: "read committed"`.
 
-**Test.** `packages/server/test/w160.known.ts`.
+**Test of what is left.** `packages/server/test/w160.known.ts`.

@@ -60,29 +60,52 @@ const share = (names: unknown[]) =>
 /** Postgres takes these queries to be costly if there are many tables, and compiling one would take far longer than running it. */
 const noJit = "SET LOCAL jit = off";
 
-/** Something that has changed since the snapshot. It is not `used` if the mutator only may have used it. */
-type Change = { readonly name: string; readonly used: boolean };
+/**
+ * Something that has changed since the snapshot. It is not `used` if the mutator only may have used it. The first in a list also
+ * has the run's `footprint`.
+ */
+type Change = { readonly name: string; readonly used: boolean; readonly footprint?: string[] | null };
 
 /** The names whose changes count only with a proof of their use. */
 type Excused = string[] | "all";
+
+/** The relations that this transaction has locked. An exclusive lock proves no use: a deferred trigger gets one on what it creates. */
+const locked = `SELECT relation, every(mode <> 'AccessExclusiveLock') AS used,
+    bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock')) AS written
+  FROM pg_catalog.pg_lock_status() WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid} GROUP BY relation`;
+
+/**
+ * The app's tables that this run has used, and those that it only may have, since a count of scans can be an earlier transaction's.
+ * One that it has locked is listed in both ways, because an insert is not always counted.
+ */
+const footprint = `ARRAY(SELECT unnest(CASE WHEN used THEN ARRAY['used ' || oid, 'maybe ' || oid] ELSE ARRAY['maybe ' || oid] END)
+  FROM pg_catalog.pg_class LEFT JOIN locked ON relation = oid
+  WHERE oid >= ${firstUserOid} AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'levada'::regnamespace
+    AND coalesce(used, ${scanned("oid")}))`;
+
+/**
+ * Keeps those of the changes `found`, a query that may read `locked`, for which a run must be repeated. Nothing is `excused` if
+ * the run has used a table that the `earlier` runs did not, since a new definition may have led it there.
+ */
+const unexcused = (found: string, excused: Excused, earlier: string[]) => `
+  WITH locked AS MATERIALIZED (${locked}), this_run AS MATERIALIZED (SELECT ${footprint} AS footprint)
+  SELECT *, CASE WHEN row_number() OVER () = 1 THEN (TABLE this_run) END AS footprint FROM (${found}) found
+  WHERE used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`}
+    OR NOT (TABLE this_run) <@ ${list(earlier)}`;
 
 /** A run is repeated at most so often for changes that it only may have used, or a long migration would win every run. */
 const mostUnprovenRepeats = 2;
 
 /**
- * Lists the changes that matter to this transaction, but for the unproven uses of `excused`. No lock holds off a GRANT, so a table
+ * Lists the changes that may matter to this transaction. No lock holds off a GRANT, so a table
  * that is `held` goes by its name alone, and one that was locked `late` by its name, file, definition and the names of its columns.
  *
  * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
  * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
- * partitioned tables and functions have no counts. An exclusive lock proves nothing, since a deferred trigger gets one on what it
- * creates, and the snapshot does not know of that either. A view goes by its name and definition, since a GRANT alters it too.
+ * partitioned tables and functions have no counts. A view goes by its name and definition, since a GRANT alters it too.
  */
-const changes = (oldest: string, held: unknown[], late: unknown[], excused: Excused) => `
-  WITH locked AS (
-    SELECT relation, every(mode <> 'AccessExclusiveLock') AS used FROM pg_catalog.pg_lock_status()
-    WHERE pid = pg_backend_pid() AND relation >= ${firstUserOid} GROUP BY relation
-  ), late AS (
+const changes = (oldest: string, held: unknown[], late: unknown[]) => `
+  WITH late AS (
     SELECT oid FROM ${tables} t WHERE ${late.length > 0} AND name = ANY (${list(late)})
       AND relfilenode = coalesce(pg_relation_filenode(oid), 0) AND ${latestName("oid", "relnatts + 1")} IS NULL
   ), redefined AS (
@@ -96,20 +119,46 @@ const changes = (oldest: string, held: unknown[], late: unknown[], excused: Excu
     SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
     UNION TABLE redefined
   ), candidates AS (
-    TABLE locked
+    SELECT relation, used FROM locked
     UNION SELECT relation, ${scanned("relation")} FROM altered JOIN ${tables} t USING (oid),
       unnest(ARRAY[oid, CASE WHEN has_schema_privilege(relnamespace, 'USAGE') THEN to_regclass(name)::oid END]) relation
       WHERE ${scanned("relation")} OR pg_relation_filenode(relation) IS NULL
   )
-  SELECT * FROM (
     SELECT now.identity AS name, used FROM candidates, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
     WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
       SELECT name FROM ${tables} t WHERE oid = relation
         AND (relkind = 'm' OR oid NOT IN (TABLE altered)
           OR (name = ANY (${list(held)}) OR (relkind = 'v' OR oid IN (TABLE late)) AND oid NOT IN (TABLE redefined))
             AND NOT ${swappable((table) => outdated(`${table}.schema_xmax`, oldest))}))
-    UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}
-  ) found WHERE used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`}`;
+    UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}`;
+
+/**
+ * Lists the tables in use whose triggers or policies the snapshot does not know as they are. A new one replaces no row of the
+ * catalogue, and no query can see it. But Postgres counts the entries that a scan takes from an index, seen or not. The entry of
+ * one that is long gone counts too, until a scan finds it dead to all, so this proves nothing. The name has the count, so that
+ * a further one is another change.
+ */
+function attachments(oldest: string): string {
+  const unseen = (kind: string, catalogue: string, column: string, index: string, when: string) => {
+    const read = `pg_stat_get_xact_tuples_returned('pg_catalog.${index}'::regclass)`;
+    return `SELECT format('%s (%s ${kind})', relation::regclass, after - before) AS name, false AS used FROM (
+        SELECT relation, ${read} AS before,
+          (SELECT count(*) FROM pg_catalog.${catalogue} WHERE ${column} = relation AND NOT ${outdated("xmax", oldest)}) AS seen,
+          ${read} AS after
+        FROM locked WHERE ${when} OFFSET 0
+      ) counts WHERE after - before > seen AND relation IN (SELECT oid FROM pg_catalog.pg_class WHERE oid = relation)`;
+  };
+  return `${unseen("triggers", "pg_trigger", "tgrelid", "pg_trigger_tgrelid_tgname_index", "written")}
+    UNION ALL ${unseen("policies", "pg_policy", "polrelid", "pg_policy_polrelid_polname_index", "true")}`;
+}
+
+/**
+ * Has Postgres plan plain scans of indexes even for a small table, since only those both count entries and mark the dead ones.
+ * `byUsualPlans` brings the settings back, for the deferred triggers.
+ */
+const costs = "(VALUES ('random_page_cost', '0'), ('enable_bitmapscan', 'off')) costs (name, value)";
+const byIndexes = `SELECT set_config('levada.' || name, current_setting(name), true), set_config(name, value, true) FROM ${costs}`;
+const byUsualPlans = `SELECT set_config(name, current_setting('levada.' || name), true) FROM ${costs}`;
 
 /** A plain query can raise an error only by a cast that fails. This text, and then the changes, are what it fails on. */
 const notice = "levada will run a mutator again, because of ";
@@ -135,6 +184,8 @@ export class Rewrites {
   readonly #unproven: string[] = [];
   /** How many runs have been repeated for such names alone. */
   #unprovenRepeats = 0;
+  /** The footprints of the runs that have been repeated. */
+  readonly #footprints = new Set<string>();
   /** The error of an earlier run's COMMIT. */
   #commitError: unknown;
 
@@ -181,8 +232,8 @@ export class Rewrites {
   async commit(oldest: string): Promise<void> {
     if (!this.#possible) return void (await this.#session.query("COMMIT"));
     await this.#ask(
-      `${noJit}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
-       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${this.#changes(oldest)}) c`,
+      `${noJit}; ${byIndexes}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
+       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${this.#changes(oldest)}) c; ${byUsualPlans}`,
     );
     await this.#session.query("COMMIT; CLOSE levada_check").catch((error: Error) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
@@ -207,7 +258,7 @@ export class Rewrites {
   async rollBackAndCheck(oldest: string, commitError: unknown): Promise<void> {
     if (this.#possible && this.#session.lastError) return this.#checkAfterError(oldest, commitError);
     if (this.#possible) {
-      this.#repeatFor((await this.#ask(`${noJit}; ${this.#changes(oldest)}`)) as Change[]);
+      this.#repeatFor((await this.#ask(`${noJit}; ${byIndexes}; ${this.#changes(oldest)}`)) as Change[]);
     }
     await this.#session.query("ROLLBACK");
   }
@@ -222,8 +273,8 @@ export class Rewrites {
    */
   async #checkAfterError(oldest: string, commitError: unknown): Promise<void> {
     const recent = (xmin: string) => `${above(xmin, oldest)} >= 0`;
-    const altered = await this.#ask(
-      `ROLLBACK; ${noJit}; WITH read AS (
+    const rows = await this.#ask(
+      `ROLLBACK; ${noJit}; WITH locked AS (${locked}), read AS (
          SELECT oid FROM ${tables} t WHERE ${Boolean(commitError)} OR relkind = 'v' OR ${scanned("oid")} OR oid IN (
            SELECT pg_partition_ancestors(c.oid) FROM pg_catalog.pg_class c WHERE c.relispartition AND ${scanned("c.oid")})
        ), versions AS (
@@ -236,9 +287,16 @@ export class Rewrites {
            AND NOT ${swappable((table) => recent(`${table}.schema_xmin`))} END AS intact
        FROM ${tables} t JOIN versions v USING (oid)
        WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p')
-       UNION SELECT name, false, (name, xmin)::text, false FROM ${functions} f WHERE ${recent("xmin")}`,
+       UNION SELECT name, false, (name, xmin)::text, false FROM ${functions} f WHERE ${recent("xmin")}
+       UNION SELECT format('%s (%s)', relation::regclass, name), false, (relation, name, xmin)::text, false FROM (
+         SELECT tgrelid, tgname, xmin FROM pg_catalog.pg_trigger UNION ALL SELECT polrelid, polname, xmin FROM pg_catalog.pg_policy
+       ) attached (relation, name, xmin) WHERE ${recent("xmin")}
+       UNION ALL SELECT NULL, NULL, unnest(${footprint}), NULL`,
     );
-    const excused = this.#excused;
+    const altered = rows.filter(({ name }) => name !== null);
+    const used = rows.filter(({ name }) => name === null).map(({ state }) => state as string);
+    const excused = used.every((table) => this.#footprints.has(table)) ? this.#excused : [];
+    for (const table of used) this.#footprints.add(table);
     const found = (altered as (Change & { state: string; intact: boolean | null })[]).filter(
       ({ name, used, state, intact }) =>
         !this.#older.has(state) && !intact && (used || (excused !== "all" && !excused.includes(name))),
@@ -250,7 +308,8 @@ export class Rewrites {
   }
 
   #changes(oldest: string): string {
-    return changes(oldest, this.#locked, this.#lockedLate, this.#excused);
+    const found = `${changes(oldest, this.#locked, this.#lockedLate)} UNION ALL ${attachments(oldest)}`;
+    return unexcused(found, this.#excused, [...this.#footprints]);
   }
 
   get #excused(): Excused {
@@ -259,6 +318,7 @@ export class Rewrites {
 
   #repeatFor(found: Change[]): void {
     if (found.length > 0 && !found.some(({ used }) => used)) this.#unprovenRepeats++;
+    for (const table of found.flatMap((change) => change.footprint ?? [])) this.#footprints.add(table);
     for (const { name, used } of found) (used ? this.#suspects : this.#unproven).push(name);
     if (found[0]) throw new TableRewritten(`${found[0].name} was altered while the mutator ran`);
   }
