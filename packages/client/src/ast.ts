@@ -89,15 +89,28 @@ export function fieldOf(object: object | undefined, name: string): unknown {
     : undefined;
 }
 
-/** An object as a plain one, if its class has fields that are a getter and a setter, which JSON would lose. Any other value as it is. */
-export function withClassFields(value: unknown): unknown {
+/**
+ * An object as a plain one, if its class has fields that are a getter and a setter, which JSON would lose. Any other value as it is.
+ * Such a field is left out if it leads back to an object `around` this one, as a tree's `parent` does, and this one is then `cut`.
+ * If that happens to it twice it is in no tree, and writing out every path through a graph might never end.
+ */
+export function withClassFields(value: unknown, around: Set<unknown>, cut: Set<unknown>): unknown {
   const fields: [string, unknown][] = [];
   for (let from = Object(value); (from = Object.getPrototypeOf(from)) && Object.getPrototypeOf(from);) {
     if (from === Array.prototype || typeof value !== "object") break;
     for (const [name, { get, set }] of Object.entries(Object.getOwnPropertyDescriptors(from)))
       if (get && set) fields.push([name, fieldOf(value!, name)]);
   }
-  return fields.length > 0 ? { ...(value as object), ...Object.fromEntries(fields) } : value;
+  if (fields.length === 0) return value;
+  const kept = fields.filter(([, field]) => !around.has(field));
+  if (kept.length < fields.length) enter(cut, value);
+  return { ...(value as object), ...Object.fromEntries(kept) };
+}
+
+/** Adds an object to a set, to which only a cycle could bring it twice. */
+export function enter(objects: Set<unknown>, object: unknown): void {
+  if (objects.has(object)) throw new TypeError("a value that contains itself is not JSON");
+  objects.add(object);
 }
 
 /** The name in `{auth: NAME}` or `{param: NAME}`, if the operand is that, and not some other object with such a field. */

@@ -1,5 +1,5 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
-import { toLiteral, withClassFields } from "./ast.ts";
+import { enter, toLiteral, withClassFields } from "./ast.ts";
 import type { AnyQuery } from "./query.ts";
 import { toArray } from "./replica/bytes.ts";
 import { checkJson } from "./replica/json.ts";
@@ -69,10 +69,19 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
  * It throws for what JSON would lose, such as `NaN` or a `Map`.
  */
 export function encodeArgs(args: unknown): Json {
+  /** The objects that enclose the present field, outermost first: each as the app has it, and as it is encoded. */
+  const path: [given: unknown, encoded: unknown][] = [];
+  const [around, cut] = [new Set(), new Set()];
   function encode(this: Record<string, unknown>, field: string, v: unknown) {
     if (this[field] instanceof Uint8Array) return { $bytes: toLiteral(this[field]) };
     [this[field], v].forEach(checkJson); // before its `toJSON`, and after
-    return typeof v === "bigint" ? { $bigint: String(v) } : escaping(withClassFields(v), (name) => `$${name}`);
+    if (typeof v === "bigint") return { $bigint: String(v) };
+    if (!v || typeof v !== "object") return v;
+    while (path.length > 0 && path.at(-1)![1] !== this) around.delete(path.pop()![0]);
+    const [given, encoded] = [this[field], escaping(withClassFields(v, around, cut), (name) => `$${name}`)];
+    enter(around, given);
+    path.push([given, encoded]);
+    return encoded;
   }
   return JSON.parse(JSON.stringify(args ?? null, encode));
 }

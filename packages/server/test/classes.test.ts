@@ -38,3 +38,27 @@ test("the fields of a class count as params, cursors, columns, arguments and JSO
     'c[{"a": 1}]',
   ]);
 });
+
+test("a field of a class that leads back to an enclosing object is left out, and no other", async () => {
+  const { rig, connect } = await startWorldWithBackend("CREATE TABLE doc (id int PRIMARY KEY, tree jsonb)", ["doc"], {
+    save: (tx, row) => tx.insert("doc", row),
+  });
+  const shared = { colour: "red" };
+  const branch = (parent: unknown) => instance({ parent, style: shared, children: [] });
+  const root = branch(null);
+  root.children.push(branch(root), branch(root));
+  root.children[0].children.push(branch(root.children[0]));
+  const client = connect();
+  client.insert("doc", { id: 1, tree: root });
+  expect(await client.mutate.save({ id: 2, tree: root }).outcome).toMatchObject({ status: "saved" });
+  const leaf = { style: shared, children: [] };
+  const tree = { parent: null, style: shared, children: [{ style: shared, children: [leaf] }, leaf] };
+  expect((await rig.saved("SELECT tree::text FROM doc")).map((text: any) => JSON.parse(text))).toEqual([tree, tree]);
+
+  const graph = Array.from({ length: 30 }, () => instance(Object.fromEntries(Array.from({ length: 30 }).entries())));
+  for (const node of graph) graph.forEach((other, i) => other !== node && (node[i] = other));
+  for (const cyclic of [root.children[0], graph[0]]) {
+    expect(() => client.insert("doc", { id: 3, tree: cyclic })).toThrow("contains itself");
+    expect(() => client.mutate.save({ id: 3, tree: cyclic })).toThrow("contains itself");
+  }
+});

@@ -12,10 +12,10 @@ class Branch {
   }
 }
 
-test("a tree whose nodes keep their parent in an accessor can be a mutator's argument", async () => {
+test("a branch of a tree whose nodes keep their parent in an accessor can be a mutator's argument", async () => {
   const { connect } = await startWorldWithBackend("SELECT 1", [], { it() {} });
   const [root, child] = [new Branch(), new Branch()];
   child.parent = root;
   root.children.push(child);
-  expect(() => connect().mutate.it(root), "the tree was refused for a cycle").not.toThrow();
+  expect(() => connect().mutate.it(child), "the tree was refused for a cycle").not.toThrow();
 });

@@ -2,7 +2,7 @@
  * JSON values between Postgres's text and the app. JavaScript keeps less than the text says: not every digit of a number,
  * nor the zero of 19.90, nor the difference between `null` and SQL's NULL. None of that may be lost by saving what was read.
  */
-import { own, withClassFields } from "../ast.ts";
+import { enter, own, withClassFields } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 
 /** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
@@ -99,13 +99,18 @@ export function checkJson(value: unknown): void {
 
 /**
  * Is `JSON.stringify`, but for long numbers, and for what is as in `tagged`, which keeps that spelling. It throws where
- * that would lose a value. `around` has the lists and objects that the value is in.
+ * that would lose a value. `around` has the lists and objects that the value is in, and `cut` is for `withClassFields`.
  */
-function spell(given: unknown, tagged: Json | undefined, around = new Set<unknown>()): string | undefined {
+function spell(
+  given: unknown,
+  tagged: Json | undefined,
+  around = new Set<unknown>(),
+  cut = new Set<unknown>(),
+): string | undefined {
   if (typeof given === "bigint") return String(given);
   checkJson(given);
   const { toJSON } = Object(given);
-  const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : withClassFields(given);
+  const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : withClassFields(given, around, cut);
   if (value !== given) checkJson(value);
   if (!value || typeof value !== "object") {
     const before = typeof tagged === "string" && tagged[0] === "n" ? tagged.slice(1) : "";
@@ -113,9 +118,9 @@ function spell(given: unknown, tagged: Json | undefined, around = new Set<unknow
   }
   const was = spellings.get(value) ?? tagged;
   const spellPart = (name: string) => {
-    if (around.has(given)) throw new TypeError("a value that contains itself is not JSON");
+    enter(around, given);
     const part = own(value as Record<string, unknown>, name);
-    const text = spell(part, inside(was, name), around.add(given));
+    const text = spell(part, inside(was, name), around, cut);
     around.delete(given);
     if (text === undefined && Array.isArray(value)) throw new TypeError(`${typeof part} in a list is not JSON`);
     return text;
