@@ -1,11 +1,13 @@
-# H221. A repeated mutator deadlocks a job that truncates a partitioned table (open)
+# H221. A repeated mutator deadlocked a job that truncates a partitioned table
 
-**How it shows.** The job is aborted with "deadlock detected". That takes two truncations during one write. No answer is wrong.
+**How it showed.** The job was aborted with "deadlock detected". That takes two truncations during one write. No answer is wrong.
 
 **Found by.** A tester of the fix of H210. The last release has it if the backend's role has privileges on the partitions. Since H36's fix it shows for other roles too, whose mutators used to starve.
 
 **Cause.** The repeated run locks the partition, whose file had changed, and the parent only when the mutator reads it. `TRUNCATE` locks them the other way round.
 
-**No fix has been built.** One could lock a partition's ancestors first.
+**Fix.** `locksToHold` in packages/server/src/rewrites.ts locks a partition's ancestors too, from the top down. If the role may lock the partition but not an ancestor, that lock could only come later, so it is not taken.
 
-**Test.** packages/server/test/h221.known.ts is expected to fail.
+**Test.** packages/server/test/repeated-jobs.test.ts, for four sets of privileges.
+
+**Cost.** A job that alters the parent waits for the repeated run even if the mutator uses only the partition. A role that may read a partition, but reaches its parent only through a view, still takes the locks in the old order.

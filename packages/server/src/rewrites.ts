@@ -53,9 +53,10 @@ const latestName = (oid: string, attnum: string) =>
 const list = (names: unknown[]) =>
   `ARRAY[${names.map((name) => `E'${String(name).replace(/['\\]/g, "$&$&")}'`).join(", ")}]::text[]`;
 
-/** Describing a table takes no privilege, and leaves it locked in ACCESS SHARE mode until the transaction ends. */
+/** Locks tables in the given order. Describing one takes no privilege, and leaves it locked in ACCESS SHARE mode. */
 const share = (names: unknown[]) =>
-  `SELECT count(table_to_xmlschema(oid, false, false, '')) FROM ${tables} t WHERE name = ANY (${list(names)})`;
+  `SELECT count(table_to_xmlschema(oid, false, false, '')) FROM (
+    SELECT oid FROM ${tables} t WHERE name = ANY (${list(names)}) ORDER BY array_position(${list(names)}, name)) t`;
 
 /** Postgres takes these queries to be costly if there are many tables, and compiling one would take far longer than running it. */
 const noJit = "SET LOCAL jit = off";
@@ -198,17 +199,27 @@ export class Rewrites {
    * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
    * Each is the weakest that the role's privilege allows. If there is a table on which it has none, this waits for the job.
    * So it does for a `security_invoker` view, since LOCK would ask for privileges on the whole of the view's tables.
+   *
+   * A partition comes after its ancestors, as it does for the job, or the two would deadlock. So an ancestor that could only be
+   * locked after the partition is left out.
    */
   async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
-      `SELECT name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
-         has_schema_privilege(relnamespace, 'USAGE') AND coalesce(reloptions::text, '') !~* 'security_invoker=(t|y|on|1)'
-           AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
-       FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm' ORDER BY name`,
+      `WITH lockable AS NOT MATERIALIZED (
+         SELECT oid, name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
+           has_schema_privilege(relnamespace, 'USAGE') AND coalesce(reloptions::text, '') !~* 'security_invoker=(t|y|on|1)'
+             AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
+         FROM ${tables} t WHERE relkind <> 'm'
+       ), suspects AS (SELECT * FROM lockable WHERE name = ANY (${list(this.#suspects)}))
+       SELECT name, mode, allowed FROM (
+         TABLE suspects UNION SELECT above.* FROM suspects s, pg_partition_ancestors(s.oid) a, lockable above
+         WHERE above.oid = a.relid AND (above.allowed OR NOT s.allowed)
+       ) t ORDER BY (SELECT count(*) FROM pg_partition_ancestors(oid) a WHERE a.relid <> oid), name`,
     );
     const allowed = rows.filter((row) => row.allowed);
-    this.#locked = allowed.map((row) => row.name);
+    // The lock of a mere ancestor does not hold off a job that attaches a partition, so it excuses nothing.
+    this.#locked = allowed.map((row) => row.name).filter((name) => this.#suspects.includes(name as string));
     this.#lockedLate = rows.filter((row) => !row.allowed).map((row) => row.name);
     if (this.#lockedLate.length > 0)
       await this.#ask(`SET LOCAL lock_timeout = ${timeoutMs}; ${share(this.#lockedLate)}`);

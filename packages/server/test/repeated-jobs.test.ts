@@ -91,3 +91,28 @@ test("a migration between a repeated run's snapshot and its late lock is noticed
       expect.soft(seen, `${due}; ${statement}`).toEqual(["done", 3, [{ n: 1 }]]);
     }
 });
+
+test("a repeated mutator does not deadlock with a job that truncates a partitioned table", async () => {
+  const role = `backend_${randomUUID().slice(0, 8)}`;
+  let [runs, from, job] = [0, "", Promise.resolve("not run")];
+  const asOwner = (text: string) => pool.query(`SET LOCAL ROLE NONE; ${text}`);
+  const { pool, post } = await startBackend(
+    `CREATE ROLE ${role}; CREATE TABLE price (n int) PARTITION BY LIST (n); CREATE VIEW shown AS TABLE price;
+     CREATE TABLE middle PARTITION OF price DEFAULT PARTITION BY LIST (n); CREATE TABLE leaf PARTITION OF middle DEFAULT;
+     GRANT USAGE ON SCHEMA levada TO ${role}; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA levada TO ${role}`,
+    async (tx) => {
+      if (++runs === 1) await asOwner("TRUNCATE price");
+      if (runs === 2) {
+        job = asOwner("TRUNCATE price").then(() => "done", String);
+        await expect.poll(async () => (await pool.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount).toBe(1);
+      }
+      await sql(tx, `TABLE ${from}`);
+    },
+  );
+  pool.on("acquire", (client) => void client.query(`SET ROLE ${role}`));
+  for (const readable of ["price, middle, leaf", "price", "shown", "leaf"]) {
+    [runs, from] = [0, readable.split(",")[0]!];
+    await asOwner(`REVOKE ALL ON price, middle, leaf, shown FROM ${role}; GRANT SELECT ON ${readable} TO ${role}`);
+    expect.soft([await post(randomUUID()), await job, runs], readable).toEqual(["done", "done", 2]);
+  }
+});
