@@ -198,7 +198,7 @@ export class Rewrites {
   /**
    * Gives the locks that the next run must take before its snapshot, or a job that keeps rewriting a table would always win.
    * Each is the weakest that the role's privilege allows. If there is a table on which it has none, this waits for the job.
-   * So it does for a `security_invoker` view, since LOCK would ask for privileges on the whole of the view's tables.
+   * So it does for a `security_invoker` view and those over it, since LOCK would ask for privileges on the whole of its tables.
    *
    * A partition comes after its ancestors, as it does for the job, or the two would deadlock. So an ancestor that could only be
    * locked after the partition is left out.
@@ -206,9 +206,14 @@ export class Rewrites {
   async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
     const { rows } = await this.#session.query(
-      `WITH lockable AS NOT MATERIALIZED (
+      `WITH RECURSIVE invoking AS (
+         SELECT oid FROM ${tables} t WHERE reloptions::text ~* 'security_invoker=(t|y|on|1)'
+         UNION SELECT ev_class FROM invoking i, pg_catalog.pg_depend, pg_catalog.pg_rewrite r
+         WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = i.oid
+           AND classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid AND ev_type = '1'
+       ), lockable AS NOT MATERIALIZED (
          SELECT oid, name, CASE WHEN has_table_privilege(oid, 'SELECT') THEN 'ACCESS SHARE' ELSE 'ROW EXCLUSIVE' END AS mode,
-           has_schema_privilege(relnamespace, 'USAGE') AND coalesce(reloptions::text, '') !~* 'security_invoker=(t|y|on|1)'
+           has_schema_privilege(relnamespace, 'USAGE') AND oid NOT IN (TABLE invoking)
              AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
          FROM ${tables} t WHERE relkind <> 'm'
        ), suspects AS (SELECT * FROM lockable WHERE name = ANY (${list(this.#suspects)}))

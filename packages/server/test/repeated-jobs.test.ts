@@ -33,7 +33,8 @@ test("a job that repeats a GRANT does not starve a mutator whose role may not lo
   const { pool, post } = await startBackend(
     `CREATE ROLE ${role}; CREATE TABLE own (n int); CREATE TABLE base (n int); CREATE TABLE part (n int, secret int);
      CREATE VIEW shown AS TABLE base; CREATE VIEW invoked WITH (security_invoker) AS SELECT n FROM part;
-     GRANT SELECT ON own, shown, invoked TO ${role}; GRANT SELECT (n) ON part TO ${role};
+     CREATE VIEW over AS TABLE invoked; CREATE VIEW top AS TABLE over;
+     GRANT SELECT ON own, shown, invoked, top TO ${role}; GRANT SELECT (n) ON part TO ${role};
      GRANT USAGE ON SCHEMA levada TO ${role}; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA levada TO ${role}`,
     async (tx) => {
       runs++;
@@ -48,6 +49,7 @@ test("a job that repeats a GRANT does not starve a mutator whose role may not lo
     ["GRANT USAGE ON SCHEMA public TO pg_monitor", "own"],
     ["GRANT SELECT (n) ON part TO pg_monitor", "part"],
     ["CREATE OR REPLACE VIEW invoked WITH (security_invoker) AS SELECT n FROM part", "invoked"],
+    ["CREATE OR REPLACE VIEW top AS TABLE over", "top"],
   ] as const)
     for (const [count, outcome] of [
       ["count(n)", "done"],
