@@ -9,20 +9,20 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// A release has dropped the column pin, and its file lists no columns. The backup has that column, and no rules.
-func TestANodeThatStartsAfterARestoreWithoutTheSchemaSyncsNoColumnThatCameBack(t *testing.T) {
-	release := bank.but(bankColumns, ``)
-	release.ddl += "ALTER TABLE account DROP pin"
-	w := start(t, release, devcluster.Options{})
-	w.must(w.Nodes[0].Stop())
-	w.restore(dropLevada + "ALTER TABLE account ADD pin text DEFAULT 'secret'")
-	w.restart(w.Nodes[0])
+// A release has deleted the notes that nobody might read, and then loosened the rule. The backup has them, and no rules.
+func TestARestoreWithoutTheSchemaSyncsNoSecretRowThatCameBack(t *testing.T) {
+	w := start(t, tightBank, devcluster.Options{})
+	w.exec("CREATE TABLE backup AS SELECT * FROM note WHERE id >= 10; DELETE FROM note WHERE id >= 10")
+	w.apply(bank)
+	w.settled()
 	u := w.connect(1, client.Options{})
-	accounts := u.open(teamAccounts, u.team())
-	u.await("it has an answer", func(s *client.Snapshot) bool {
-		return len(s.Results[accounts.ID()].Rows) > 0 || s.Results[accounts.ID()].State == client.Refused
+	notes := u.complete(teamNotes, u.team())
+	before := len(u.Snapshot().Results[notes.ID()].Rows)
+	w.restore(dropLevada + "INSERT INTO note TABLE backup")
+	u.await("it has followed the restore", func(s *client.Snapshot) bool {
+		return len(s.Results[notes.ID()].Rows) > before || s.Results[notes.ID()].State == client.Refused
 	})
-	if rows := u.Snapshot().Results[accounts.ID()].Rows; len(rows) > 0 && rows[0].Get("pin") != nil {
-		t.Fatal("it was sent a column that no rule had let it read")
+	if len(u.Snapshot().Results[notes.ID()].Rows) > before {
+		t.Fatal("it was sent rows that no rule had let it read")
 	}
 }

@@ -153,3 +153,41 @@ func TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn(t *tes
 	w.apply(bank)
 	u.agree(notes, notesOfTeam, 1)
 }
+
+func TestANodeThatStartsAfterARestoreWithoutTheSchemaClosesWhatItsCopyDidNotHave(t *testing.T) {
+	t.Parallel()
+	release := bank.but(bankColumns, ``) // it has dropped the column pin, and lists no columns
+	release.ddl += "ALTER TABLE account DROP pin"
+	for name, options := range map[string]devcluster.Options{"alone": {}, "in a cluster": {LogServers: 1, Nodes: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, release, options)
+			w.exec("ALTER TABLE tally ADD since int") // the copy has this one
+			w.apply(tightBank.but(bankColumns, ``))
+			w.settled()
+			w.must(w.Nodes[0].Stop())
+			w.writeFile(release) // whose rule for note is the looser
+			w.restore(dropLevada + "ALTER TABLE account ADD pin text DEFAULT 'secret'")
+			for range 2 { // a restart opens nothing
+				w.restart(w.Nodes[0])
+				u := w.connect(1, client.Options{})
+				u.complete(myTally, nil)
+				if closed := w.value("SELECT array_agg(name ORDER BY name) FROM levada.synced WHERE note->'wanted' ? 'closed'"); closed != "{account,note}" {
+					t.Fatalf("these are closed: %s", closed)
+				}
+				u.refused(u.open(teamAccounts, u.team()), protocol.Migrating, goneBack)
+				u.Close()
+				w.must(w.Nodes[0].Stop())
+			}
+			w.apply(bank)
+			w.writeFile(bank)
+			w.restart(w.Nodes[0])
+			u := w.connect(1, client.Options{})
+			accounts := u.open(teamAccounts, u.team())
+			u.await("it is open again", startsAt(accounts, 1))
+			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+				t.Errorf("it was sent %v", pin)
+			}
+		})
+	}
+}

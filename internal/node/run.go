@@ -71,8 +71,8 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
 		n.db.LastStart = kept
 	}
-	n.db.MayInstall = n.follower.CheckFolder
-	identity, err := o.install(ctx, n.db, n.follower.Check, n.follower.Schema())
+	n.db.MayInstall, n.db.Had = n.follower.CheckFolder, n.follower.Schema()
+	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
-	if _, err = s.install(ctx, db, nil, nil); err == nil {
+	if _, err = s.install(ctx, db, nil); err == nil {
 		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
 	}
 	if ctx.Err() != nil {
@@ -171,9 +171,8 @@ func (s Shared) LogConfig() changelog.Config {
 
 // install waits for Postgres, and fails on whatever is wrong with it or with the configuration. A process that belongs
 // to another database, as check tells if there is one, fails before it has changed what other processes go by.
-// A node that has a copy gives that copy's schema as had.
 func (s Shared) install(
-	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error, had *row.Schema,
+	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
 ) (upstream.Identity, error) {
 	for warned := ""; ; {
 		var identity upstream.Identity
@@ -194,7 +193,7 @@ func (s Shared) install(
 			}
 		}
 		if err == nil {
-			err = s.configure(ctx, db, identity, had)
+			err = s.configure(ctx, db, identity)
 		}
 		if err == nil && s.Log == "" {
 			err = db.NoteStart(ctx)
@@ -258,13 +257,13 @@ func (s Shared) checkRules(schema *row.Schema) error {
 // configure settles whose tables and rules hold. A node with its own log must be the only process, and then applies its
 // file. If that is the file of its last start, the stored ones come from a later levada apply, and stay. In a cluster
 // they always stay, or nodes with old and new files would take turns.
-func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity, had *row.Schema) error {
+func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
 	case !identity.Differs:
 	case s.Log == "" && !identity.Restarted:
-		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database, had) })
+		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database) })
 	default:
 		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
 			"if these are the right ones, run levada apply")
@@ -274,8 +273,8 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 
 // applyFile does nothing once Postgres has gone back to earlier rules. Nobody may have judged the file against the
 // restored data, even if it has changed.
-func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string, had *row.Schema) error {
-	if err := db.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
+func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string) error {
+	if err := db.CloseIfGoneBack(ctx, database, db.Had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
 		return err
 	}
 	closed, err := db.Closed(ctx)

@@ -24,7 +24,7 @@ var (
 )
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
-const installVersion = 25
+const installVersion = 26
 
 // lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
 // uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.
@@ -72,8 +72,8 @@ type Identity struct {
 	Differs, Restarted bool
 }
 
-// Install makes the schema levada if it is missing. Any number of processes may run it at once. It stores and publishes
-// nothing, so a process with another configuration cannot disturb a running tailer.
+// Install makes the schema levada if it is missing. Any number of processes may run it at once. It publishes nothing and
+// replaces no configuration, so a process with another one cannot disturb a running tailer.
 func (db *DB) Install(ctx context.Context) (Identity, error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
@@ -224,6 +224,8 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
 		if err == nil && former != nil {
 			err = former.storeAgain(ctx, tx)
+		} else if err == nil && version == 0 && db.Had != nil {
+			err = db.closeUnfamiliar(ctx, conn)
 		}
 		return err
 	})

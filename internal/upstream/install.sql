@@ -750,7 +750,7 @@ return case
 
 -- The names that a table's excluded columns have, or may have, in its next shape. A column is followed by its number,
 -- unless the table is another or may have been restored, which leaves its names in their order and can lower the numbers.
--- Another table may also have brought back an excluded column that was dropped.
+-- Another table may also have brought back a dropped column that was excluded, or left out of a list that has since gone.
 drop function if exists levada.renamed;
 create function levada.renamed(note jsonb, shape jsonb, cleared jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -762,7 +762,8 @@ return case when not shape ? 'columns' then note->'renamed' else (
         or note->'shape'->'columns'->-1->'number' < shape->'columns'->-1->'number')
     then later->'number' in (select c->'number' from levada.withheld(note) c)
     else note->'renamed' ? (later->>'name') end
-    or note->'dropped' ? (later->>'name') and note->'shape'->'oid' is distinct from shape->'oid')) end;
+    or (note->'dropped' ? (later->>'name') or note->'unlisted' ? (later->>'name') and not note->'wanted' ? 'columns')
+      and note->'shape'->'oid' is distinct from shape->'oid')) end;
 
 -- The names that have been excluded, and that a table's next shape lacks. A backup may still have those columns.
 create or replace function levada.dropped(note jsonb, shape jsonb) returns jsonb
@@ -773,13 +774,23 @@ return (
     jsonb_path_query(names, '$[*] ? (@ != null)') name
   where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
 
+-- The same for the names that a list of columns has left out. A table that is away has not lost those.
+create or replace function levada.unlisted(note jsonb, shape jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return (
+  select jsonb_agg(distinct name) from (
+    select jsonb_path_query(note, '$.unlisted[*] ? (@ != null)')
+    union all select name from jsonb_path_query(note, '$.shape.columns[*].name') name
+    where shape ? 'columns' and not note->'wanted'->'columns' @> name) names(name)
+  where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
+
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the
 -- table's next shape. Its columns are followed as excluded ones are. So is a column that was computed from them, and no longer is.
 create or replace function levada.strayed(note jsonb, wanted jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp as $$
   select jsonb_agg(jsonb_build_object('family', family, 'names', names))
   from jsonb_path_query(note, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
-    levada.renamed(note - 'dropped' || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
+    levada.renamed(note - '{dropped,unlisted}'::text[] || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
       coalesce((select s->'names' from jsonb_path_query(note, '$.strayed[*]') s
         where s->'family' = family), '[]') || (
         select coalesce(jsonb_agg(c->'name'), '[]') from jsonb_path_query(note, '$.shape.columns[*]') c
@@ -843,7 +854,7 @@ begin
     'writer', pg_current_xact_id()::text::bigint,
     'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
-    'dropped', levada.dropped(last, shape),
+    'dropped', levada.dropped(last, shape), 'unlisted', levada.unlisted(last || jsonb_build_object('shape', known), shape),
     'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'rewritten', (

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A backup need not have the schema levada. What is installed after such a restore must name the database as before, or
@@ -111,6 +113,39 @@ func (s *state) storeAgain(ctx context.Context, tx pgx.Tx) error {
 	if err == nil {
 		_, err = tx.Exec(ctx, "select levada.want(jsonb_path_query_array($1, '$[*].wanted'), $2)", notes, s.configuration().AppliedAt)
 	}
+	return err
+}
+
+// closeUnfamiliar is for a node that has a copy and finds nothing installed, so that its own configuration is about to be
+// put over a backup. It closes each table for which that is not the copy's configuration, or would sync a column that the
+// copy lacks. If there is none it stores nothing, as at a first start.
+func (db *DB) closeUnfamiliar(ctx context.Context, conn *pgx.Conn) error {
+	described, err := db.describe(ctx, conn)
+	if err != nil {
+		return err
+	}
+	var differing []string // none if the copy is from before schemas had their configuration
+	err = conn.QueryRow(ctx, `select array(select t->>'name' from jsonb_array_elements($1) t
+		where t <> coalesce($2::jsonb->'tables'->(t->>'name'), 'null') and $2 is not null)`, db.sources, db.Had.Stored).Scan(&differing)
+	if err != nil {
+		return err
+	}
+	wanted := slices.Clone(db.sources)
+	var closed []string
+	for i, t := range wanted {
+		had := db.Had.Table(t.Name)
+		unknown := func(c row.Column) bool { return had == nil || had.Column(c.Name) < 0 }
+		if t.Name != row.Ledger().Name &&
+			(slices.Contains(differing, t.Name) || slices.ContainsFunc(described.schema.Table(t.Name).Columns, unknown)) {
+			wanted[i].Closed, closed = true, append(closed, t.Name)
+		}
+	}
+	if closed == nil {
+		return nil
+	}
+	db.log.Warn("the schema levada was gone, as after a restore, so the tables that differ from this node's copy are closed; "+
+		"run levada apply with the file that is right for the data as it now is", "closed", closed)
+	_, err = conn.Exec(ctx, "select levada.want($1)", wanted)
 	return err
 }
 

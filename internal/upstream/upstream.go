@@ -112,6 +112,8 @@ type DB struct {
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.
 	LastStart json.RawMessage
+	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
+	Had *row.Schema
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables
