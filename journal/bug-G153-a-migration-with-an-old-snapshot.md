@@ -21,6 +21,13 @@ a migration beside one of another table, an index, a comment and a temporary tab
 **What it cost.** One more table in the schema and the publication, and an insert and a delete for each such command. An `ALTER TABLE` that changes no rows, such as one that sets `fillfactor`,
 now has its table backfilled if another transaction has noted the same table since its snapshot. So has an `ALTER SCHEMA` or `ALTER PUBLICATION`, for every table that was noted since.
 
-**What is left.** The report leaves out indexes, and the first transaction of `DETACH PARTITION ... CONCURRENTLY`, whose snapshot is as old as that one statement.
-A note that is made before the migration commits, and itself commits after it, ends the hiding early. The comparison every 5 s covers all three.
-They stay open under this number, and `TestAnOldSnapshotMayDropTheKeyOfATableThatWasListedSince` shows the first.
+## The second fix
+
+The report left out two commands that name no table: `DROP INDEX`, which can take away a table's key, and the first transaction of `DETACH PARTITION ... CONCURRENTLY`, whose snapshot is from before its wait for a lock.
+Both now report the relations that their transaction has locked for a migration, since `pg_locks` depends on no snapshot. The report has the same form, so the last release's tailers decide alike.
+
+We had also feared that a note which is made before the migration commits, and itself commits after it, would end the hiding early. It does not. Such a note only begins a backfill, and the table is served by the note at the end of that, which reads the catalog again.
+
+**The tests** are in `internal/upstream/oldsnapshot_test.go`. `TestAnOldSnapshotMayDropTheKeyOfATableThatWasListedSince` and `TestAConcurrentDetachMayBeOlderThanItsPartition` fail without the fix. `TestANoteFromBeforeAnOverlookedMigrationServesNoOldRow` passes with or without it.
+
+**What it cost.** Above `READ COMMITTED`, dropping any index has its table backfilled if another transaction has noted that table since the snapshot. So has another table that the same transaction has locked as strongly. The installed SQL changes.

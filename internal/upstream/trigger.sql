@@ -308,7 +308,7 @@ begin
 end $$;
 
 -- The tables and types whose rows or values the command may have changed, or null if that may be any. The command and
--- pg_partition_ancestors name them whatever the snapshot is.
+-- pg_partition_ancestors name them whatever the snapshot is. Two commands name no table, and are known by their locks.
 create or replace function levada.objects_touched(event text, tag text) returns oid[]
 language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
   set enable_seqscan = off set jit = off as $$
@@ -317,6 +317,10 @@ declare
 begin
   if event = 'table_rewrite' then
     return array(select pg_event_trigger_table_rewrite_oid());
+  elsif event = 'detach' or event = 'sql_drop' and tag = 'DROP INDEX' then
+    return array(
+      select distinct unnest(relation || array(select pg_partition_ancestors(relation)::oid)) from pg_locks
+      where pid = pg_backend_pid() and locktype = 'relation' and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'));
   elsif event = 'sql_drop' then
     return array(select objid from pg_event_trigger_dropped_objects()
       where object_type in ('table', 'table column') and not is_temporary);
@@ -389,9 +393,11 @@ create or replace function levada.after_detach() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 begin
   delete from levada.detaching;
+  perform levada.report_command('detach', null, pg_current_snapshot());
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
   return null;
 exception when serialization_failure then
+  perform levada.report_command('detach', null, null);
   insert into levada.unnoted (name)
   select distinct unnest(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
   return null;
