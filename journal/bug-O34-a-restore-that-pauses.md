@@ -1,6 +1,6 @@
 # O34. A restore by `psql` that pauses is taken to have ended
 
-This bug is fixed for `psql`, and open for other programs.
+This bug is narrowed, and still open.
 
 **How it showed.** A dump was piped into `psql`, and the pipe stalled for six seconds before a unique index. A write that breaks that index was saved, and the restore then failed to make the index and the publication.
 
@@ -14,4 +14,14 @@ This bug is fixed for `psql`, and open for other programs.
 
 **Cost.** After a restore, `pg_upgrade` or a dropped publication, an idle `psql` in which the operator last typed such a statement holds up the next epoch. The log names it, and any other query in it ends the wait.
 
-**Still open.** A role without `pg_read_all_stats` cannot see another role's statements. To wait for every `psql` then, or for any program by its last statement, would stop sync for as long as an operator's terminal or an app's pool stays connected. `TestARestoreByAnotherProgramMayPause` is expected to fail.
+## The second fix
+
+That left other programs, and a role without `pg_read_all_stats`, which cannot see another role's statements. To wait for those at any sign of a restore would stop sync for as long as an operator's terminal or an app's pool stays connected.
+
+But a dump has its publication after its constraints. So while the publication is missing, and a synced table is another than its note says or the event trigger has seen a dump, Levada waits for any session whose last statement is an index, a constraint, a trigger or a policy in `pg_dump`'s spelling. If the ledger itself has been replaced, it also waits for a `psql` whose statement is hidden. An ordinary migration drops neither the publication nor the ledger.
+
+**Tests.** Those in `internal/upstream/paused_test.go`. The patterns were also compared with what `pg_dump` 15 writes.
+
+**Cost.** After the restore of a dump that has no publication, such a session holds up the next epoch until it is closed. The log names it.
+
+**Still open.** A dump that lacks the schema `levada` may leave the publication alone, or go into an empty database. Nothing then says what is yet to come, and the session looks like a pool's after a migration ([O143](bug-O143-a-migration-after-a-dumps-settings.md)). A role without `pg_read_all_stats` cannot tell another program from the app at all. `TestARestoreInPlaceByAnotherProgramMayPause` is expected to fail.

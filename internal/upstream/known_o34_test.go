@@ -7,13 +7,17 @@ import (
 	"testing"
 )
 
-// Only psql is known by its last statement: an app's pool can keep a connection idle after a migration for ever.
-func TestARestoreByAnotherProgramMayPause(t *testing.T) {
+// A dump of only the app's schemas leaves the publication alone, so nothing that is yet to come is known.
+func TestARestoreInPlaceByAnotherProgramMayPause(t *testing.T) {
 	f := followRestorable(t)
 	f.tail.Close()
-	f.exec("drop publication levada; drop table item cascade")
-	f.goOn(f.restoreItem("a-driver", dumpHeader), "CREATE INDEX item_n ON public.item USING btree (n)")
-	if err := f.db.CheckInstalled(f.ctx); !errors.Is(err, errRestoring) {
+	f.goOn(f.restoreItem("a-driver", dumpHeader, "drop table item cascade"), dumpedIndex)
+	f.awaitSQL("not active from pg_replication_slots where database = current_database()")
+	tail, err := f.db.Tail(f.ctx, TailOptions{})
+	if err == nil {
+		tail.Close()
+	}
+	if !errors.Is(err, errRestoring) {
 		t.Errorf("a pause was taken for the end of the restore: %v", err)
 	}
 }

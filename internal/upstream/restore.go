@@ -14,8 +14,8 @@ import (
 
 // A dump is restored over many transactions: tables, then rows, then keys, triggers and the publication. Whatever Levada
 // made meanwhile would collide with the dump's own, and an epoch would let writes in ahead of the app's constraints.
-// Postgres does not say when a restore has ended. pg_restore is known by its name, psql by its last statement, and any
-// other program by its work.
+// Postgres does not say when a restore has ended. pg_restore is known by its name, and any other program by its last
+// statement or by its work.
 
 var errRestoring = errors.New("a restore seems to be under way, and Levada waits for its end")
 
@@ -28,6 +28,10 @@ const restorerSQL = `(select coalesce(min(format('%s is connected, as process %s
 
 const dumpStatement = `^((CREATE|ALTER|DROP|COMMENT ON|COPY|REFRESH) [^.]*[[:alnum:]_"][.][[:alpha:]_"]` +
 	`|SELECT pg_catalog[.]|SET default_table|(CREATE|ALTER) PUBLICATION )`
+
+// lateStatement is how pg_dump spells an index, a constraint, a trigger or a policy, perhaps with its comment.
+const lateStatement = `^(\s|--[^\n]*\n)*(CREATE (UNIQUE )?INDEX .* ON .*[.].* USING |CREATE (CONSTRAINT )?TRIGGER .* ON .*[.]` +
+	`|ALTER TABLE [^\n]*[.][^\n]*\n    ADD CONSTRAINT |ALTER INDEX .*[.].* ATTACH PARTITION |CREATE POLICY .* ON .*[.])`
 
 // provenance is where the schema levada has come from.
 type provenance int
@@ -107,6 +111,28 @@ func checkNoRestorer(ctx context.Context, conn *pgx.Conn, suspected bool) error 
 	return err
 }
 
+// checkNoPausedRestorer heeds any program's last statement, but only between a dump's tables and its publication, which
+// follows the constraints. An app's pool may stay idle after a migration for ever, so a missing publication is not enough.
+// Once the ledger itself has been replaced, as no migration does, a psql counts even if its statements are hidden from us.
+func checkNoPausedRestorer(ctx context.Context, conn *pgx.Conn) error {
+	var restorer string
+	err := conn.QueryRow(ctx, `with replaced as (
+			select name from levada.synced where (note->'shape'->>'oid')::oid <> (
+				select c.oid from pg_class c join pg_namespace n on n.oid = relnamespace
+				where (nspname::text, relname::text) = (note->'wanted'->>'namespace', note->'wanted'->>'relation'))
+			union select 'levada.ledger' from levada.epoch where `+elsewhereSQL+`)
+		select coalesce(min(format('%s is connected, as process %s', coalesce(nullif(application_name, ''), 'a program'), pid)), '')
+		from pg_stat_activity where datname = current_database() and not exists (select from pg_publication where pubname = 'levada')
+			and (query ~ $1 and exists (select from replaced union all select from levada.meta where restoring is not null)
+				or application_name = 'psql' and state is null and 'levada.ledger' in (table replaced))`, lateStatement).Scan(&restorer)
+	if restorer != "" {
+		return fmt.Errorf("%w: %s; if it has finished, close it", errRestoring, restorer)
+	} else if strings.HasPrefix(sqlState(err), "42") { // the schema levada is missing, not ours yet, or an early release's
+		return nil
+	}
+	return err
+}
+
 // noticeRestore does for a Tail what levada.notice_restore does where there is an event trigger. It ends the epoch if a
 // table has been dropped or made while pg_restore is connected. A migration by psql looks like a restore from here.
 func (t *Tail) noticeRestore(next *state) error {
@@ -157,6 +183,9 @@ func checkCatalogAtRest(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	} else if before.differ(after) {
 		return fmt.Errorf("%w: indexes, constraints or triggers are being made or dropped", errRestoring)
+	}
+	if err := checkNoPausedRestorer(ctx, conn); err != nil {
+		return err
 	}
 	return checkNoRestorer(ctx, conn, true)
 }
