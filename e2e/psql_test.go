@@ -81,3 +81,16 @@ func TestNothingIsWrittenWhileARestoreByPsqlPauses(t *testing.T) {
 		t.Errorf("the write's outcome is %v", err)
 	}
 }
+
+func TestAQueryOfATableThatWasDroppedForARestoreIsServedAgain(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	u.save(client.Insert("note", note(1001, 1, "lost")))
+	w.restore("CREATE TABLE backup (LIKE note INCLUDING ALL); INSERT INTO backup SELECT * FROM note WHERE id <> 1001; DROP TABLE note")
+	u.refused(notes, protocol.BadQuery, "dropped")
+	w.must(w.psql(dumpHeader, "CREATE TABLE note (LIKE backup INCLUDING ALL); INSERT INTO note TABLE backup").Close(w.ctx()))
+	u.await("it is served again", startsAt(notes, 1))
+	u.agree(notes, notesOfTeam, 1)
+}

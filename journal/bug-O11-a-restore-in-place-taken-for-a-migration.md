@@ -33,4 +33,18 @@ Which restores expire the client ids is in [O35](bug-O35-a-restore-in-place-that
 **Cost.** A migration that has all three settings and drops a synced table or index is taken for a restore.
 
 **Still open.** Without the event trigger, `psql` is not noticed, nor is a `pg_restore` that has left before a tailer looks. The catalog afterwards is that of a migration which copies the rows aside and back, and a session's settings cannot be read from another. `TestARestoreInPlaceByPsqlIsNoticedWithoutTheEventTrigger` is expected to fail.
-And a table that the operator drops beforehand is gone as by any migration, so its open queries are refused until a reload.
+
+## The third fix
+
+A table that the operator drops beforehand is gone as by any migration, so its open queries were refused until a reload. Both clients now open each query that was refused as `bad_query` once more when they are told `client_expired`. After a restore that expires no ids, as of one table that only the app writes, they still need a reload.
+
+**Tests.** `TestAQueryOfATableThatWasDroppedForARestoreIsServedAgain`, and `restored-table.test.ts`.
+
+**Cost.** A query that is simply wrong is `partial` for a moment, and is refused and reported a second time.
+
+**What failed.** We built two ways to notice `psql` without the event trigger, and ran each against a restore and a migration. The migration, also by `psql`, copies the rows to a new table, drops the old one, and renames the new.
+
+- The tailer ends the epoch if a table is replaced while a `psql` has a statement like a dump's as its last. That noticed the restore, unless the tailer was away. It also took the migration for one, since that was in capitals and named the schema.
+- The tailer ends the epoch if every synced table is replaced at once. That noticed the restore even if the tailer was away. It also took the migration for one, in an app that syncs only that table.
+
+Either would end every offline device's queued writes as `unknown` at such a migration, so neither was kept.

@@ -25,6 +25,7 @@ const (
 	// Complete rows are Postgres's answer at the replica's version, with pending writes on top.
 	Complete
 	// Refused has no rows. It is final unless its reason is protocol.Migrating; to try again, open the query again.
+	// The client does so itself for a protocol.BadQuery when its id expires, as after a restore.
 	Refused
 )
 
@@ -208,6 +209,17 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 			q.enter(Refused, &protocol.Error{Code: s.Code, Message: s.Message})
 		default:
 			q.enter(Partial, nil)
+		}
+	}
+}
+
+// retryBadQueries is for after a restore, when the database may have what a query was refused for.
+func (c *Core) retryBadQueries() {
+	qs := &c.queries
+	for _, handle := range slices.Sorted(maps.Keys(qs.open)) {
+		if q := qs.open[handle]; q.result.State == Refused && q.result.Reason.Code == protocol.BadQuery {
+			q.result.State, q.result.Reason, q.stale, q.changed = Partial, nil, true, true
+			q.retryAt, qs.waiting = c.now, append(qs.waiting, handle)
 		}
 	}
 }

@@ -248,6 +248,7 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
 	if reason.Code == protocol.ClientExpired {
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
+		c.retryBadQueries()
 	}
 	ws.noteLostRows(reason.LostFrom)
 	ws.distrustRealIDs()

@@ -134,11 +134,19 @@ export class SyncedQueries {
       opening.verdict = queries.get(opening.id);
       if (isOverloaded(opening.verdict)) this.#retryLater(opening);
       // Inherited queries may have taken its room, and they are about to be closed.
-      if (this.#inherited.size > 0 && Object(opening.verdict).code === "over_budget")
-        Object.assign(opening, { id: ++this.#lastId, sent: false, verdict: undefined });
+      if (this.#inherited.size > 0 && Object(opening.verdict).code === "over_budget") this.#reopen(opening);
     }
     this.#inherited = new Set();
     this.#closeUnwanted();
+  }
+
+  /** After a restore, the database may have what a query was refused for. */
+  reopenBad(): void {
+    for (const opening of this.#open.values()) if (Object(opening.verdict).code === "bad_query") this.#reopen(opening);
+  }
+
+  #reopen(opening: Opening): void {
+    Object.assign(opening, { id: ++this.#lastId, sent: false, verdict: undefined });
   }
 
   /** An id serves one opening only, so the query gets a new one. */

@@ -407,6 +407,7 @@ export class Session {
     if (code === "write_gap") this.#outbox.retiring &&= { ...this.#outbox.retiring, settled: this.#stored.settled };
     if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
     if (code === "ledger_behind" || code === "client_expired") this.#outbox.distrustRealIds(lost_from);
+    if (code === "client_expired") this.#queries.reopenBad();
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
     else if (error.code === "client_expired") this.#newGroup(error);
