@@ -15,6 +15,8 @@ With no dump at all, the ids also expired if the operator dropped the publicatio
 
 **Cost.** None.
 
-**Still open.** In such a session, to drop a synced table, partition or index still starts an epoch, and to make a written table anew still expires the ids. A dump begins with those very statements, and to overlook one loses saved writes in silence.
-The statement's text could narrow this further, since a dump's is in capitals and names the schema; that has not been built. Without the event trigger, a dropped publication and a replaced table are all that a dump leaves to see.
+**The second fix.** A dropped index counts only if the statement is in capitals and names the schema, as a dump's does, or the program is `pg_restore`. That can lose no write: a dump that is spelled otherwise is noticed when it drops the table. The test is `TestOnlyADumpsSpellingMakesADroppedIndexASignOfARestore`. The installed SQL changes.
+
+**Still open.** In such a session, to drop a synced table or partition, or an index in that spelling, still starts an epoch, and to make a written table anew still expires the ids. A dump begins with those very statements, and to overlook one loses saved writes in silence.
+So the statement's text is not trusted for those. Without the event trigger, a dropped publication and a replaced table are all that a dump leaves to see.
 `TestAMigrationAfterADumpsSettingsIsNoRestore` is expected to fail.

@@ -62,3 +62,25 @@ func TestADumpMayMakeATableAnEpochAfterDroppingIt(t *testing.T) {
 		t.Error("the secret has stayed")
 	}
 }
+
+func TestOnlyADumpsSpellingMakesADroppedIndexASignOfARestore(t *testing.T) {
+	t.Parallel()
+	for statement, restore := range map[string]bool{
+		"drop index item_n": false,
+		`DROP INDEX "item_n"; UPDATE public.item SET n = 1`:                   false,
+		"ALTER TABLE item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (id, n)": false,
+		"DROP INDEX IF EXISTS public.item_n":                                  true,
+		"ALTER TABLE IF EXISTS ONLY public.item DROP CONSTRAINT item_pkey":    true,
+	} {
+		t.Run(statement, func(t *testing.T) {
+			f := followWritten(t)
+			f.tail.Close() // or it could deadlock with the statement
+			conn := pgtest.Connect(t, f.url)
+			f.goOn(conn, dumpHeader)
+			f.goOn(conn, statement)
+			if taken := ask[bool](f, writesWaitSQL); taken != restore {
+				t.Errorf("it was taken for a restore: %t", taken)
+			}
+		})
+	}
+}

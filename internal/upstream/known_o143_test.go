@@ -10,7 +10,7 @@ import (
 
 func TestAMigrationAfterADumpsSettingsIsNoRestore(t *testing.T) {
 	f := followWritten(t)
-	f.goOn(pgtest.Connect(t, f.url), dumpHeader+"; drop index item_n")
+	f.goOn(pgtest.Connect(t, f.url), dumpHeader+"; drop table event_1")
 	if ask[bool](f, writesWaitSQL) {
 		t.Fatal("the migration was taken for a restore")
 	}

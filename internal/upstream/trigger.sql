@@ -426,7 +426,10 @@ begin
   elsif event = 'sql_drop' then
     select array_agg(objid) into relations from pg_event_trigger_dropped_objects() join levada.watched on relation = objid
     where classid = 'pg_class'::regclass and not exists ( -- no dump drops a column, which takes its indexes with it
-      select from pg_event_trigger_dropped_objects() where original and objsubid > 0);
+      select from pg_event_trigger_dropped_objects() where original and objsubid > 0)
+      -- Migrations often drop an index. A dump that this overlooks goes on to drop the table.
+      and (object_type <> 'index' or current_setting('application_name') = 'pg_restore'
+        or current_query() ~ 'DROP INDEX [^;]*[.]|ALTER TABLE [^;]*[.][^;]* DROP CONSTRAINT');
   else
     select array_agg(objid) into relations from pg_event_trigger_ddl_commands(), levada.synced
     where command_tag = 'CREATE TABLE' and name = any (names) and objid = (levada.table_shape(note->'wanted')->>'oid')::oid;
