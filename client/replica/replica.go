@@ -36,6 +36,9 @@ type table struct {
 	// joined has, if the table has column families, the pieces of each row put together (pieces.go). Queries read those.
 	joined  map[string]row.Row
 	indexes []index // made when a query needs them, and dropped when any row changes
+	// equalKeys has the rows that queries read by the sort key of their key, if that has several spellings, as 1.0 and
+	// 1.00. It is made when a write first needs it, and then kept current, since each pending write changes a row.
+	equalKeys map[string][]row.Row
 }
 
 type edit struct {
@@ -130,6 +133,7 @@ func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	if whole := r.whole.Tables[id]; whole.Families() != 0 {
 		was, now = t.join(whole, key[:len(key)-familyCellSize])
 	}
+	t.moveKey(r.whole.Tables[id], was, now)
 	for _, data := range []row.Row{was, now} {
 		if data != nil {
 			r.touched = append(r.touched, touch{id, data})
