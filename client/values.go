@@ -19,11 +19,15 @@ import (
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
 // as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
+// A nil slice is NULL too, except that a nil []any is an empty list as a query's param.
 type Values map[string]any
 
 func (v Values) literals() (replica.Values, error) {
 	literals := make(replica.Values, len(v))
 	for name, value := range v {
+		if list, ok := value.([]any); ok && list == nil { // a param for "in", to which nothing has been appended
+			value = []any{}
+		}
 		text, err := json.Marshal(literal(value))
 		if err != nil {
 			return nil, fmt.Errorf("value of %s: %w", name, err)
@@ -136,6 +140,9 @@ func exactText(value any) []byte {
 func literal(value any) any {
 	switch v := value.(type) {
 	case []byte:
+		if v == nil {
+			return nil
+		}
 		return `\x` + hex.EncodeToString(v)
 	case time.Time:
 		v = v.Truncate(time.Microsecond)
@@ -156,6 +163,9 @@ func literal(value any) any {
 			return "-Infinity"
 		}
 	case []any:
+		if v == nil {
+			return nil
+		}
 		list := make([]any, len(v))
 		for i, item := range v {
 			list[i] = literal(item)
