@@ -71,10 +71,13 @@ function inUTC(type: ColumnType, text: string): [year: number, rest: string] | u
   return [year + utc.getUTCFullYear() - standIn, `${utc.toISOString().slice(4, 19)}.${fraction.padEnd(6, "0")}Z`];
 }
 
-/** Postgres has no year 0. */
+/** A migration may have given a column a time or a zone that the backend's schema lacks. Its values then keep both. */
+const instant: ColumnType = { kind: "timestamp", name: "timestamptz" };
+
+/** Postgres has no year 0. It cuts the time off by itself if the column is a date. */
 function momentText(type: ColumnType, literal: string): string | undefined {
   if (isInfinite(literal)) return literal;
-  const [year, rest] = inUTC(type, literal) ?? [];
+  const [year, rest] = inUTC(literal.endsWith("Z") ? instant : type, literal) ?? [];
   if (year === undefined) return undefined;
   return year > 0 ? pad(year, 4) + rest : `${pad(1 - year, 4)}${rest} BC`;
 }
@@ -128,7 +131,7 @@ export function fromJson(type: ColumnType, json: Json): unknown {
     case "date":
     case "timestamp": {
       if (isInfinite(text)) return text;
-      const [year, rest] = inUTC(type, text)!;
+      const [year, rest] = inUTC(text.includes("T") ? instant : type, text)!;
       return (year >= 0 && year <= 9999 ? pad(year, 4) : (year < 0 ? "-" : "+") + pad(Math.abs(year), 6)) + rest;
     }
     default:
