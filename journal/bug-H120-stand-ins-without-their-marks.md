@@ -3,6 +3,7 @@
 **How it shows.** As [H107](bug-H107-stand-ins-were-saved.md) did, in these cases:
 
 - The row was read while its insert was pending, and is saved after the outcome. [Letting the mark count then](bug-H180-H181-H182-marks-outlived-their-stand-ins.md) lost edits.
+- The row was read from [an upsert of a row that was not held](bug-H300-an-upserts-made-up-values-were-saved.md), and is saved after the real row has arrived.
 - The row is copied to another table, or by an upsert to another key.
 - The row has been through JSON or `structuredClone`, or its fields were copied one by one, as Solid's `reconcile` does. That loses its symbols.
 - The row is deleted, and the same object is inserted again, as an undo does.

@@ -193,9 +193,14 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
     if (given.has(at)) return given.get(at)!;
     return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
   });
-  const leftOut = (at: number) => !given.has(at) && own(declared, columns[at]!.name)?.default === true;
-  const computed = (old ? old.standIns : [...columns.keys()])?.filter(leftOut);
-  const standIns = computed?.length ? computed : undefined;
+  // An upsert's row may exist outside the replica, so even a NULL or a constant default is made up.
+  const madeUp = (at: number) => {
+    const column = own(declared, columns[at]!.name);
+    if (!op.upsert) return column?.default === true;
+    return !column?.generated && !(table.families && at === columns.length - 1);
+  };
+  const left = (old ? old.standIns : [...columns.keys()].filter(madeUp))?.filter((at) => !given.has(at));
+  const standIns = left?.length ? left : undefined;
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
 }

@@ -150,3 +150,30 @@ test("a pending row can be copied to a table that has no such default", async ()
   client.insert("memo", { id: 1 });
   expect(await client.insert("history", read()).outcome).toEqual({ status: "saved" });
 });
+
+test("a row that the device knows only from its own upsert can be saved whole", async () => {
+  const sql = `CREATE TABLE pref (id int PRIMARY KEY, theme text, lang text NOT NULL DEFAULT 'en', bio text);
+    INSERT INTO pref SELECT i, 'light', 'de', 'mine' FROM generate_series(1, 3) i`;
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["pref"], { put: (tx, row) => tx.upsert("pref", row) });
+  const client = connect();
+  await client.catchUp();
+  client.setOffline(true);
+  const read = (id: number) => client.watch(q.pref.where("id", "=", id).one()).current.data;
+  await client.mutate.put({ id: 1, theme: "dark" }).guess;
+  for (const id of [2, 3, 4]) client.upsert("pref", { id, theme: "dark" });
+  client.update("pref", { ...read(3), lang: "fr", bio: "other" });
+  client.update("pref", { ...read(3), lang: "en", bio: null });
+  for (const id of [1, 2, 3, 4]) client.update("pref", { ...read(id), theme: "red" });
+  for (const id of [1, 2, 3, 4]) client.upsert("pref", { ...read(id), theme: "blue" });
+  client.upsert("pref", { id: 5, theme: "whole", lang: "it", bio: null });
+  expect(Object.getOwnPropertySymbols(read(5))).toEqual([]);
+  client.setOffline(false);
+  await client.catchUp();
+  expect(await rig.saved("SELECT concat_ws(' ', theme, lang, bio) FROM pref ORDER BY id")).toEqual([
+    "blue de mine",
+    "blue de mine",
+    "blue en",
+    "blue en",
+    "whole it",
+  ]);
+});
