@@ -30,6 +30,8 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
 const SHARED_MS = 2000;
 /** A node refuses a client's queries beyond this number, so further requests then get a new client. */
 const MAX_QUERIES = 1000;
+/** An answer that is nested more deeply might overflow the stack of the app's serializer. */
+const MAX_DEPTH = 100;
 
 /** A client, which is closed when the last of those who hold it lets go. */
 interface Lease {
@@ -67,12 +69,26 @@ function leaseClient({ url, schema, user, token, WebSocket, queries }: PrefetchO
  */
 export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): Promise<Snapshot> {
   const { user, headers, queries, timeoutMs = 2000 } = options;
-  const answers: Record<string, Snapshot["answers"][string]> = {};
-  const snapshot = { user: String(user ?? ""), answers };
+  const snapshot = { user: String(user ?? ""), answers: {} };
   if (user !== null && !headers.get("cookie") && !headers.get("authorization")) return snapshot;
 
   const lease = leaseClient(options);
-  const { client } = lease;
+  try {
+    return { ...snapshot, answers: await readAnswers(lease.client, queries, timeoutMs) };
+  } finally {
+    await release(lease);
+  }
+}
+
+/** Any user may have written a JSON value. Serializers recurse, and `devalue` refuses a field `__proto__`. */
+function canTravel(value: unknown, depth = 0): boolean {
+  if (typeof value !== "object" || value === null || value instanceof Uint8Array) return true;
+  if (depth > MAX_DEPTH || Object.hasOwn(value, "__proto__")) return false;
+  return Object.values(value).every((part) => canTravel(part, depth + 1));
+}
+
+async function readAnswers(client: Client, queries: readonly Query[], timeoutMs: number) {
+  const answers: Record<string, Snapshot["answers"][string]> = {};
   let trouble = `no node answered within ${timeoutMs} ms`;
   let giveUp!: () => void;
   const givenUp = new Promise<never>((_, reject) => (giveUp = () => reject(new Error(trouble))));
@@ -91,12 +107,12 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
   const { position } = client.inspect();
   queries.forEach(({ ast }, i) => {
     const { data, status, reason } = watched[i]!.current;
+    const leaveOut = (why: string) => console.warn(`levada: a query of ${ast.from} was not prefetched: ${why}`);
+    if (status !== "complete" && status !== "local") return leaveOut(reason?.message ?? trouble);
+    if (!canTravel(data)) return leaveOut(`its answer has a field __proto__, or more than ${MAX_DEPTH} levels`);
     const memory = memoryOf(data);
-    if (status === "complete" || status === "local")
-      answers[queryKey(ast)] = { data, position, ...(memory && { memory }) };
-    else console.warn(`levada: a query of ${ast.from} was not prefetched: ${reason?.message ?? trouble}`);
+    answers[queryKey(ast)] = { data, position, ...(memory && { memory }) };
   });
   for (const stop of stops) stop();
-  await release(lease);
-  return structuredClone(snapshot); // without the symbols by which rows remember, which serializers refuse
+  return structuredClone(answers); // without the symbols by which rows remember, which serializers refuse
 }

@@ -87,3 +87,23 @@ test("a copy of a prefetched row has the values of that row", async () => {
   const stored = await rig.saved("SELECT ROW(meta, raw, bounded, grid)::text FROM doc ORDER BY id");
   expect(stored.slice(4)).toEqual(stored.slice(0, 4));
 });
+
+test("a JSON value that a serializer would fail on leaves out only its query, and no socket stays open", async () => {
+  const nested = (levels: number) => `(repeat('[', ${levels}) || '1.50' || repeat(']', ${levels}))::jsonb`;
+  const sql = `CREATE TABLE doc (id int PRIMARY KEY, meta jsonb);
+    INSERT INTO doc VALUES (1, ${nested(99)}), (2, ${nested(1500)}), (3, ${nested(5000)}), (4, '[{"__proto__": 1}]')`;
+  const { rig, schema, q } = await startWorld(sql, ["doc"]);
+  const sockets: WebSocket[] = [];
+  class Counted extends WebSocket {
+    constructor(url: string, protocols?: string[]) {
+      super(url, protocols);
+      sockets.push(this);
+    }
+  }
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket: Counted, timeoutMs: 30_000 };
+  const queries = [1, 2, 3, 4].map((id) => q.doc.where("id", "=", id));
+  const snapshot = await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries });
+  expect(Object.values(snapshot.answers)).toMatchObject([{ data: [{ id: 1 }] }]);
+  expect(uneval(snapshot)).toContain("[1.5]");
+  await expect.poll(() => sockets.filter((socket) => socket.readyState !== WebSocket.CLOSED)).toEqual([]);
+});
