@@ -163,7 +163,9 @@ export class PostgresTransaction implements Transaction<Schema> {
   async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, origin: Origin) {
     const results: QueryResult[] = [];
     for (const command of split(config.text)) {
-      const send = () => this.#session.query({ ...config, text: command.text, queryMode: "extended" }, values);
+      // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
+      const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
+      const send = () => this.#session.query(unnamed, values);
       origin.owner = borrower?.transaction;
       results.push(this.#joins(command, borrower) ? noResult : await this.#send(command, origin, send));
     }
