@@ -268,13 +268,14 @@ END $$;
 
 -- hold_columns fails if one of some tables lacks one of its columns, and its locks keep them there. In the app's path,
 -- Postgres would take r.title for title(r) once that column is gone, whoever has made such a function.
+-- A WITH query that nobody reads is parsed but not planned. To plan it could need the app's path, for an index's function.
 CREATE OR REPLACE FUNCTION levada.hold_columns(tables jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   probe text;
 BEGIN
   FOR probe IN
-    SELECT format('SELECT %s FROM ONLY %s "levada probe" WHERE false', string_agg(quote_ident(name), ', '), key::regclass)
+    SELECT format('WITH unread AS (SELECT %s FROM ONLY %s "levada probe") SELECT', string_agg(quote_ident(name), ', '), key::regclass)
     FROM jsonb_each(tables), jsonb_array_elements_text(value) AS columns (name) GROUP BY key
   LOOP
     EXECUTE probe;
@@ -422,24 +423,26 @@ BEGIN
   OPEN answers NO SCROLL FOR SELECT levada.answer() FROM (SELECT generate_series(1, 1::int8 << 62)) endless;
 END $$;
 
--- answer is stable, and so reads in the snapshot of that cursor.
-CREATE OR REPLACE FUNCTION levada.answer() RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- answer is stable, and so reads in the snapshot of that cursor. It and was_there keep the app's path, which may be needed
+-- to plan the question, so they name the schema of every function and operator.
+CREATE OR REPLACE FUNCTION levada.answer() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
   found_row boolean;
 BEGIN
-  EXECUTE current_setting('levada.question') INTO found_row;
+  EXECUTE pg_catalog.current_setting('levada.question') INTO found_row;
   RETURN found_row;
 END $$;
 
 -- was_there says whether a version of a row was visible at look_back. That tells a frozen row from the transaction's own.
 CREATE OR REPLACE FUNCTION levada.was_there(target regclass, part oid, place tid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   answers   refcursor := 'levada answers';
   found_row boolean;
 BEGIN
-  PERFORM set_config('levada.question',
-    format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = %s AND ctid = %L)', target, part, place), true);
+  PERFORM pg_catalog.set_config('levada.question', pg_catalog.format(
+    'SELECT EXISTS (SELECT FROM %s WHERE tableoid OPERATOR(pg_catalog.=) %s AND ctid OPERATOR(pg_catalog.=) %L)',
+    target, part, place), true);
   FETCH answers INTO found_row;
   RETURN found_row;
 END $$;
