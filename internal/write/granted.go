@@ -150,7 +150,8 @@ func (b *sqlBuilder) packed(s subject, columns []int) string {
 func textOf(value string) string { return "levada.text_of(" + value + ")" }
 
 // fromPacked adds a FROM whose rows are those that a function returns in packed form. The columns that are not among
-// them stay NULL, even in a domain that forbids it.
+// them stay NULL, even in a domain that forbids it. The regclass has Postgres prepare the statement again once the table is
+// altered, which it does not for a table that is named only as a type.
 func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 	s, record := subject{table: t, alias: "r", values: make([]string, len(t.Columns))}, "p.packed"
 	for i, c := range t.Columns {
@@ -160,7 +161,8 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
 		}
 	}
 	name := tableName(t)
-	b.add(" FROM ", function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
+	b.add(" FROM (SELECT ", literal([]byte(name)), "::pg_catalog.regclass) watched, ")
+	b.add(function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
 	return s
 }
 
