@@ -67,6 +67,9 @@ alter table levada.standby add if not exists servers int not null default 1;
 -- out to be a backup's. The last release's tailers would fail on a further column of levada.standby.
 create table if not exists levada.sole_sender (name text primary key, pid int not null);
 
+-- The standbys without a slot that may yet turn out to be connections of one that has a slot, with their senders so far.
+create table if not exists levada.newcomer (name text, pid int, since timestamptz not null default now(), primary key (name, pid));
+
 -- The connections of physical replication, each with how far the WAL had come when a tailer first saw it.
 create table if not exists levada.sender (began timestamptz primary key, seen_at pg_lsn not null);
 

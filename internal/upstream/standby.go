@@ -23,6 +23,10 @@ import (
 // the latest began may be what is left of the same server's last connection. An answer's time is by the standby's clock, so
 // its place in the WAL must show that. If one of them is away, a new standby that has its name and a slot is taken for it,
 // just as one without a slot would be.
+//
+// A standby that has a slot is also seen without it, as its connection begins and ends. So a new row without a slot is only
+// a newcomer's until two looks have seen one sender stream without any, or stay so for a minute if the role cannot see more.
+// A newcomer is awaited like any other, but is forgotten once its name is connected only with a slot.
 const (
 	thisTimelineSQL = `(` + systemIDSQL + ` || '/' || ` + timelineSQL + `)`
 
@@ -46,7 +50,9 @@ const (
 		select name, slot, servers, pid from levada.standby r left join levada.sole_sender p using (name)
 		where timeline = ` + thisTimelineSQL + `
 			and (not slot or name in (select slot_name from pg_replication_slots))
-			and not exists (select from sender s where archives and (s.name, s.slot) = (r.name, r.slot) and (s.slot or s.pid = p.pid))),
+			and not exists (select from sender s where archives and (s.name, s.slot) = (r.name, r.slot) and (s.slot or s.pid = p.pid))
+			and not (not slot and name in (select name from levada.newcomer)
+				and (select bool_and(s.slot) from sender s where s.application_name = r.name and not archives) is true)),
 	known as (
 		select name, slot, max(servers) as servers, case when min(coalesce(pid, 0)) = max(pid) then max(pid) end as pid from (
 			select name, slot, servers - least(
@@ -96,7 +102,8 @@ func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
 			idleSlotsSQL + `)`
 		const unseen = `(select null::timestamptz as began, null::pg_lsn as seen_at) unseen`
 		const none = `(select null::text as name, null::int as pid)`
-		standIns := strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen, "levada.sole_sender", none)
+		standIns := strings.NewReplacer("levada.standby", unrecorded, "levada.sender", unseen, "levada.sole_sender", none,
+			"levada.newcomer", none+" nobody")
 		return db.readStandbys(ctx, conn, standIns.Replace(standbysSQL))
 	}
 	return s, err
@@ -109,8 +116,8 @@ func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*St
 		Scan(&s.Synchronous, &s.Blind, &s.List)
 }
 
-// recordStandbys makes levada.standby and levada.sole_sender say who the standbys are now, levada.sender which connections
-// there are, and levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
+// recordStandbys makes levada.standby, levada.sole_sender and levada.newcomer say who the standbys are now, levada.sender
+// which connections there are, and levada.physical_slot which slots keep WAL. It writes nothing if that has not changed.
 func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline, servers, pid from (`+standbysSQL+`) s),
 		gone as (delete from levada.standby where (name, slot, timeline) not in (select name, slot, timeline from now)),
@@ -124,7 +131,15 @@ func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
 		sole as (select name, pid from now where not slot and pid is not null),
 		shared as (delete from levada.sole_sender where name not in (select name from sole)),
 		first as (insert into levada.sole_sender table sole except table levada.sole_sender
-			on conflict (name) do update set pid = excluded.pid)
+			on conflict (name) do update set pid = excluded.pid),
+		bare as (select application_name as name, pid, state from pg_stat_replication
+			where pid not in (select active_pid from pg_replication_slots where active and not temporary)),
+		new as (select name from now where not slot
+			and ((name, slot, timeline) not in (select name, slot, timeline from levada.standby) or name in (select name from levada.newcomer))
+			except select name from levada.newcomer join bare using (name, pid)
+			where coalesce(state in ('catchup', 'streaming'), since < now() - interval '1 min')),
+		settled as (delete from levada.newcomer where name not in (table new)),
+		came as (insert into levada.newcomer select name, coalesce(pid, 0) from new left join bare using (name) on conflict do nothing)
 		insert into levada.standby select name, slot, timeline, servers from now except table levada.standby
 		on conflict (name, slot, timeline) do update set servers = excluded.servers`)
 	return err
