@@ -146,7 +146,8 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	config := c.db.configure("copy", copySettings)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(newTrimmer(r, trimCopiedRow), w)
+		both := watchIO(r, w)
+		return pgproto3.NewFrontend(newTrimmer(both, trimCopiedRow), both)
 	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {

@@ -20,13 +20,19 @@ const (
 	askTimeout   = time.Second
 )
 
-// errSilent ends a Tail, so that the next one has new connections.
+// errSilent ends a Tail, or whatever else used the connection, so that the next try has new ones.
 var errSilent = errors.New("a connection to Postgres has gone silent; a firewall or a proxy may have dropped it")
 
 // watchedConn is a connection that can tell any goroutine for how long its user has been waiting.
 type watchedConn struct {
 	net.Conn
-	waitingSince atomic.Int64 // in Unix nanoseconds; 0 while its user neither reads nor writes
+	waitingSince   atomic.Int64 // in Unix nanoseconds; 0 while its user neither reads nor writes
+	closed, silent atomic.Bool  // silent says that watchConn has closed it
+}
+
+func (c *watchedConn) Close() error {
+	c.closed.Store(true)
+	return c.Conn.Close()
 }
 
 func watching(dial pgconn.DialFunc) pgconn.DialFunc {
@@ -56,7 +62,11 @@ func (w watchedIO) await(transfer func([]byte) (int, error), data []byte) (int, 
 	conn := watched(w.to)
 	conn.waitingSince.Store(time.Now().UnixNano())
 	defer conn.waitingSince.Store(0)
-	return transfer(data)
+	n, err := transfer(data)
+	if err != nil && conn.silent.Load() {
+		err = errSilent
+	}
+	return n, err
 }
 
 func watchedFrontend(r io.Reader, w io.Writer) *pgproto3.Frontend {
@@ -75,6 +85,26 @@ func watched(conn net.Conn) *watchedConn {
 // client as long as the client has for it is cut off. A stream is never said to wait, so it can only be gone.
 const abandonedSQL = `select not exists (select from pg_stat_activity where pid = $1
 	and ($2 or state not like 'idle%' or state is null or state_change > now() - interval '2 s'))`
+
+// The process of a COPY is not idle, but stays blocked in sending what does not arrive.
+const abandonedOrBlockedSQL = abandonedSQL + ` or exists (select from pg_stat_activity where pid = $1 and wait_event = 'ClientWrite')`
+
+// watchConn closes any connection that has been dropped without a word, as during a start or a copy. It is more patient
+// than watchForSilence, since a copy that it cuts must begin again. It returns once the connection is closed.
+func (db *DB) watchConn(conn *watchedConn, pid uint32, patience time.Duration) {
+	for ; !conn.closed.Load(); time.Sleep(patience / 10) {
+		since := conn.waitingSince.Load()
+		if since == 0 || time.Since(time.Unix(0, since)) < patience {
+			continue
+		}
+		abandoned := db.says(context.Background(), abandonedOrBlockedSQL, pid, false)
+		time.Sleep(patience / 2) // for what has just been sent, and so that a Postgres that is at work is seldom asked
+		if abandoned && conn.waitingSince.Load() == since {
+			conn.silent.Store(true)
+			_ = conn.Close()
+		}
+	}
+}
 
 // watchForSilence returns the task that ends the Tail when one of its connections has been dropped without a word.
 // TCP would notice that only after a quarter of an hour, and no timeout can tell it from a Postgres that is at work. So
@@ -95,7 +125,7 @@ func (t *Tail) watchForSilence() func() error {
 				if since == 0 || time.Since(time.Unix(0, since)) < suspectAfter {
 					continue
 				}
-				if asked = time.Now(); t.isAbandoned(pid) && conn.waitingSince.Load() == since {
+				if asked = time.Now(); t.db.says(t.running, abandonedSQL, pid, pid == t.stream.pid) && conn.waitingSince.Load() == since {
 					t.fail(errSilent)
 					_ = conn.Close() // or the Tail would wait for Postgres to hang up
 					return errSilent
@@ -106,14 +136,14 @@ func (t *Tail) watchForSilence() func() error {
 	}
 }
 
-// isAbandoned is false unless Postgres says so.
-func (t *Tail) isAbandoned(pid uint32) (abandoned bool) {
-	ctx, cancel := context.WithTimeout(t.running, askTimeout)
+// says asks a question on a new connection. It is false unless Postgres soon says yes.
+func (db *DB) says(ctx context.Context, question string, args ...any) (yes bool) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := t.db.connect(ctx, "control", nil)
+	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
 		return false
 	}
 	defer hangUp(conn)
-	return conn.QueryRow(ctx, abandonedSQL, pid, pid == t.stream.pid).Scan(&abandoned) == nil && abandoned
+	return conn.QueryRow(ctx, question, args...).Scan(&yes) == nil && yes
 }

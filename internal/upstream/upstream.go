@@ -119,6 +119,8 @@ type DB struct {
 	sources []wantedTable // in the order of the schema's tables
 	log     *slog.Logger
 	silence time.Duration
+	// patience is how long a connection waits for Postgres before watchConn asks about it.
+	patience time.Duration
 	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
 	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
 	silences   atomic.Uint32
@@ -172,7 +174,6 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	pghosts.ChoosePrimary(&config.Config)
 	config.DialFunc, config.BuildFrontend = watching(config.DialFunc), watchedFrontend
-	config.AfterConnect = liftTransactionTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
 	ledger := Table{Name: row.Ledger().Name}
@@ -180,7 +181,12 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, BackfillRate: DefaultBackfillRate}
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, patience: silenceTimeout,
+		BackfillRate: DefaultBackfillRate}
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		go db.watchConn(watched(conn.Conn()), conn.PID(), db.patience)
+		return liftTransactionTimeout(ctx, conn)
+	}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
 		db.sources = append(db.sources, newWantedTable(t))
 	}
