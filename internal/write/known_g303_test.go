@@ -1,0 +1,39 @@
+//go:build knownbugs
+
+package write
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+// Eight sessions take turns at one row, so each gets it about every 2 s.
+func TestAWriteGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
+	f := newFixture(t, "INSERT INTO event VALUES (1, 0)")
+	ctx, stop := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	for range 8 {
+		conn := pgtest.Connect(t, f.url)
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = conn.Exec(t.Context(), "SELECT FROM event FOR UPDATE; SELECT pg_sleep(0.25)")
+			}
+		})
+	}
+	f.until("they queue", func() bool {
+		return f.value("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") == "7"
+	})
+	limited, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	write := pending{write: ops(1, `{"update": "event", "row": {"id": 1, "n": 1}}`), schema: ruled}
+	_ = f.node(Config{}).settle(limited, ticket{client: "a", issued: time.Now(), id: 1}, write)
+	if f.value("SELECT n FROM event") != "1" {
+		t.Error("the write never got its row")
+	}
+}
