@@ -424,3 +424,12 @@ These runs looked for false alarms. The applies are `apply-rules`, `reword-rules
 **Seed 350206 is a false alarm, and an older one:** the former check gives the same nine on that record. One device was rightly told that `account` was closed, and went offline before the apply that opened it.
 Still offline, and 4 s after that round had ended, it opened the same page again and showed the nine refusals that it had. The check dates a refusal by when it is shown, and not by when it was sent.
 **That is not mended,** since these changes were only to make the check stricter. It could skip a refusal that a device repeats with no patch in between.
+
+## Seeds 360004 and 360021: both broke `convergence`
+
+A tester ran these with the check unchanged.
+
+| seed | flags | cause |
+|--:|---|---|
+| 360004 | `--seconds 120 --clients 16 --rate 50 --standby async --overlap 2 --reloads --faults failover,roll-back-postgres,roll-back-some,apply-rules,rewrite-members,kill-node,drop-slot` | [G304](bug-G304-a-standby-that-reconnected-was-awaited-twice.md). It also broke `only-needed-rows` 49 times, at the final check of the stuck devices; those were not traced apart. |
+| 360021 | `--seconds 130 --clients 14 --rate 40 --overlap 3 --log-mib 16 --faults lose-client-links,lose-log-links,lose-postgres-links,lose-backend-links,pause-backend,restart-postgres,big-commit,kill-node,wipe-log,rewrite-column` | [G306](bug-G306-a-silent-connection-held-up-a-start.md) |
