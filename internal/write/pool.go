@@ -133,6 +133,8 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	pghosts.ChoosePrimary(&config.Config)
 	config.RuntimeParams["application_name"] = applicationName
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
+		ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout) // which pgconn applies only to the login
+		defer cancel()
 		return c.Exec(ctx, "SET search_path = "+trustedPath).Close()
 	}
 	return config, nil
