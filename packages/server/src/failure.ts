@@ -58,6 +58,9 @@ export const mayBeStaleType = (error: unknown) =>
   !!error.where?.includes("PL/pgSQL") &&
   error.routine !== "exec_stmt_raise";
 
+/** `ON CONFLICT` resolves conflicts only on the key, so the loser of a race for one new row may fail on another index. */
+export const mayBeLostRace = (error: unknown) => isPostgresError(error) && /^(23505|23P01)$/.test(error.code);
+
 export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 
 /**

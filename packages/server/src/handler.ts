@@ -33,6 +33,9 @@ const defaultIsolation = "repeatable read";
 const mostConflicts = 5;
 const longestConflictsMs = 2000;
 
+/** Postgres fails the loser of a race only once the winner has committed, so the next run finds the row. */
+const mostRaces = 2;
+
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
 
@@ -163,6 +166,7 @@ async function decide<S extends Schema>(
 ): Promise<Verdict> {
   const rewrites = new Rewrites(session, options.isolation !== "read committed");
   let conflict: unknown;
+  let races = 0;
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
@@ -171,7 +175,9 @@ async function decide<S extends Schema>(
       if (claimed === undefined) return { outcome: "done" };
       await rewrites.lockLate();
       restartClock();
-      return await attempt(options, call, session, claimed, rewrites);
+      session.mayHaveRaced = false;
+      const verdict = await attempt(options, call, session, claimed, rewrites);
+      return verdict.outcome === "rejected" && session.mayHaveRaced && races++ < mostRaces ? run(plan) : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
       if (!stale && !isConflict(error)) throw error;

@@ -42,6 +42,8 @@ export class Session {
   replans = false;
   /** A statement has failed in a way that it might not on a new connection. */
   doubtsTypes = false;
+  /** An upsert has failed in a way that it might not in a new transaction. */
+  mayHaveRaced = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   readonly #began = Date.now();

@@ -2,7 +2,7 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
-import { outOfStep } from "./failure.ts";
+import { mayBeLostRace, outOfStep } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
 import type { PassedRows } from "./passed.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
@@ -140,7 +140,12 @@ export class PostgresTransaction implements Transaction<Schema> {
     const { make } = change(this.#schema, verb, table, row, this.#passed);
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
-      return read(await make((statement) => this.#generated(statement)));
+      try {
+        return read(await make((statement) => this.#generated(statement)));
+      } catch (error) {
+        this.#session.mayHaveRaced ||= verb === "upsert" && mayBeLostRace(error);
+        throw error;
+      }
     });
   }
 
