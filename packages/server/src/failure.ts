@@ -99,6 +99,10 @@ const momentary = /^(08(?!P01)|25006|25P03|25P04|26|40(?!002)|42P05|53|55P03|550
 /** Those of them that are the write's fault if they keep coming while other writes go through. */
 const suspicious = /^(25006|26000|42P05|53200|53400|55006|XX000)$/;
 
+/** The `ON CONFLICT` of a statement that was made from the schema finds no key while a migration replaces that. */
+export const lacksArbiter = (error: unknown) =>
+  isPostgresError(error) && error.code === "42P10" && error.routine === "infer_arbiter_indexes" && !error.where;
+
 /** Postgres refuses to update a published table while a migration replaces its key. But the table may never have one. */
 const isKeyless = (error: PostgresError) => error.code === "55000" && error.routine === "CheckCmdReplicaIdentity";
 
@@ -110,7 +114,7 @@ export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
   if (isTimeout(error)) return 504;
   if (!isPostgresError(error)) return connected && !(error instanceof RetryLater) ? 500 : 503;
   const raised = error.routine === "exec_stmt_raise" && !/^(55P03|40P01)$/.test(error.code);
-  return raised || isKeyless(error) || suspicious.test(error.code) ? 500 : 503;
+  return raised || isKeyless(error) || lacksArbiter(error) || suspicious.test(error.code) ? 500 : 503;
 }
 
 /**

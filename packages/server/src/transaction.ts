@@ -2,7 +2,7 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
-import { mayBeLostRace, outOfStep } from "./failure.ts";
+import { lacksArbiter, mayBeLostRace, outOfStep } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
 import type { PassedRows } from "./passed.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
@@ -103,7 +103,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     try {
       return await this.#session.query(text, values);
     } catch (error) {
-      this.#session.trouble ??= outOfStep(error);
+      this.#session.trouble ??= lacksArbiter(error) ? error : outOfStep(error);
       throw error;
     }
   }

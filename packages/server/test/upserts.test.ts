@@ -33,3 +33,14 @@ test.for(["UNIQUE (n)", "EXCLUDE (n WITH =)"])(
     expect(runs).toBe(3);
   },
 );
+
+test("an upsert is tried again while its table has no key, but the app's own wrong SQL is rejected", async () => {
+  const { rig, mutate } = await startHandler("CREATE TABLE doc (id int PRIMARY KEY, n int)", ["doc"]);
+  const upsert = async () => (await mutate((tx) => tx.upsert("doc", { id: 1, n: 1 }))).outcome;
+  await rig.sql("ALTER TABLE doc DROP CONSTRAINT doc_pkey");
+  expect(await upsert()).toBe(500);
+  await rig.sql("ALTER TABLE doc ADD PRIMARY KEY (id)");
+  await expect.poll(upsert).toBe("done");
+  const wrong = "INSERT INTO doc VALUES (2, 2) ON CONFLICT (n) DO NOTHING";
+  await expect.poll(async () => (await mutate((tx) => sql(tx, wrong))).outcome).toBe("rejected");
+});
