@@ -26,6 +26,24 @@ interface Savepoint {
 export class Savepoints {
   readonly #stack: Savepoint[] = [];
   #made = 0;
+  /** For each library's transaction, how many savepoints had been made when it began. */
+  readonly #began = new WeakMap<object, number>();
+  /** The least such count among the transactions that have rolled back, and whose work is still there. */
+  #abandoned = Infinity;
+
+  /** A transaction has rolled back, and no rollback to a savepoint from before its beginning has undone its work. */
+  get keepsAbandonedWork(): boolean {
+    return this.#abandoned < Infinity;
+  }
+
+  begin(transaction: object): void {
+    if (!this.#began.has(transaction)) this.#began.set(transaction, this.#made);
+  }
+
+  /** Notes the ROLLBACK of a transaction, which undoes nothing by itself. */
+  abandon(transaction: object | undefined): void {
+    this.#abandoned = Math.min(this.#abandoned, (transaction && this.#began.get(transaction)) ?? 0);
+  }
 
   /** Returns the new savepoint's number. Making it counts as a change, since what follows it has a later number than all. */
   add(name: string, origin: Origin, ids: number): number {
@@ -53,6 +71,7 @@ export class Savepoints {
     this.#stack.length = this.#find(name) + 1;
     const savepoint = this.#stack.at(-1);
     if (!savepoint || savepoint.shared || savepoint.owner !== owner) return undefined;
+    if (savepoint.number <= this.#abandoned) this.#abandoned = Infinity;
     const meantEarlier = after < savepoint.number && this.#stack.slice(0, -1).some((other) => other.name === name);
     return meantEarlier ? undefined : savepoint.ids;
   }

@@ -186,13 +186,14 @@ export class PostgresTransaction implements Transaction<Schema> {
         const fix = `give createMutatorHandler the option isolation: "${asked}"`;
         throw new TypeError(`a mutator runs at ${this.isolation}: ${fix}`);
       }
-      if (kind === "begin" && borrower) this.#open.add((borrower.transaction ??= {}));
+      if (kind === "begin" && borrower) {
+        this.#open.add((borrower.transaction ??= {}));
+        this.#savepoints.begin(borrower.transaction);
+      }
       return true;
     }
     if (kind !== "commit" && kind !== "rollback") return false;
-    if (kind === "rollback") {
-      this.#doom ??= new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
-    }
+    if (kind === "rollback") this.#savepoints.abandon(borrower?.transaction);
     if (borrower?.transaction) {
       this.#open.delete(borrower.transaction);
       borrower.transaction = undefined;
@@ -267,6 +268,8 @@ export class PostgresTransaction implements Transaction<Schema> {
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;
+      if (this.#savepoints.keepsAbandonedWork)
+        throw new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
       if (this.#doom) throw this.#doom;
       if (this.#open.size > 0)
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");

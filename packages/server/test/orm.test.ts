@@ -176,6 +176,20 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect(await outbox()).toEqual(["d"]);
   });
 
+  test("a transaction that rolls back is forgiven only by a rollback to a savepoint from before it", async () => {
+    const fail = (orm: Orm, text: string) =>
+      orm.transaction((execute) => execute(add(text)).then(() => Promise.reject(new Error()))).catch(() => {});
+    const inSavepoint = async (orm: Orm) => {
+      await orm.execute("SAVEPOINT s");
+      await fail(orm, "a");
+      await orm.execute("ROLLBACK TO s");
+    };
+    expect(await connect(using((orm) => fail(orm, "b").then(() => inSavepoint(orm)))).call()).toEqual(bug);
+    expect(await connect(using((orm) => inSavepoint(orm).then(() => fail(orm, "b")))).call()).toEqual(bug);
+    expect(await connect(using((orm) => inSavepoint(orm).then(() => orm.execute(add("c"))))).call()).toEqual(saved);
+    expect(await outbox()).toEqual(["c"]);
+  });
+
   test("it cannot be used once its connection may be another's", async () => {
     let kept!: Orm;
     await connect(using(async (orm) => (kept = orm))).call();
