@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -228,8 +229,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	if _, err := c.conn.Exec(ctx, "drop publication if exists levada; delete from levada.ended"); err != nil {
 		return err
 	}
-	var first *state
-	err := pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) { first, err = c.publish(ctx); return err })
+	first, err := c.publishWhenFree(ctx)
 	if err != nil {
 		return err
 	}
@@ -262,6 +262,9 @@ const handOverSQL = `; do $$
 		null; -- checkServer tells the next login
 	end $$`
 
+// ownPublished are the tables of Levada's that the publication has, beside the ledger.
+var ownPublished = []string{"levada.ended", "levada.synced", "levada.fill", "levada.unnoted", "levada.touched"}
+
 // publish checks the tables first, since publishing one without a key makes the app's own updates fail.
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
@@ -271,13 +274,16 @@ func (c *slotClaim) publish(ctx context.Context) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := lockTables(ctx, c.conn, notes); err != nil {
+		return nil, err
+	}
 	if err := prepare(ctx, c.conn, notes); err != nil {
 		return nil, err
 	}
 	if notes, err = c.freshNotes(ctx); err != nil {
 		return nil, err
 	}
-	names := []string{"levada.ended", "levada.synced", "levada.fill", "levada.unnoted", "levada.touched"}
+	names := slices.Clone(ownPublished)
 	for _, n := range notes {
 		switch err := n.check(ctx, c.conn); {
 		case err == nil:
