@@ -218,6 +218,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 		if err := runInstallSQL(ctx, conn); err != nil {
 			return err
 		}
+		if _, err := tx.Exec(ctx, KeepOwnerSQL); err != nil {
+			return err
+		}
 		secret := make([]byte, 32)
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // twoLogins follows a database as the role that has installed Levada. The second login is a member of that role.
@@ -44,4 +45,25 @@ func TestAPublicationOfAnotherRoleIsReportedWithItsFix(t *testing.T) {
 	f.wantError(err, ErrSetup, fix)
 	admin.exec(fix)
 	f.install()
+}
+
+func TestAnUpgradeByAnotherLoginLeavesEverythingToTheOwner(t *testing.T) {
+	t.Parallel()
+	admin, f, second := twoLogins(t)
+	for _, login := range []string{second.String(), admin.url} {
+		f.tail.Close()
+		f.exec("update levada.meta set version = version - 1; drop sequence levada.confirmed cascade")
+		_, err := newFixture(t, login, tables("t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+		f.must(err)
+		if others := ask[string](f, `select concat_ws(' ',
+			(select string_agg(relname, ' ') from pg_class
+				where relnamespace = 'levada'::regnamespace and pg_get_userbyid(relowner) <> current_user),
+			(select string_agg(proname, ' ') from pg_proc
+				where pronamespace = 'levada'::regnamespace and pg_get_userbyid(proowner) <> current_user))`); others != "" {
+			t.Fatalf("another login owns %s", others)
+		}
+		_, err = f.db.Install(f.ctx)
+		f.must(err)
+		f.wantNewEpoch(TailOptions{})
+	}
 }

@@ -100,7 +100,7 @@ func Install(ctx context.Context, url string) error {
 		if err != nil || installed {
 			return err
 		}
-		_, err = tx.Exec(ctx, sql+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
+		_, err = tx.Exec(ctx, sql+upstream.KeepOwnerSQL+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
 		return err
 	})
 	if err != nil {
