@@ -49,7 +49,12 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error, 
 	return explainDrop(err)
 }
 
-var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if (?:not )?exists)? levada\.(\w+)`)
+// A script also names, in lists of what it drops, the functions that only an earlier release has.
+var (
+	declaration = regexp.MustCompile(
+		`\b(function|table|sequence)(?: if (?:not )?exists)? (levada\.\w+(?:(?:\([^()]*\))?,\s+levada\.\w+)*)`)
+	declaredName = regexp.MustCompile(`levada\.(\w+)`)
+)
 
 // dropSQL returns the statements that drop the objects of the schema levada that a script declares, and then the schema.
 // Levada has one function of each name, so if there are two, both are left.
@@ -57,7 +62,9 @@ var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if (?:not )
 func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, err error) {
 	names := map[string][]string{} // by kind, since a table of the app's may have the name of one of Levada's functions
 	for _, match := range declaration.FindAllStringSubmatch(strings.ToLower(script), -1) {
-		names[match[1]] = append(names[match[1]], match[2])
+		for _, name := range declaredName.FindAllStringSubmatch(match[2], -1) {
+			names[match[1]] = append(names[match[1]], name[1])
+		}
 	}
 	err = conn.QueryRow(ctx, `
 		with function as (

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -31,5 +32,22 @@ func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
 			f.must(err)
 			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
 		})
+	}
+}
+
+func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	for _, name := range []string{"before_insert(regclass)", "family(text[])"} {
+		f.exec("create function levada." + name + " returns int return 1")
+	}
+	ledger, err := os.ReadFile("../write/ledger.sql")
+	f.must(err)
+	f.awaitSQL(`not exists (select from pg_stat_activity
+		where datname = current_database() and application_name like 'levada-%')`)
+	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }, string(ledger)))
+	if ask[bool](f, "select to_regnamespace('levada') is not null") {
+		t.Error("the schema is left")
 	}
 }
