@@ -228,6 +228,7 @@ func liftTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
 
 func (db *DB) configure(purpose string, extra settings) *pgx.ConnConfig {
 	config := db.config.Copy()
+	pghosts.KeepAlive(&config.Config, purpose != "control")
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	maps.Copy(config.RuntimeParams, extra)
 	config.RuntimeParams["application_name"] = "levada-" + purpose

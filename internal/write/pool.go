@@ -41,9 +41,6 @@ var sessionSettings = map[string]string{
 	"client_encoding":               "UTF8",
 	"array_nulls":                   "on",
 	"jit":                           "off",
-	"tcp_keepalives_idle":           "10",
-	"tcp_keepalives_interval":       "2",
-	"tcp_keepalives_count":          "3",
 
 	"log_parameter_max_length_on_error": "0", // any other gives every error a context, which would make it look nested
 }
@@ -131,6 +128,7 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	config := pooled.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	pghosts.ChoosePrimary(&config.Config)
+	pghosts.KeepAlive(&config.Config, false)
 	config.RuntimeParams["application_name"] = applicationName
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
 		ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout) // which pgconn applies only to the login
