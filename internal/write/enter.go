@@ -11,12 +11,16 @@ import (
 
 var errLapsed = errors.New("another commit took away its right while it was under way")
 
+var errNotOwner = errors.New("a table that the write or its rule needs is denied to Levada's role: " +
+	"GRANT the table's owner to that role")
+
 // passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
 var passingVerdicts = map[string]error{
 	verdictRaced:  errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
 	verdictLapsed: errLapsed,
 	verdictClosed: errors.New("its delete cascades into a table that a migration has closed to writes for now"),
 	"retyped":     errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
+	"not_owner":   errNotOwner,
 	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
 		"give Levada's role BYPASSRLS, and let the rules hide them"),
 }
@@ -45,7 +49,19 @@ func (o *operation) enter(tables []*row.Table) statement {
 	columnsJSON, _ := json.Marshal(columns)
 	return statement{
 		sql:  "SELECT" + mark + "levada.enter($1, $2), levada.hold_columns($3)",
-		args: [][]byte{namesJSON, typesJSON, columnsJSON}, op: o.number,
+		args: [][]byte{namesJSON, typesJSON, columnsJSON}, op: o.number, enters: true,
+	}
+}
+
+// expectOwnership makes a write wait unless Levada's role has the rights of its tables' owners. It is for the attempt after
+// one that Postgres has denied, since a role that has other grants instead may go on writing.
+func expectOwnership(statements []statement) {
+	for i := range statements {
+		if statements[i].enters {
+			statements[i].sql += `, levada.expect((
+				SELECT CASE WHEN pg_catalog.pg_has_role(relowner, 'usage') THEN 'ok' ELSE 'not_owner' END FROM pg_catalog.pg_class
+				WHERE oid OPERATOR(pg_catalog.=) pg_catalog.jsonb_array_element_text($1, 0)::pg_catalog.regclass))`
+		}
 	}
 }
 

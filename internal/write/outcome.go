@@ -62,6 +62,9 @@ func judge(statements []statement, r result) outcome {
 	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
 	if r.failed < len(statements) {
 		op = statements[r.failed].op
+		if statements[r.failed].enters && failure.Code == "42501" {
+			return outcome{retry: errNotOwner}
+		}
 	}
 	if place, ok := strings.CutPrefix(verdict, verdictRefusal); ok && op > 0 {
 		if i, err := strconv.ParseUint(place, 10, 16); err == nil && int(i) < len(statements[r.failed].refusals) {
@@ -118,6 +121,12 @@ func suspicious(failure *pgconn.PgError) bool {
 
 // raised reports whether an error comes from PL/pgSQL's RAISE, which may give it any code.
 func raised(failure *pgconn.PgError) bool { return failure.Routine == "exec_stmt_raise" }
+
+// lacksPrivilege reports whether Postgres has denied the write's own statement, which it does whatever the rows are.
+func lacksPrivilege(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == "42501" && !nested(failure)
+}
 
 // nested reports whether an error comes from a trigger or a cascade, and not from the write's own statement.
 func nested(failure *pgconn.PgError) bool { return failure.Where != "" }

@@ -53,6 +53,7 @@ type statement struct {
 
 	refusals []*protocol.Error // that its verdict may name
 	early    bool              // it runs the deferred triggers before the commit
+	enters   bool              // it comes from operation.enter
 	upserts  bool              // it is an upsert's change
 	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
 }

@@ -225,10 +225,14 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
+	wasDenied := false
 	for t.patient = patient; ; {
 		statements, rejection := policy.compile(t, p.write, p.claims)
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
+		}
+		if wasDenied {
+			expectOwnership(statements)
 		}
 		r := w.runPaced(ctx, t, attempt{
 			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
@@ -255,6 +259,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 			t.firm = true
 		case o.retry == errLapsed && !t.bansItself:
 			t.bansItself = true
+		case o.rejection != nil && lacksPrivilege(r.err) && !wasDenied:
+			wasDenied = true
 		case failed.upserts && r.verdict != verdictUnchecked && collides(r.err) && collisions[failed.op] < mostCollisions:
 			collisions[failed.op]++
 		case failed.early:
