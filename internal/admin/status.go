@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/explain"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
@@ -132,6 +135,8 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	})
 	var closed, cutOff []string
 	asking.Go(func() { closed, _ = s.config.Upstream.Closed(ctx) }) // likewise
+	var tablesErr error
+	asking.Go(func() { tablesErr = s.config.Upstream.CheckTables(ctx) })
 	if s.config.Log.Shared() {
 		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
 		status.Nodes = s.askPeers(ctx)
@@ -147,6 +152,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		status.problem("Postgres has gone back to an earlier state, as after a restore, so these tables are closed: %s. "+
 			"Run levada apply with the file that is right for the data as it now is", strings.Join(closed, ", "))
 	}
+	status.judgeTables(tablesErr, s.config.Engine.State().Epoch.Schema)
 	status.judgeNodes()
 	for _, name := range cutOff {
 		status.problem("%s is running, but is cut off from the log", name)
@@ -181,6 +187,20 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 			s.Stream.Idle.Round(time.Second))
 	case len(s.Stream.Lagging) > 0:
 		s.problem("log servers are down or behind: %v", s.Stream.Lagging)
+	}
+}
+
+// judgeTables takes this node's schema, which is nil until it has a copy.
+func (s *Status) judgeTables(tablesErr error, schema *row.Schema) {
+	if errors.Is(tablesErr, upstream.ErrSetup) { // of any other, the slot's error says as much
+		s.problem("%s", strings.Join(strings.Fields(tablesErr.Error()), " "))
+	}
+	if schema == nil {
+		return
+	}
+	if _, err := query.RulesOf(schema); err != nil {
+		s.problem("some rules do not fit the schema, so their tables are closed: %s. Unless a column is only being "+
+			"backfilled, correct them and run levada apply", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 }
 

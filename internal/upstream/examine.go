@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,6 +42,28 @@ func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
 			pg_size_bytes(current_setting('max_slot_wal_keep_size')) as limit_bytes
 		from pg_replication_slots slot left join pg_stat_activity on pid = active_pid) s`).Scan(&slots)
 	return slots, err
+}
+
+// CheckTables fails with ErrSetup if a table of the stored configuration cannot be synced, or could not in a new epoch.
+// It leaves out those that Closed names.
+func (db *DB) CheckTables(ctx context.Context) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	notes, err := readNotes(ctx, conn)
+	if err != nil {
+		return err
+	}
+	var fatal problems
+	var shapes []tableShape
+	for _, n := range notes {
+		if !n.Wanted.Closed {
+			fatal, shapes = append(fatal, n.read(nil).fatal...), append(shapes, n.Shape)
+		}
+	}
+	return errors.Join(setupError(fatal...), checkRelations(ctx, conn, shapes...))
 }
 
 // Examination is what Examine found.
