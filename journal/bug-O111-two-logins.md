@@ -8,4 +8,4 @@
 
 **Fix.** A mint gives the publication to the owner of the schema `levada`, if Postgres lets it. A start and `levada doctor` report a publication that this role could not drop, with the statement that mends it. The tests are `TestLoginsMayTakeTurnsToMint` and `TestAPublicationOfAnotherRoleIsReportedWithItsFix`.
 
-**Cost.** A node that would have worked until the next epoch is now refused at its start. What an installation or an upgrade makes still belongs to the login that ran it, so run those as the role that the logins share.
+**Cost.** A node that would have worked until the next epoch is now refused at its start. What an installation makes still belongs to the login that ran it, so run it as the role that the logins share. So did what an upgrade makes, until O301 was fixed.
