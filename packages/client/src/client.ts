@@ -260,7 +260,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       Client,
       keyof ReturnType<typeof writer>
     >),
-    onFailedWrite: (listener) => screen.onFailedWrite(listener),
+    onFailedWrite: (listener) => screen.onFailedWrite(listener, () => group.ended ?? group.wake()),
 
     status: screen.status,
     loaded: group.loaded,

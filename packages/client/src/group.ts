@@ -286,9 +286,9 @@ export class Group {
     else if (electing) await screen.whenIdle(() => this.#startSession(news));
     else if (this.#leading && !this.ended) this.wake();
     if (this.#storage !== this.#device) return;
-    const failures = [...news.outcomes].filter(([, { status }]) => status !== "saved");
-    const told = news.untold ? failures.filter(([number]) => news.untold!.has(number)) : failures;
-    if (told.length > 0) await screen.whenIdle(() => this.#device!.markTold(told));
+    const told = screen.heard.splice(0);
+    for (const [n, { status }] of news.outcomes) if (status !== "saved" && (news.untold?.has(n) ?? true)) told.push(n);
+    if (told.length > 0) await screen.whenIdle(() => this.#device!.markTold(told, screen.missed));
   }
 
   #noteQueue(queued: boolean): void {
@@ -305,9 +305,9 @@ export class Group {
       write.promises?.queued(durable);
     });
     this.#last = last;
-    for (const [number, json] of news.untold ?? []) {
+    for (const [number, [json, logged]] of news.untold ?? []) {
       if (screen.pending.some((write) => write.number === number)) continue;
-      screen.reportMissed(this.#read(number, json).body, news.outcomes.get(number) as Failure);
+      screen.reportMissed(number, this.#read(number, json).body, news.outcomes.get(number) as Failure, logged);
     }
     if (news.writes.size > 0) {
       const place = (write: PendingWrite) => write.number ?? last + 1;

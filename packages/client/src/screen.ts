@@ -58,8 +58,10 @@ export class Screen {
   readonly #app: App;
   readonly #floor = new Floor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
-  /** Failed writes of earlier pages, which wait for its first listener. */
-  readonly #missed: FailedWrite[] = [];
+  /** Failed writes of earlier pages, by number, which wait for its first listener. */
+  readonly missed = new Map<number, FailedWrite>();
+  /** Those of them that a listener has heard of, which storage has yet to mark. */
+  readonly heard: number[] = [];
   #claims: Claims;
   /** So many pending writes are laid on the replica. */
   #laid = 0;
@@ -189,32 +191,38 @@ export class Screen {
     callEach(firstToHear, () => {});
     tell();
     this.status.tell();
-    for (const [{ promises, body, inherited }, outcome] of outcomes) {
+    for (const [{ promises, body, inherited, number }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
       if (outcome.status === "saved" || this.ended) continue;
-      if (inherited) this.reportMissed(body, outcome);
+      if (inherited) this.reportMissed(number!, body, outcome);
       else this.report(body, outcome);
     }
   }
 
-  onFailedWrite(listener: (write: FailedWrite) => void): () => void {
+  /** Calls `wake` if failures were waiting for a listener, since storage must then learn of `heard`. */
+  onFailedWrite(listener: (write: FailedWrite) => void, wake: () => void): () => void {
     queueMicrotask(() => {
       if (this.#failureListeners.size === 0) return;
-      for (const write of this.#missed.splice(0)) callEach(this.#failureListeners, () => write);
+      for (const [number, write] of this.missed) {
+        this.missed.delete(number);
+        this.heard.push(number);
+        callEach(this.#failureListeners, () => write);
+        wake();
+      }
     });
     return listen(this.#failureListeners, listener);
   }
 
   /** Reports the failure of an earlier page's write, which may come before this page has a listener. */
-  reportMissed(body: WriteBody, failure: Failure): void {
-    if (this.#failureListeners.size === 0) this.#missed.push({ ...failure, ...contentsOf(body) });
-    this.report(body, failure);
+  reportMissed(number: number, body: WriteBody, failure: Failure, logged?: boolean): void {
+    if (this.#failureListeners.size === 0) this.missed.set(number, { ...failure, ...contentsOf(body) });
+    this.report(body, failure, logged);
   }
 
-  report(body: WriteBody, failure: Failure): void {
+  report(body: WriteBody, failure: Failure, logged?: boolean): void {
     const what = failure.status === "rejected" ? "was rejected" : "may not have been saved";
-    this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
+    if (!logged) this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
     callEach(this.#failureListeners, () => ({ ...failure, ...contentsOf(body) }));
   }
 }

@@ -12,7 +12,7 @@ beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
 afterAll(() => rig.stop());
 
 /** The app dies just after it has committed a value that has the text `fatal`. */
-function load(db: InstanceType<typeof DatabaseSync>, { user = 1, fatal = "" } = {}) {
+function load(db: InstanceType<typeof DatabaseSync>, { user = 1, fatal = "", log = () => {} } = {}) {
   let [doomed, die] = [false, () => {}];
   const dead = new Promise<void>((resolve) => (die = resolve));
   const storage = sqliteStorage((sql, params) => {
@@ -20,7 +20,7 @@ function load(db: InstanceType<typeof DatabaseSync>, { user = 1, fatal = "" } = 
     const rows = db.prepare(sql).all(...params);
     return doomed && sql === "COMMIT" ? new Promise(die) : rows;
   });
-  const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log() {} };
+  const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log };
   const client = createClient({ ...options, schema, storage });
   onTestFinished(() => void client.close());
   return { client, dead };
@@ -87,6 +87,23 @@ test("the rejection of an earlier page's write waits for a listener that comes l
   client.onFailedWrite((write) => failed.push(write));
   await client.catchUp();
   expect(failed).toMatchObject([{ code: "forbidden" }]);
+});
+
+test("a rejection outlasts pages that have no listener, and is logged once and heard once", async () => {
+  const [db, failed, logged] = [new DatabaseSync(":memory:"), [] as FailedWrite[], [] as unknown[]];
+  const before = load(db).client;
+  before.setOffline(true);
+  before.insert("comment", { id: 3, issue_id: 100, author_id: 2, body: "unheard" });
+  await before.close();
+  for (let visit = 0; visit < 4; visit++) {
+    const { client } = load(db, { log: (...line: unknown[]) => void logged.push(line) });
+    await client.catchUp();
+    if (visit >= 2) client.onFailedWrite((write) => failed.push(write));
+    await client.catchUp();
+    await client.close();
+  }
+  expect(failed).toMatchObject([{ code: "forbidden", ops: [{ row: { body: "unheard" } }] }]);
+  expect(logged.filter((line) => JSON.stringify(line).includes("was rejected"))).toHaveLength(1);
 });
 
 test("it is no damage if storage gives an object's fields in another order", async () => {

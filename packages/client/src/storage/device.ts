@@ -108,9 +108,19 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction("read", read).catch(() => undefined);
   }
 
-  /** Removes the contents of failed writes that have been reported. If that fails, the next load reports them again. */
-  async markTold(outcomes: readonly (readonly [number, Settlement])[]): Promise<void> {
-    const mark = (tx: StorageTransaction) => outcomes.forEach((outcome) => tx.put("writes", outcome[0], outcome));
+  /**
+   * Removes the contents of failed writes that have been reported. If that fails, the next load reports them again. Those
+   * that are `unheard` keep theirs for a later page's listener, with a mark that they have been logged.
+   */
+  async markTold(numbers: readonly number[], unheard: ReadonlyMap<number, unknown>): Promise<void> {
+    async function mark(tx: StorageTransaction) {
+      // Another tab's listener may have heard of one by now, and a database that was cleared has other writes.
+      const records = await Promise.all(numbers.map((number) => tx.range("writes", number - 1, number)));
+      for (const [number, record] of records.flat()) {
+        if (!Array.isArray(record)) continue;
+        tx.put("writes", number, [number, record[1], unheard.has(number) && record[2], true]);
+      }
+    }
     await this.#db.transaction("write", mark).catch(() => {});
   }
 
@@ -204,13 +214,13 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   for (const [number, body] of writes) {
     if (number > state.settled) pending.set(number, typeof body === "string" ? body : undefined);
   }
-  const [outcomes, untold] = [new Map<number, Settlement>(), new Map<number, string>()];
+  const [outcomes, untold] = [new Map<number, Settlement>(), new Map<number, [string, boolean]>()];
   if (state.settled > seen.settled) {
     const ended = await tx.range("writes", seen.settled, state.settled);
     for (const [number, record] of ended) {
       if (!Array.isArray(record) || !record[1]) continue;
       outcomes.set(number, record[1]);
-      if (record[2]) untold.set(number, record[2]);
+      if (record[2]) untold.set(number, [record[2], record[3]]);
     }
   }
   return {

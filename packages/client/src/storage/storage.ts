@@ -93,8 +93,8 @@ export interface News {
   readonly state: GroupState;
   readonly changes: readonly Change[];
   readonly outcomes: ReadonlyMap<number, Settlement>;
-  /** Those failed writes among the outcomes that no tab is known to have reported. Unset if that is all of them. */
-  readonly untold?: ReadonlyMap<number, string> | undefined;
+  /** Those failed writes among the outcomes that no listener is known to have heard of. Unset if that is all of them. */
+  readonly untold?: ReadonlyMap<number, readonly [json: string, logged: boolean]> | undefined;
   /** Pending writes that other tabs added, by number. One that is damaged has no body. */
   readonly writes: ReadonlyMap<number, string | undefined>;
   /** The number of the last write. Those of the request are the last. */
