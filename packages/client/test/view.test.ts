@@ -1,5 +1,6 @@
 /** Windows at their edges, which the random cases are too small to reach, against plain filtering and sorting. */
 import { expect, test, vi } from "vitest";
+import { count } from "../src/aggregates.ts";
 import { guess, type Op } from "../src/guess.ts";
 import type { Query, Row } from "../src/index.ts";
 import { guessLayout } from "../src/replica/layout.ts";
@@ -121,4 +122,23 @@ test("through keeps just what after leaves out, with NULLs and in either directi
       });
     }
   }
+});
+
+test("a further pending write recounts only the parents whose rows it changes", () => {
+  const w = world();
+  const putComment = (id: number, issue_id: number): Op => ({
+    upsert: "comment",
+    row: { id, issue_id, author_id: 1, body: "" },
+  });
+  w.write([0, 1, 2, 3].map((id) => putIssue(id, 0)));
+  const { plan, view } = w.keep(q.issue.limit(4).related("comments", (c) => count(c), "n"));
+  const counts = () => (view.answer as { n: number }[]).map(({ n }) => n);
+  w.write([putComment(1, 0), putComment(2, 0)]);
+  const counted = vi.spyOn(plan.related[0]![1] as { aggregate: (parent: undefined) => unknown }, "aggregate");
+  w.write([putComment(3, 1)]);
+  expect([counts(), counted.mock.calls.length]).toEqual([[2, 1, 0, 0], 1]);
+  w.write([putComment(1, 3)]);
+  expect([counts(), counted.mock.calls.length]).toEqual([[1, 1, 0, 1], 3]);
+  w.write([{ delete: "comment", row: { id: 2 } }]);
+  expect([counts(), counted.mock.calls.length]).toEqual([[0, 1, 0, 1], 4]);
 });

@@ -23,6 +23,8 @@ export class Replica {
   readonly schema: Schema;
   /** Of the confirmed rows. */
   digest = 0;
+  /** Each `rewind` begins a round. Within one, the confirmed rows stay the same, and guesses are only added. */
+  round = 1;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: readonly Table[];
   /** After the writes that were made since `takeMoves`. From then on, their guesses say which stand-ins are left. */
@@ -104,6 +106,7 @@ export class Replica {
   }
 
   rewind(mark = 0): void {
+    this.round++;
     for (const undo of this.#guesses.splice(mark).reverse()) this.#edit(...undo);
   }
 

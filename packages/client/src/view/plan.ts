@@ -39,7 +39,7 @@ export class Plan {
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
   /** That part of the condition which reads no other row. */
-  readonly mayMatch: Predicate;
+  readonly #mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #tieBreakers: Set<ConditionAst>;
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
@@ -91,7 +91,7 @@ export class Plan {
         this.#equalities.push([column, operandValue(table.types[column]!, part[2], claims)]);
       }
     }
-    this.mayMatch = all(local);
+    this.#mayMatch = all(local);
     this.matches = all([...local, ...joined]);
     const [root, path, complete, above = []] = place;
     this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
@@ -201,7 +201,7 @@ export class Plan {
    * those for which an `exists` may have turned. A parent is looked up as it is now; if it was otherwise, it has moved.
    */
   affected(moves: Moves): Move[] {
-    const relevant = (move: Move) => (move[0] && this.mayMatch(move[0])) || (move[1] && this.mayMatch(move[1]));
+    const relevant = (move: Move) => (move[0] && this.#mayMatch(move[0])) || (move[1] && this.#mayMatch(move[1]));
     const affected = moves.get(this.table)?.filter(relevant) ?? [];
     for (const child of this.#exists) {
       const parents = new Set<Row>();
@@ -212,7 +212,7 @@ export class Plan {
         if (value === undefined || seen.has(value)) continue;
         seen.add(value);
         const rows = column === undefined ? this.table.rows.values() : this.table.find(child.parentColumns[0]!, value);
-        for (const parent of rows) if (this.mayMatch(parent)) parents.add(parent);
+        for (const parent of rows) if (this.#mayMatch(parent)) parents.add(parent);
       }
       for (const parent of parents) affected.push([parent, parent]);
     }

@@ -44,8 +44,11 @@ interface Level {
   readonly plan: Plan;
   readonly lists: Map<Sortable, List>;
   readonly below: readonly Level[];
-  /** Its totals may have the effect of a pending write, which can be settled without moving any row. */
-  guessed?: boolean;
+  /**
+   * Set if its totals may have the effect of a pending write, which can be settled without moving any row. Once all have
+   * been recounted, it is the replica's `round` at that time.
+   */
+  guessed?: boolean | number;
 }
 
 const empty: readonly object[] = Object.freeze([]);
@@ -110,16 +113,19 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
 }
 
 function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
-  const { aggregate, replica } = level.plan;
+  const { aggregate, replica, columns } = level.plan;
   if (level.guessed || affected.length > 0 || moves.has(replica.table(0))) {
+    // Each total takes back and redoes all guesses, so a further guess recounts only the lists that it touches.
+    const touched = new Set(affected.flat().map((row) => row && combine(row.cells, columns)));
     for (const list of level.lists.values()) {
+      if (level.guessed === replica.round && !touched.has(list.id)) continue;
       const total = aggregate!(list.window.parent, list.total);
       if (Object.is(total, list.total)) continue;
       list.total = total;
       markStale(list);
     }
   }
-  level.guessed = replica.mark > 0;
+  level.guessed = replica.mark > 0 && replica.round;
 }
 
 function route(level: Level, moves: Moves): void {
