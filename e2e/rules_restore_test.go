@@ -70,6 +70,24 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsKilledSoonAfterAnApplyRemembersItsRules(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	restore := w.snapshotDisks()
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.apply(tightBank)
+	u.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
+	w.Nodes[0].Kill()
+	restore()
+	w.writeFile(bank)
+	w.restart(w.Nodes[0])
+	if w.value("SELECT note->'wanted' ? 'closed' FROM levada.synced WHERE name = 'note'") != "true" {
+		t.Fatal("the node is ready, and the table is open")
+	}
+	u.refused(notes, protocol.Migrating, goneBack)
+}
+
 // Each release has a migration, after which its configuration syncs no more than the one before. Over the backup it would.
 func TestTheLaterRulesAreNotPutInForceOverABackup(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -30,6 +31,8 @@ type ticker struct {
 	reader        *changelog.Reader
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
+	stored        []byte            // the configuration of the copy's schema, as row.Schema.Stored
+	needsSave     bool              // the copy on the disk may have an earlier one
 	compared      time.Time
 	unheardAt     uint64 // how far the slot was confirmed when watchStall last heard no tailer; only that uses it
 }
@@ -37,7 +40,11 @@ type ticker struct {
 func (f *Follower) startTicker(current *postgresState) *ticker {
 	epoch := current.origin.Epoch.ID
 	reader := f.config.Log.Read(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir)
-	return &ticker{ledger: current.ledger, Follower: f, epoch: epoch, loaded: f.copy.Origin().Loaded, reader: reader, compared: time.Now()}
+	origin := f.copy.Origin()
+	return &ticker{
+		ledger: current.ledger, Follower: f, epoch: epoch, loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored,
+		reader: reader, compared: time.Now(),
+	}
 }
 
 // close needs every snapshot to have been released.
@@ -79,7 +86,21 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
 	t.applied.Add(1)
 	t.needsRollback = err != nil || tick.More
+	if err == nil {
+		t.saveConfiguration(tick)
+	}
 	return tick, began, err
+}
+
+// saveConfiguration saves the copy before anybody is shown its first version under other tables or rules. After a crash
+// and a restore, only the folder can tell that Postgres has gone back to earlier ones.
+func (t *ticker) saveConfiguration(tick store.Tick) {
+	if tick.Schema != nil && !bytes.Equal(tick.Schema.Stored, t.stored) {
+		t.stored, t.needsSave = tick.Schema.Stored, true
+	}
+	if t.needsSave && !tick.More {
+		t.needsSave = t.copy.Sync() != nil // a disk that refuses the copy fails the next Apply
+	}
 }
 
 // catchUp applies the log up to a commit that was made after the call, and returns the copy as it then stands.
