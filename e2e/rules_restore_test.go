@@ -70,6 +70,22 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsLoadedAsDataInOneTransactionBringsBackNoRule(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 1})
+	const forEachTable = `DO $$ DECLARE t name; BEGIN
+		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'levada' LOOP EXECUTE format('%s', t); END LOOP; END $$;`
+	each := func(sql string) string { return strings.Replace(forEachTable, "%s", sql, 1) }
+	w.exec("CREATE SCHEMA backup;" + each("CREATE TABLE backup.%I AS TABLE levada.%1$I"))
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.apply(tightBank)
+	u.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
+	w.exec("SET LOCAL session_replication_role = replica;" + each("TRUNCATE levada.%I CASCADE") +
+		each("INSERT INTO levada.%I OVERRIDING SYSTEM VALUE TABLE backup.%1$I"))
+	u.refused(notes, protocol.Migrating, goneBack)
+}
+
 func TestANodeThatIsKilledSoonAfterAnApplyRemembersItsRules(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{})

@@ -188,7 +188,11 @@ func (d *decoder) truncate(w *binaryReader) error {
 	}
 	n, truncated := w.int32(), map[uint32]bool{}
 	for w.take(1); n > 0 && !w.short; n-- { // after the options
-		truncated[w.uint32()] = true
+		oid := w.uint32()
+		if r := d.relations[oid]; r != nil && r.own == "synced" { // the notes that follow may be a backup's
+			return ended("levada.synced was truncated")
+		}
+		truncated[oid] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.state.Entries)) {
 		e := d.state.Entries[name]
