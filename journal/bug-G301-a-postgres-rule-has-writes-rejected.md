@@ -1,11 +1,22 @@
-# G301. A table's Postgres rule has valid writes rejected (open)
+# G301. A table's Postgres rule has valid writes rejected (narrowed)
 
 **Found by.** A tester.
 
-**How it shows.** With a `DO ALSO` rule on updates, every upsert is rejected as `bad_write`. With `ON DELETE DO INSTEAD UPDATE`, so is every delete. If the key's columns also have a `DEFERRABLE` unique constraint, an upsert of a new row is rejected as `constraint`.
+**How it showed.** With a `DO ALSO` rule on updates, every upsert was rejected as `bad_write`. With `ON DELETE DO INSTEAD UPDATE`, so was every delete. If the key's columns also had a `DEFERRABLE` unique constraint, an upsert of a new row was rejected as `constraint`.
 
 **Cause.** An upsert is an `UPDATE` in a `WITH` and an `INSERT ... ON CONFLICT`, and a delete has `RETURNING`. Postgres allows none of those with such rules, nor `ON CONFLICT` with such a constraint.
 
-**Not tried.** A fix needs a second form of each statement, with its own handling of races and of the write rule. The client is told of the rejection, and a trigger does what these rules do.
+**Fix.** When Postgres refuses a statement for its form, the write runs again with plain statements for that table (internal/write/plain.go). No other write changes.
+An upsert is then an `UPDATE` if its check has found and locked the row, and otherwise an `INSERT`. Each judges the written row in its `RETURNING`, as an update or an insert does.
+A row that came meanwhile fails the `INSERT`, and the write runs again, twice at most. A hidden row fails it too, which is told as `forbidden`.
+A delete judges the locked row in a statement of its own, and then deletes it with no `RETURNING`. If the row is untouched afterwards, the write is rejected as when a trigger skips it.
 
-**Test.** `TestATableWithAPostgresRuleIsWritten`, which is expected to fail. It does not have the deferrable constraint.
+**Tests.** `TestATableWithAPostgresRuleIsWritten` and `TestAPostgresRuleLetsNoWritePastItsWriteRule`.
+
+**Cost.** Each such write first fails once for each such table, which Postgres logs. A rule's `NOTIFY` is sent even for the statement of an upsert that changes no row.
+
+**What is left.**
+
+- A rule `INSTEAD` of inserts or updates forbids their `RETURNING`, which is the only sure sight of the written row, so those are still rejected. `TestATableWithARuleInsteadOfUpdatesIsWritten` shows that, and is expected to fail.
+- The rest is from reading the code, and has no test. A mutator's `tx.upsert` still uses `ON CONFLICT`. A plain upsert whose key a trigger changes to that of a stored row is rejected as `constraint`.
+- With the deferrable constraint, an upsert runs again only once its write rule is known to hold, since a further run would tell a stranger that no row has the key. It stays `forbidden` if that needs a default which the client could not give.

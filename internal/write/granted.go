@@ -29,6 +29,8 @@ type manner struct {
 	atCommit   bool // its deferred triggers failed when they were run early; see ending.go
 	failedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 	doubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
+
+	plain []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
 }
 
 // grants is what one attempt at a write relies on.

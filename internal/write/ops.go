@@ -195,6 +195,8 @@ func (o *operation) readsOwnTable() bool {
 func (o *operation) appendStatements(statements []statement) []statement {
 	steps := append(make([]func(*opBuilder), 0, 4), (*opBuilder).check)
 	switch {
+	case (o.verb == upsert || o.verb == remove) && slices.Contains(o.relies.plain, o.table):
+		steps = append(steps, o.plainSteps()...)
 	case o.verb == insert:
 		steps = append(steps, (*opBuilder).insert)
 	case o.verb == upsert:
@@ -217,6 +219,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		sql := string(first) + mark + string(rest)
 		statements = append(statements, statement{
 			sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts, inserts: b.inserts,
+			table: o.table, partial: b.partial,
 		})
 	}
 	return statements
@@ -232,6 +235,7 @@ type opBuilder struct {
 	refusals []*protocol.Error
 	upserts  bool       // as in statement
 	inserts  *operation // likewise
+	partial  bool       // likewise
 }
 
 func (o *operation) newBuilder() *opBuilder {

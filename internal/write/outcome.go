@@ -74,6 +74,8 @@ func judge(statements []statement, r result) outcome {
 	switch {
 	case verdict == string(protocol.Forbidden), verdict == verdictBlind, r.verdict == verdictUnchecked:
 		return outcome{rejection: forbidden(op)}
+	case r.hidden && collides(r.err) && !nested(failure): // where ON CONFLICT would have met that row
+		return outcome{rejection: forbidden(op)}
 	case verdict == verdictSkipped:
 		return outcome{rejection: rejectOp(op, protocol.Constraint, "a trigger skipped it")}
 	case verdict == verdictTooLarge:

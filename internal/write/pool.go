@@ -56,6 +56,8 @@ type statement struct {
 	enters   bool              // it comes from operation.enter
 	upserts  bool              // it is an upsert's change
 	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
+	table    *row.Table        // the operation's, if it is its check, its change or a look at that
+	partial  bool              // the change goes on in the next statement, so the check's verdict stands
 }
 
 // attempt is one transaction.
@@ -75,6 +77,7 @@ type result struct {
 	err     error
 	failed  int    // the statement that gave err; one past the last for the commit; -1 if nothing was sent
 	verdict string // of the last statement that succeeded
+	hidden  bool   // it failed in a plain upsert whose check had found a hidden row
 	overran bool   // it used up the time for a statement or for an attempt, with nothing in its way
 	stale   bool   // it may have failed only because its connection is older than a migration
 }
@@ -320,7 +323,12 @@ func (p *pool) exec(f *flight, statements []statement) result {
 		if _, err := rows.Close(); err != nil {
 			break
 		}
-		r.failed, r.verdict = r.failed+1, verdict
+		if statements[r.failed].partial {
+			r.hidden = r.hidden || verdict == verdictBlind
+		} else {
+			r.verdict, r.hidden = verdict, false
+		}
+		r.failed++
 	}
 	r.err = results.Close()
 	return r

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -242,6 +243,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 		var failed statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]
+		}
+		if failed.table != nil && refusesForm(r) && !slices.Contains(t.plain, failed.table) {
+			t.plain = append(t.plain, failed.table)
+			continue
 		}
 		if failed.op > t.doubtedOp && r.verdict != verdictUnchecked {
 			doubted, err := w.mayOverwrite(ctx, failed.inserts, attempt{patient: patient, user: p.user()})
