@@ -1,4 +1,4 @@
-# G307. A domain's later check has writes to old rows rejected (open)
+# G307. A domain's later check has writes to old rows rejected (narrowed)
 
 **Found by.** A tester.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The last look at a rule rebuilds the noted values as a row of the table's type (`fromPacked`), which runs the domain's checks.
 
-**Not tried.** Each noted text could be cast to its column's base type instead. That changes how every such rule compares its values, and a node's schema does not name every base type with its schema and modifiers.
+**Fix.** The last look casts a noted text, integer, `numeric`, `uuid` or boolean to its base type, and keeps the column's collation. The noted values are the very ones that were judged, so they need no rounding. It has no known cost.
 
-**Test.** `TestARowThatFailsADomainsLaterCheckIsUpdated`, which is expected to fail.
+**What is left.** Other types still go through the row. A node's schema does not name the Postgres schema of an enum or a composite type, and a `char(n)` needs its padding.
+A date, a time or a float could be cast, but just after a migration has retyped its column, a cast to the former type could silently change the value that the rule judges.
+
+**Tests.** `TestARowThatFailsADomainsLaterCheckIsUpdated`. `TestARowWhoseTimeFailsADomainsLaterCheckIsUpdated` shows what is left, and is expected to fail.
 
 **Seen with it,** once each, and with no test: some code goes by a type's name alone. An array of an app's enum called `jsonb` stops the first copy, and an enum or a composite type called `bpchar` has every write rejected.

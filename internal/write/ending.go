@@ -60,7 +60,7 @@ func (g *grants) judge(place int) statement {
 	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.bansItself, inline: g.atCommit}
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
-	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")")
+	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")", columnsRead(r.rule, r.table)...)
 	b.add(" WHERE ")
 	b.cond(r.rule, s)
 	b.add(" IS NOT TRUE) THEN '", verdictLapsed, "' ELSE ", sqlOK, " END)")

@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,18 +155,37 @@ func textOf(value string) string { return "levada.text_of(" + value + ")" }
 // fromPacked adds a FROM whose rows are those that a function returns in packed form. The columns that are not among
 // them stay NULL, even in a domain that forbids it. The regclass has Postgres prepare the statement again once the table is
 // altered, which it does not for a table that is named only as a type.
-func (b *sqlBuilder) fromPacked(t *row.Table, function string) subject {
+//
+// The exact columns need no rounding. Where it can, it reads those as their base types, which runs no domain's check: a
+// stored value may fail one that is NOT VALID.
+func (b *sqlBuilder) fromPacked(t *row.Table, function string, exact ...int) subject {
 	s, record := subject{table: t, alias: "r", values: make([]string, len(t.Columns))}, "p.packed"
 	for i, c := range t.Columns {
-		if c.Type.Kind == row.JSON { // the record would take its text for a string
-			name := literal([]byte(c.Name))
-			s.values[i], record = "(p.packed"+builtin("->>")+name+")::"+c.Type.Name, record+builtin("-")+name
+		name := literal([]byte(c.Name))
+		text := "(p.packed" + builtin("->>") + name + ")::"
+		switch base := baseType(&c.Type); {
+		case c.Type.Kind == row.JSON: // the record would take its text for a string
+			s.values[i] = text + c.Type.Name
+		case base != "" && slices.Contains(exact, i): // the second operand brings the column's collation
+			s.values[i] = "coalesce(" + text + base + ", (NULL::" + tableName(t) + ")." + quote(c.Name) + ")"
+		default:
+			continue
 		}
+		record += builtin("-") + name
 	}
 	name := tableName(t)
 	b.add(" FROM (SELECT ", literal([]byte(name)), "::pg_catalog.regclass) watched, ")
 	b.add(function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
 	return s
+}
+
+// baseType returns the SQL name of a type whose cast from text gives the very value or fails, even if a migration has just
+// retyped the column. For any other it returns "". A char(n) would lack its padding.
+func baseType(t *row.Type) string {
+	if !slices.Contains([]row.Kind{row.Bool, row.Int, row.Numeric, row.Text, row.UUID}, t.Kind) || t.Width > 0 {
+		return ""
+	}
+	return quote(cmp.Or(t.Namespace, "pg_catalog")) + "." + quote(t.Name)
 }
 
 // notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.
