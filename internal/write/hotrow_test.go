@@ -1,0 +1,53 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+// Eight sessions take turns at one row, so each gets it about every 2 s. They also want the row that the write changes
+// first, and would deadlock with a write that kept that while it queued.
+func TestAWriteGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
+	f := newFixture(t, "INSERT INTO event VALUES (1, 0)")
+	ctx, stop := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	for range 8 {
+		conn := pgtest.Connect(t, f.url)
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = conn.Exec(t.Context(), "SELECT FROM event FOR UPDATE; SELECT pg_sleep(0.25); SELECT FROM doc FOR UPDATE")
+			}
+		})
+	}
+	f.until("they queue", func() bool {
+		return f.value("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") == "7"
+	})
+	limited, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	write := pending{claims: personOne, schema: ruled, write: ops(1,
+		`{"update": "doc", "row": {"id": 1, "title": "new"}}, {"update": "event", "row": {"id": 1, "n": 1}}`)}
+	_ = f.node(Config{}).settle(limited, ticket{client: "a", issued: time.Now(), id: 1}, write)
+	if f.value("SELECT n FROM event") != "1" {
+		t.Error("the write never got its row")
+	}
+}
+
+func TestOneWriteAtATimeWaitsLongForARow(t *testing.T) {
+	p := newPlaces(defaultConnections)
+	leave := p.takeLongWait()
+	if leave == nil || p.takeLongWait() != nil {
+		t.Fatal("exactly one write must get the right")
+	}
+	if leave(); p.takeLongWait() == nil {
+		t.Error("the right was not given back")
+	}
+	if newPlaces(2).takeLongWait() != nil {
+		t.Error("the only patient place may be kept for long")
+	}
+}
