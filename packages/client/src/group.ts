@@ -198,8 +198,11 @@ export class Group {
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
     );
     if (reasons.some(Boolean)) {
+      // IndexedDB, which tabs share, fails by aborting. SQLite's commit can throw and yet stand.
+      const status = (write: PendingWrite) =>
+        write.inDoubt && !this.#config.driver!.sharedByTabs ? "unknown" : "rejected";
       await screen.whenIdle(() => {
-        reasons.forEach((reason, i) => reason && screen.withdraw(fresh[i]!, reason));
+        fresh.forEach((write, i) => reasons[i] && screen.withdraw(write, reasons[i], status(write)));
         screen.show();
       });
     }
@@ -260,6 +263,8 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
+      // A barrier may go ahead of the queue, so it must not get an origin, which would count the queue as settled.
+      for (const write of adding) write.inDoubt = !isFull(error) && !write.body.barrier;
       // Only the tab that set the note takes it back. Another may have read it as a queue, and must not set it again.
       if (adding.length > 0 && !queued) this.#noteQueue(false);
       if (!(await this.#fallBack(error))) {

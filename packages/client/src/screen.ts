@@ -20,6 +20,8 @@ export interface PendingWrite extends Guessable {
   json: string | undefined;
   /** Its name is final, since it may be in storage. */
   dated?: boolean;
+  /** Storage failed while it was being stored, perhaps after the commit. A later start may find it there. */
+  inDoubt?: boolean;
   /** Unset until it is stored. */
   number?: number;
   /** The client's id, if the write was marked as sent when it was first stored. */
@@ -153,11 +155,11 @@ export class Screen {
   }
 
   /** Rejects a write that has not been stored. */
-  withdraw(write: PendingWrite, reason: Problem): void {
+  withdraw(write: PendingWrite, reason: Problem, status: Failure["status"]): void {
     this.rebase();
     this.pending.splice(this.pending.indexOf(write), 1);
     write.promises?.queued(false);
-    this.#outcomes.push([write, { status: "rejected", ...reason }]);
+    this.#outcomes.push([write, { status, ...reason }]);
   }
 
   end(reason: Problem, wipe: boolean): void {

@@ -367,3 +367,90 @@ test("a tab that does not lead says that it is online only once it shows the lea
   leader.setOffline(false);
   expect(await epoch).not.toBe("");
 });
+
+/** Loads a client of a database whose next commit of a write can be made to stand and yet throw, as if its last sync failed. */
+function failingAfterCommit() {
+  const db = new DatabaseSync(":memory:");
+  const device = {
+    armed: false,
+    driver() {
+      let hasWrite = false;
+      return sqliteStorage((sql, params) => {
+        const rows = db.prepare(sql).all(...params);
+        hasWrite ||= device.armed && sql.startsWith("REPLACE") && params[1] === "writes";
+        if (!hasWrite || sql !== "COMMIT") return rows;
+        hasWrite = device.armed = false;
+        throw new Error("disk I/O error");
+      });
+    },
+  };
+  return device;
+}
+
+test.for(["online", "offline"])("a write made %s, whose commit throws and yet stands, is applied once", async (how) => {
+  const device = failingAfterCommit();
+  const first = load(device.driver());
+  await first.catchUp();
+  first.setOffline(how === "offline");
+  device.armed = true;
+  const write = first.update("issue", { id: 100, title: "in doubt" });
+  expect(await write.queued).toBe(false);
+  first.setOffline(false);
+  expect(await write.outcome).toEqual({ status: "saved" });
+  await first.update("issue", { id: 100, title: `later ${how}` }).outcome;
+  await first.close();
+
+  const second = load(device.driver());
+  await second.catchUp();
+  await second.close();
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 100")).toEqual([`later ${how}`]);
+});
+
+test("a write whose commit throws and yet stands is not reported as rejected, since the next start sends it", async () => {
+  const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const id = { kind: "int", name: "int8", serial: true, default: true } as const;
+  const schema = { note: { key: ["id"], columns: { id, body: { kind: "text", name: "text" } } } } as const;
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const device = failingAfterCommit();
+  const first = createClient({ ...options, schema, storage: device.driver() });
+  first.setOffline(true);
+  const made = first.insert("note", { body: "made" });
+  await first.update("note", { id: made.id, body: "changed" }).queued; // so the queue is left to the next start
+  device.armed = true;
+  expect(await first.insert("note", { body: "in doubt" }).outcome).toMatchObject({ status: "unknown" });
+  await first.close();
+
+  const second = createClient({ ...options, schema, storage: device.driver() });
+  await second.catchUp();
+  await second.close();
+  expect(await rig.saved("SELECT body FROM note ORDER BY id")).toEqual(["changed", "in doubt"]);
+});
+
+test("a catchUp whose commit throws does not make the tab's queued writes count as settled", async () => {
+  fakeLocks();
+  const device = failingAfterCommit();
+  const own = device.driver();
+  let opened: Promise<StorageDatabase> | undefined;
+  async function open(name: string): Promise<StorageDatabase> {
+    const db = await (opened ??= own.open(name, () => {}));
+    return { transaction: db.transaction, close() {} };
+  }
+  const leader = load({ ...own, sharedByTabs: true, open });
+  onTestFinished(() => leader.close());
+  await leader.catchUp();
+  const other = load({ ...own, sharedByTabs: true, open });
+  onTestFinished(() => other.close());
+  await other.loaded;
+  leader.setOffline(true);
+  await expect.poll(() => other.status.current.connection).toBe("offline");
+  expect(await other.update("issue", { id: 100, title: "queued first" }).queued).toBe(true);
+  device.armed = true;
+  const caughtUp = other.catchUp();
+  await expect.poll(() => other.status.current.storage).toBe("memory");
+  other.setOffline(false);
+  await caughtUp;
+  leader.setOffline(false);
+  await leader.catchUp();
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 100")).toEqual(["queued first"]);
+});

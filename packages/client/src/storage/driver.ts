@@ -31,6 +31,7 @@ export interface StorageDatabase {
   /**
    * Runs `work` in a serializable transaction, and resolves once that has committed. If `work` or any operation fails,
    * nothing is changed and it rejects: when the disk is full, with an error whose name is `QuotaExceededError`.
+   * Unless tabs share the database, the commit may stand after any other error, as in SQLite when its last sync fails.
    * `work` waits for nothing but the transaction's own reads.
    */
   transaction<T>(mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>): Promise<T>;

@@ -121,6 +121,7 @@ export class Outbox {
         json = standIn(DAMAGED),
         body: { uses = [], ops = [], block, name } = {},
         sentAs,
+        inDoubt,
       } = this.#write(number) ?? {};
       const numbers = idsIn(json).map(Number);
       // The page that made the write may not yet have read which ids earlier pages gave out.
@@ -130,7 +131,7 @@ export class Outbox {
       const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(this.#schema, op, lost!));
       const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
       // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
-      const waited = sentAs !== stored.client && number <= this.#writes.lastOnDevice();
+      const waited = inDoubt || (sentAs !== stored.client && number <= this.#writes.lastOnDevice());
       const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
       messages.push(
         `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
