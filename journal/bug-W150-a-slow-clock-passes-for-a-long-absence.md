@@ -10,7 +10,7 @@ For one person, 16,384 runs take years, so the clock must have been reset. An ac
 **Cause.** A run's name began with the device's time, and a run whose name is not above the user's horizon may be one that was dropped.
 
 **Fix.** The welcome has the node's time. A client stores that, and how far it was from the device's, and names its runs by the corrected time. That mends fast clocks too, whose names pushed the horizon ahead of everybody else.
-If the device's clock has since gone back, the name has the last time that was heard. A run takes a new name for its later writes once its name is over a day from the present, as after its first welcome.
+If the device's clock has since gone back, the name has the last time that was heard. For a clock that has been put right, see [H400](bug-H400-a-clock-that-was-put-right.md). A run takes a new name for its later writes once its name is over a day from the present, as after its first welcome.
 The TypeScript client completes a write's name just before it first stores the write, since an app may write before the stored state has been read.
 
 Postgres judges origins exactly as before, and a stored write never changes its origin. So no clock and no node can make a write run twice.

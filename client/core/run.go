@@ -22,6 +22,16 @@ type nodeClock struct {
 	Ahead int64 `json:"ahead"` // of the device's clock
 }
 
+// earliest is the least that the nodes' time can be. The device's clock may still be wrong by as much as it was, or may
+// have been put right, or reset.
+func (c nodeClock) earliest(now time.Time) int64 {
+	raw, corrected := now.UnixMilli(), now.UnixMilli()+c.Ahead
+	if least := min(raw, corrected); least >= c.Heard {
+		return least
+	}
+	return max(raw, corrected, c.Heard)
+}
+
 func (r *run) hear(nodeMS int64, now time.Time) {
 	if nodeMS > 0 {
 		r.clock = nodeClock{Heard: nodeMS, Ahead: nodeMS - now.UnixMilli()}
@@ -30,11 +40,11 @@ func (r *run) hear(nodeMS int64, now time.Time) {
 
 // name is eight digits of the time and eight at random, in base 36.
 func (r *run) name(now time.Time, random uint64) string {
-	at := max(now.UnixMilli()+r.clock.Ahead, r.clock.Heard) // the device's clock may have been reset since
+	at := r.clock.earliest(now)
 	if r.namedAt == 0 || max(at-r.namedAt, r.namedAt-at) > renameAfter.Milliseconds() {
 		r.namedAt = at
 	}
 	const eightDigits = 36 * 36 * 36 * 36 * 36 * 36 * 36 * 36
 	return fmt.Sprintf("%08s%08s",
-		strconv.FormatUint(uint64(r.namedAt)%eightDigits, 36), strconv.FormatUint(random%eightDigits, 36))
+		strconv.FormatUint(min(uint64(r.namedAt), eightDigits-1), 36), strconv.FormatUint(random%eightDigits, 36))
 }

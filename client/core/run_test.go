@@ -45,3 +45,15 @@ func TestARunIsNamedByTheNodesTime(t *testing.T) {
 		}
 	}
 }
+
+func TestARunIsNamedByAClockThatHasBeenPutRight(t *testing.T) {
+	node := time.Unix(1_800_000_000, 0)
+	later := node.Add(time.Hour)
+	for _, year := range []int{1970, 1980, 2000, 2040} {
+		var r run
+		r.hear(node.UnixMilli(), time.Date(year, 1, 1, 0, 1, 0, 0, time.UTC))
+		if got, want := r.name(later, 0)[:8], strconv.FormatInt(later.UnixMilli(), 36); got != want {
+			t.Errorf("with a clock that had shown %d, a run was named %s and not %s", year, got, want)
+		}
+	}
+}

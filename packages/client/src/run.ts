@@ -4,6 +4,8 @@ import type { GroupState } from "./storage/storage.ts";
 
 /** How far the name of a run may be from the present. Each name takes one of its user's rows in Postgres. */
 const RENAME_AFTER_MS = 86_400_000;
+/** The last that has eight digits in base 36. */
+const LAST_TIME = 36 ** 8 - 1;
 
 export class Run {
   /** It has the time, since an app may seed `Math.random` alike in each run. */
@@ -24,10 +26,12 @@ export class Run {
     const { name } = write.body;
     if (!name || write.dated) return;
     const now = Date.now();
-    // The device's clock may have been reset. Its last digits still keep runs apart.
-    const at = now + ahead < heard ? heard + (now % 60_000) : now + ahead;
+    // The device's clock may have been put right since, so the earlier of the two times that are possible is taken.
+    const possible = [now, now + ahead].filter((time) => time >= heard);
+    // If neither is, it has been reset. Its last digits still keep runs apart.
+    const at = possible.length > 0 ? Math.min(...possible) : heard + Math.abs(now % 60_000);
     if (Math.abs(at - this.#namedAt) > RENAME_AFTER_MS) this.#namedAt = at;
-    const dated = Math.round(this.#namedAt).toString(36).slice(0, 8) + name.slice(8);
+    const dated = Math.min(Math.round(this.#namedAt), LAST_TIME).toString(36).padStart(8, "0") + name.slice(8);
     Object.assign(write.body, { name: dated });
     write.json = write.json!.replace(`"name":"${name}"`, `"name":"${dated}"`);
     write.dated = true;
