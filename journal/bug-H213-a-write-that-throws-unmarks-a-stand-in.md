@@ -12,4 +12,7 @@ The replica keeps such notes only until it is next shown. By then each guess tha
 
 **Test.** "a pending row keeps its defaults when it is saved whole after a write that throws", and four more ways to fail, in packages/server/test/stand-ins.test.ts.
 
-**Cost.** None. A row that is saved while such a mutator is still running is an old copy of a changed cell, as in [H120](bug-H120-stand-ins-without-their-marks.md).
+**Cost.** None.
+
+**What is left.** A row that is saved while such a mutator is still running is an old copy of a changed cell, as in [H120](bug-H120-stand-ins-without-their-marks.md).
+So a save in the same tick as a mutator that sets the column and then throws still has the stand-in, which a tester found (H402). The last test of packages/client/test/h120.known.ts shows that.

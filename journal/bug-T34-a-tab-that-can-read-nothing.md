@@ -1,4 +1,4 @@
-# T34. A tab that could read neither its database nor `localStorage` rejected writes until a reload
+# T34. A tab that could read neither its database nor `localStorage` rejected writes until a reload (narrowed)
 
 No write was lost or repeated: each was rejected at once, with the advice to reload.
 
@@ -14,3 +14,6 @@ With no answer it rejects the write, as it must: the queue may still be there. A
 **Tests.** "a tab that can read neither its database nor localStorage writes again once the queue has been sent", and the next one, in packages/client/test/unread.test.ts.
 
 **Cost.** Two more messages between tabs, and 0.2 KB of the bundle. If no tab answers, each such rejection takes half a second, in which that tab shows no new patch.
+A `catchUp` does not ask, since it overtakes nothing. At first it did, and waited too, which a tester found (H402).
+
+**What is left.** If the leader sends the queue and is closed before this tab asks, nobody can answer, and the tab rejects writes until a reload. packages/client/test/t34.known.ts shows that, and is expected to fail.

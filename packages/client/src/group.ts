@@ -192,7 +192,7 @@ export class Group {
   /** Returns the new writes that are to be stored, and rejects the others. */
   async #admit(fresh: readonly PendingWrite[]): Promise<PendingWrite[]> {
     const { screen } = this;
-    await this.#backlog.refresh();
+    if (fresh.some(({ body }) => !body.barrier)) await this.#backlog.refresh();
     const blocked = this.#backlog.blocks() || (this.#tabs && (await this.#left?.hasUnread(this.#tabs.lastHeard)));
     const reasons = await Promise.all(
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),

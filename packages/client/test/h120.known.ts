@@ -46,3 +46,19 @@ test.for(["an upsert of a copy", "an undone delete", "an update of a copy", "a s
     expect(held, "the stand-in was saved").toEqual(["1"]);
   },
 );
+
+test("a pending row keeps its defaults when it is saved whole in the tick of a mutator that changes them and throws", async () => {
+  const sql = "CREATE TABLE doc (id int PRIMARY KEY, title text, number serial)";
+  const { rig, q, connect } = await startWorld(sql, ["doc"]);
+  async function abandon(tx: any) {
+    await tx.update("doc", { id: 1, number: 7 });
+    throw new Error("changed my mind");
+  }
+  const client = connect({ mutators: { abandon } });
+  await client.fetch(q.doc);
+  client.insert("doc", { id: 1 });
+  const row = client.watch(q.doc).current.data[0];
+  client.mutate.abandon({});
+  await client.update("doc", { ...row, title: "edited" }).outcome;
+  expect(await rig.saved("SELECT number FROM doc"), "the stand-in was saved").toEqual(["1"]);
+});

@@ -244,6 +244,13 @@ test("a tab that can read nothing, and that no other tab answers, does not write
   other.setOffline(false);
   const ahead = other.update("issue", { id: 106, title: "ahead" });
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+
+  // A catchUp overtakes nothing, so it does not wait for an answer.
+  const posted = vi.spyOn(BroadcastChannel.prototype, "postMessage");
+  onTestFinished(() => posted.mockRestore());
+  const asked = () => posted.mock.calls.filter(([message]) => message.type === "read").length;
+  await other.catchUp();
+  expect(asked()).toBe(0);
 });
 
 test.each([true, false])(
