@@ -197,15 +197,11 @@ export class Group {
     const reasons = await Promise.all(
       fresh.map(({ body, objection }) => (blocked && !body.barrier ? overtakes : objection)),
     );
-    if (reasons.some(Boolean)) {
-      // IndexedDB, which tabs share, fails by aborting. SQLite's commit can throw and yet stand.
-      const status = (write: PendingWrite) =>
-        write.inDoubt && !this.#config.driver!.sharedByTabs ? "unknown" : "rejected";
+    if (reasons.some(Boolean))
       await screen.whenIdle(() => {
-        fresh.forEach((write, i) => reasons[i] && screen.withdraw(write, reasons[i], status(write)));
+        fresh.forEach((write, i) => reasons[i] && screen.withdraw(write, reasons[i], this.#backlog.statusOf(write)));
         screen.show();
       });
-    }
     return fresh.filter((_, i) => !reasons[i]);
   }
 
@@ -263,8 +259,7 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
-      // A barrier may go ahead of the queue, so it must not get an origin, which would count the queue as settled.
-      for (const write of adding) write.inDoubt = !isFull(error) && !write.body.barrier;
+      this.#backlog.doubt(adding, error);
       // Only the tab that set the note takes it back. Another may have read it as a queue, and must not set it again.
       if (adding.length > 0 && !queued) this.#noteQueue(false);
       if (!(await this.#fallBack(error))) {

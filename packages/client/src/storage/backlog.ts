@@ -1,5 +1,6 @@
 /** What a tab knows of the writes that are queued on the device, once it cannot read them. Its own must not overtake those. */
 import type { Problem } from "../api.ts";
+import type { PendingWrite } from "../screen.ts";
 import { queuedByOtherTab } from "../tabs.ts";
 import { isFull, type DeviceStorage } from "./device.ts";
 import type { StorageDriver } from "./driver.ts";
@@ -36,6 +37,17 @@ export class Backlog {
 
   note(queued: boolean): void {
     this.#note?.set(this.#name, queued);
+  }
+
+  /** Storing these writes has failed, perhaps after the commit. */
+  doubt(writes: readonly PendingWrite[], error: unknown): void {
+    // A barrier may go ahead of the queue, so it must not get an origin, which would count the queue as settled.
+    for (const write of writes) write.inDoubt = !isFull(error) && !write.body.barrier;
+  }
+
+  /** Of a write that this tab will not send. IndexedDB, which tabs share, fails by aborting. SQLite may have it all the same. */
+  statusOf(write: PendingWrite): "unknown" | "rejected" {
+    return write.inDoubt && !this.#shared ? "unknown" : "rejected";
   }
 
   /** The tab could not read its storage at the start. Only making a new database needs room. */
