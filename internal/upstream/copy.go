@@ -177,11 +177,7 @@ func (c *copier) work(ctx context.Context, worker int) error {
 	rows := &rowWriter{sink: func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }}
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
 		rows.table, rows.inBody = p.table, false
-		query, err := p.plannable(ctx, c.workers[worker], p.selectSQL())
-		if err != nil {
-			return fmt.Errorf("copying %s: %w", p.table.Name, err)
-		}
-		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, "copy ("+query+") to stdout (format binary)")
+		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.copySQL())
 		if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
 			err = errors.Join(err, c.hideOversized(ctx, p))
 		}

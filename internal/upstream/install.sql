@@ -415,43 +415,6 @@ begin
     where (adrelid, adnum) = (relation, number) and adbin::text like '%:varattno ' || attnum || ' %');
 end $$;
 
--- The search path that a table's functions are taken to expect: the one that is set for Levada's role, or else for the
--- table's owner, or for the database. It is without the schema levada, and without pg_catalog, which so comes first.
-create or replace function levada.apps_path(relation oid) returns text
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-declare
-  owner constant regrole := (select relowner from pg_class where oid = relation);
-  me constant oid := to_regrole(quote_ident(current_user));
-  path constant text := coalesce((
-    select substr(setting, length('search_path=') + 1) from pg_db_role_setting, unnest(setconfig) setting
-    where setrole in (me, owner, 0) and starts_with(setting, 'search_path=')
-      and setdatabase in (0, (select oid from pg_database where datname = current_database()))
-    order by setrole <> me, setrole = 0, setdatabase = 0 limit 1), '"$user", public');
-begin
-  return (
-    select concat_ws(', ', string_agg(name, ', ' order by place), 'pg_temp')
-    from regexp_matches(path, '(?:"[^"]*")+|[^,[:space:]]+', 'g') with ordinality parts(part, place),
-      lateral (select case when part[1] in ('"$user"', '$user') then owner::text else part[1] end) named(name)
-    where btrim(name, '"') not in ('levada', 'pg_catalog', 'pg_temp'));
-end $$;
-
--- Claims to be immutable so that the planner calls it, which is after a statement's names are bound.
-create or replace function levada.use_apps_path(relation oid) returns boolean language plpgsql immutable as $$
-begin
-  return pg_catalog.set_config('search_path', levada.apps_path(relation), true) is not null;
-end $$;
-
--- To plan any query of a table, Postgres parses the SQL functions of its indexes and statistics, which may need the app's
--- search path. This wraps a query so that only its planning has that path. Others may put functions there, and it would
--- change how a regclass is printed. So the last condition, which is tested before any row is read, puts Levada's back.
--- A caller must do that itself if the planner can tell that there is no row.
-create or replace function levada.plannable(relation oid, query text) returns text
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return format('select * from (%s offset 0) q where levada.use_apps_path(%L)
-    and (select set_config(''search_path'', ''pg_catalog, pg_temp'', true)) is not null', query, relation);
-end $$;
-
 -- Any role can put a message in the WAL, but only one that can read levada.meta knows this prefix.
 create or replace function levada.generated_prefix() returns text
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -478,9 +441,8 @@ begin
       fields := fields || format('%L, case when num_nulls(%I) = 0 then format(''%%s'', %2$I) end', name, name);
     end loop;
     -- If the row has been changed again, as by another trigger, it is not found here, and that change sends its own.
-    execute levada.plannable(tg_relid, format(
-      'select convert_to(json_build_object(''leaf'', %s, ''values'', json_object(array[%s]))::text, ''UTF8'')
-      from only %s where ctid = $1', tg_relid, array_to_string(fields, ', '), tg_relid::regclass))
+    execute format('select convert_to(json_build_object(''leaf'', %s, ''values'', json_object(array[%s]))::text, ''UTF8'')
+      from only %s where ctid = $1', tg_relid, array_to_string(fields, ', '), tg_relid::regclass)
     into content using new.ctid;
     if length(content) > 32 << 20 then -- maxValueBytes, over which the tailer would not read the message
       raise program_limit_exceeded;
@@ -1213,9 +1175,8 @@ begin
   select 0, 0, false, 0 into taken, bytes, at_end, wal;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
   if obstacle is not null then
-    execute levada.plannable(root, format('select t.xmin::text from %s t where %s', root::regclass, is_given))
+    execute format('select t.xmin::text from %s t where %s', root::regclass, is_given)
     into made using array(select jsonb_array_elements_text(obstacle->'key'));
-    set local search_path = pg_catalog, pg_temp; -- the key's partition may be gone
     if obstacle->>'xmin' = made then
       return;
     elsif obstacle->>'column' = '' then -- copies have meanwhile left out every row that is too long as a whole
@@ -1227,10 +1188,9 @@ begin
   on conflict (epoch, birth) do update set obstacle = null returning * into progress;
   begin
     if not progress.ended then
-      execute levada.plannable(root, format(
-        'with k as (%s) select (select array[%s] from k order by %s offset %s limit 1), string_agg(r, %L), count(*)
+      execute format('with k as (%s) select (select array[%s] from k order by %s offset %s limit 1), string_agg(r, %L), count(*)
         from (%s join k on %s for share of t) t', levada.next_keys(root, key_columns, progress.after is null, most),
-        chosen_texts, chosen, most - 1, '', source, is_chosen))
+        chosen_texts, chosen, most - 1, '', source, is_chosen)
       into bound, chunk, taken using progress.after;
       update levada.fill set after = bound, ended = bound is null, rows = rows + taken
       where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
@@ -1239,8 +1199,7 @@ begin
     for straggler in
       delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
     loop
-      execute levada.plannable(root, format('%s where %s for share', source, is_given)) into more using straggler;
-      set local search_path = pg_catalog, pg_temp; -- likewise
+      execute format('%s where %s for share', source, is_given) into more using straggler;
       chunk := chunk || coalesce(more, '');
     end loop;
   exception when sqlstate 'LV002' then

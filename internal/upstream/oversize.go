@@ -154,13 +154,9 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 		return err
 	}
 	defer hangUp(conn)
-	query, err := p.plannable(ctx, conn, fmt.Sprintf(
-		"select name from (select %s from %s offset 0) s(name) where name is not null limit 1", oversizeSQL(p.table), p.rows))
-	if err != nil {
-		return err
-	}
 	var column string
-	err = conn.QueryRow(ctx, query).Scan(&column)
+	err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
+		oversizeSQL(p.table), p.rows)).Scan(&column)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errRowTooLong // or else the value has been mended since the snapshot, and the next copy succeeds
 	} else if err != nil {

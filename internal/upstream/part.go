@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -15,7 +13,6 @@ const partBytes = 16 << 20
 // part is a range of pages of one leaf.
 type part struct {
 	table *row.Table
-	leaf  uint32
 	rows  string // SQL: what follows FROM
 	bytes int64
 	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
@@ -51,30 +48,24 @@ func (c *copier) plan(ctx context.Context) error {
 				end := min(start+partBytes, size)
 				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
 					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{t, leaf.OID, rows, end - start, awaited})
+				c.parts = append(c.parts, part{t, rows, end - start, awaited})
 			}
 		}
 	}
 	return nil
 }
 
-// selectSQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
+// copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
 // the backfill will bring them once they are mended. A row can grow too long as a whole behind a backfill's back, a value
 // at a time, so such rows are left out only if the backfill is sure to begin again.
-func (p part) selectSQL() string {
+func (p part) copySQL() string {
 	t, rows := p.table, p.rows
 	if p.awaited {
 		rows += " and " + oversizeSQL(t) + " is null"
 	} else if t.Hidden {
 		rows += " and coalesce(" + oversizeSQL(t) + ", '') = ''"
 	}
-	return fmt.Sprintf("select %s from %s", selectList(t), rows)
-}
-
-// plannable returns a query of the part's leaf in the form in which it must be run; see levada.plannable.
-func (p part) plannable(ctx context.Context, conn *pgx.Conn, query string) (sql string, err error) {
-	err = conn.QueryRow(ctx, "select levada.plannable($1, $2)", p.leaf, query).Scan(&sql)
-	return sql, err
+	return fmt.Sprintf("copy (select %s from %s) to stdout (format binary)", selectList(t), rows)
 }
 
 // rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.
