@@ -9,7 +9,7 @@
 **Fix.** That part of the fix is undone, so copies, backfills and the trigger for generated columns are again planned with only `pg_catalog`. The part for writes stays, since a write runs the app's code in the app's path anyway.
 We did not build the alternatives. To use the app's path only after Levada's has failed leaves the hole open for every table that needs it. To use only schemas in which no guest may create misses what a guest made while it still could.
 
-This also mends G401: the wrapper had changed the text of a copy, which `TestTallyboardThroughFaultsOfNodesAndPostgres` then took for a forbidden read. That test is unchanged.
+This also mends G401: the wrapper had changed the text of a copy, which `TestTallyboardThroughFaultsOfNodesAndPostgres` then took for a forbidden read. It also took for reads the `LOCK TABLE` statements with which a new epoch now begins (O307). It now lets exactly those pass, and only in a run whose faults end an epoch.
 
 **Test.** `TestNoCopyOrBackfillIsPlannedWithAGuestsFunction`.
 

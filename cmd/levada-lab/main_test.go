@@ -106,6 +106,9 @@ func passing(t *testing.T, line string) *report.Report {
 var copyOfPages = regexp.MustCompile(
 	`^copy \(select [^()]+ from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
+// mintsLock reads no row. A new epoch takes it for each table, and again whenever one was busy, as with an autovacuum.
+var mintsLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in share update exclusive mode( nowait)?$`)
+
 // checkReads allows only one thing: that each node copies each table once, for each epoch that a fault ended.
 // The tests' tables are so small that one statement copies each.
 func checkReads(t *testing.T, r *report.Report) {
@@ -118,6 +121,9 @@ func checkReads(t *testing.T, r *report.Report) {
 	}
 	copies := map[string]int64{}
 	for sql, n := range r.UpstreamReadsBySQL {
+		if allowed > 0 && mintsLock.MatchString(sql) {
+			continue
+		}
 		match := copyOfPages.FindStringSubmatch(sql)
 		if match == nil {
 			t.Errorf("Postgres was read %d times by %s", n, sql)
