@@ -225,3 +225,17 @@ func TestANodeThatStartsAfterARestoreWithoutTheSchemaClosesWhatItsCopyDidNotHave
 		})
 	}
 }
+
+func TestANodeThatStartsAfterARestoreWithoutTheSchemaRefusesAMistakeInItsRules(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	w.must(w.Nodes[0].Stop())
+	w.restore(dropLevada)
+	w.writeFile(bank.but(`"tally": {"read": ["person"`, `"tally": {"read": ["typo"`))
+	if err := w.Nodes[0].Restart(w.ctx()); err == nil || !strings.Contains(err.Error(), `no synced column "typo"`) {
+		t.Fatalf("a start with a wrong rule ended with %v", err)
+	}
+	w.writeFile(bank)
+	w.restart(w.Nodes[0])
+	w.connect(1, client.Options{}).complete(myTally, nil)
+}

@@ -71,7 +71,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
 		n.db.LastStart = kept
 	}
-	n.db.MayInstall, n.db.Had = n.follower.CheckFolder, n.follower.Schema()
+	n.db.MayInstall, n.db.Had, n.db.CheckRules = n.follower.CheckFolder, n.follower.Schema(), o.checkRules
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err

@@ -143,6 +143,9 @@ func (db *DB) closeUnfamiliar(ctx context.Context, conn *pgx.Conn) error {
 	if closed == nil {
 		return nil
 	}
+	if err := db.CheckRules(described.schema); err != nil { // nobody checks rules that are stored
+		return err
+	}
 	db.log.Warn("the schema levada was gone, as after a restore, so the tables that differ from this node's copy are closed; "+
 		"run levada apply with the file that is right for the data as it now is", "closed", closed)
 	_, err = conn.Exec(ctx, "select levada.want($1)", wanted)

@@ -114,6 +114,8 @@ type DB struct {
 	LastStart json.RawMessage
 	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
 	Had *row.Schema
+	// CheckRules judges the schema of a configuration that Install is about to store. It is set with Had.
+	CheckRules func(*row.Schema) error
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables
