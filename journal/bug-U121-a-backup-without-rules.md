@@ -16,6 +16,6 @@ A note also remembers the dropped columns that a list left out (`levada.unlisted
 
 **Cost.** Whoever drops a database or uninstalls, changes a table or its rules, and starts a node on its old folder must run `levada apply`. `levada dev` applies its file after each start anyway. The installed SQL changes, so the upgrade starts an epoch.
 
-**Still open.** Rows and values that come back with no further column are served under the present rule. So is a column that only a column family hid, after a restore in place. If every folder is lost too, nothing is known of the past. `TestARestoreWithoutTheSchemaSyncsNoSecretRowThatCameBack` is expected to fail.
+**Still open.** Rows and values that come back with no further column are served under the present rule. So is a column that only a column family hid, after a restore in place, and one that only a list hid, if it was dropped before the upgrade or [renamed](bug-O401-a-rename-taken-for-a-drop.md) since the backup. If every folder is lost too, nothing is known of the past. `TestARestoreWithoutTheSchemaSyncsNoSecretRowThatCameBack` is expected to fail.
 
 **What failed.** We built a mark in the note of each table whose rules have ever changed, and had the tailer close those tables after such a restore. That closed the leak of rows. But nothing says whether a change loosened a rule, or whether it came before the backup. So a table whose rule had only been tightened was closed too, and `TestARestoreWithoutTheSchemaLevadaKeepsTheRulesInForce` failed. In an app of any age that is nearly every table, after every such restore.

@@ -777,14 +777,16 @@ return (
     jsonb_path_query(names, '$[*] ? (@ != null)') name
   where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
 
--- The same for the names that a list of columns has left out. A table that is away has not lost those.
+-- The same for the names that a list of columns has left out. A table that is away has not lost those, nor does a rename lose one.
 create or replace function levada.unlisted(note jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
 return (
   select jsonb_agg(distinct name) from (
     select jsonb_path_query(note, '$.unlisted[*] ? (@ != null)')
-    union all select name from jsonb_path_query(note, '$.shape.columns[*].name') name
-    where shape ? 'columns' and not note->'wanted'->'columns' @> name) names(name)
+    union all select c->'name' from jsonb_path_query(note, '$.shape.columns[*]') c
+    where shape ? 'columns' and not note->'wanted'->'columns' @> (c->'name')
+      and not shape @> jsonb_build_object('oid', note->'shape'->'oid',
+        'columns', jsonb_build_array(jsonb_build_object('number', c->'number')))) names(name)
   where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
 
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the

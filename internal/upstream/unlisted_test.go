@@ -23,6 +23,7 @@ func TestOnlyAColumnThatWasUnlistedAndDroppedIsWithheldFromAnotherTable(t *testi
 		"a backup brings it back":        {drop, nil, remake, false},
 		"it went with its table":         {"drop table t; create table t (id int primary key)", nil, remake, false},
 		"a migration adds that name":     {drop, nil, "alter table t add pin text", true},
+		"it was only renamed":            {"alter table t rename pin to code", nil, remake, true},
 		"it was never dropped":           {remake, nil, remake, true},
 		"it is listed once it is back":   {drop + "; " + remake, []string{"id", "pin"}, "select", true},
 		"the list goes after its return": {drop + "; " + remake, nil, remake, true},
