@@ -18,10 +18,12 @@ This bug is narrowed, and still open.
 
 That left other programs, and a role without `pg_read_all_stats`, which cannot see another role's statements. To wait for those at any sign of a restore would stop sync for as long as an operator's terminal or an app's pool stays connected.
 
-But a dump has its publication after its constraints. So while the publication is missing, and a synced table is another than its note says or the event trigger has seen a dump, Levada waits for any session whose last statement is an index, a constraint, a trigger or a policy in `pg_dump`'s spelling. If the ledger itself has been replaced, it also waits for a `psql` whose statement is hidden. An ordinary migration drops neither the publication nor the ledger.
+But a dump has its publication after its constraints. So while the publication is missing, and a synced table is another than its note says or the event trigger has seen a dump, Levada waits for any session whose last statement is an index, a constraint, a trigger or a policy in `pg_dump`'s spelling. An ordinary migration does not drop the publication.
+
+**What failed.** We also had it wait for a `psql` whose statement is hidden, once the ledger had been replaced. That [stopped all sync after a finished restore](bug-O403-waiting-for-any-psql.md), and was undone.
 
 **Tests.** Those in `internal/upstream/paused_test.go`. The patterns were also compared with what `pg_dump` 15 writes.
 
 **Cost.** After the restore of a dump that has no publication, such a session holds up the next epoch until it is closed. The log names it.
 
-**Still open.** A dump that lacks the schema `levada` may leave the publication alone, or go into an empty database. Nothing then says what is yet to come, and the session looks like a pool's after a migration ([O143](bug-O143-a-migration-after-a-dumps-settings.md)). A role without `pg_read_all_stats` cannot tell another program from the app at all. `TestARestoreInPlaceByAnotherProgramMayPause` is expected to fail.
+**Still open.** A dump that lacks the schema `levada` may leave the publication alone, or go into an empty database. Nothing then says what is yet to come, and the session looks like a pool's after a migration ([O143](bug-O143-a-migration-after-a-dumps-settings.md)). A role without `pg_read_all_stats` cannot tell another program from the app at all, nor a restoring `psql` from an operator's. `TestARestoreInPlaceByAnotherProgramMayPause` is expected to fail.

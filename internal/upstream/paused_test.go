@@ -48,7 +48,8 @@ func TestAPoolThatIsIdleAfterAMigrationIsNoPausedRestore(t *testing.T) {
 	}
 }
 
-func TestAPsqlWhoseStatementsAreHiddenIsWaitedForOnlyOnceTheLedgerIsReplaced(t *testing.T) {
+// A dump need not have the publication, and an operator's psql may stay open for ever.
+func TestAPsqlWhoseStatementsAreHiddenIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Server(t, localpg.Options{})
 	pgtest.Exec(t, server.URL("postgres"), "create database app")
@@ -58,7 +59,5 @@ func TestAPsqlWhoseStatementsAreHiddenIsWaitedForOnlyOnceTheLedgerIsReplaced(t *
 	f.goOn(restorer, "drop publication levada; drop table item cascade; create table item (id int primary key, n int)")
 	f.must(f.db.CheckInstalled(f.ctx))
 	f.exec(replaceLedger)
-	f.wantError(f.db.CheckInstalled(f.ctx), errRestoring, "psql is connected")
-	f.goOn(restorer, "create publication levada")
 	f.must(f.db.CheckInstalled(f.ctx))
 }

@@ -113,7 +113,6 @@ func checkNoRestorer(ctx context.Context, conn *pgx.Conn, suspected bool) error 
 
 // checkNoPausedRestorer heeds any program's last statement, but only between a dump's tables and its publication, which
 // follows the constraints. An app's pool may stay idle after a migration for ever, so a missing publication is not enough.
-// Once the ledger itself has been replaced, as no migration does, a psql counts even if its statements are hidden from us.
 func checkNoPausedRestorer(ctx context.Context, conn *pgx.Conn) error {
 	var restorer string
 	err := conn.QueryRow(ctx, `with replaced as (
@@ -123,8 +122,8 @@ func checkNoPausedRestorer(ctx context.Context, conn *pgx.Conn) error {
 			union select 'levada.ledger' from levada.epoch where `+elsewhereSQL+`)
 		select coalesce(min(format('%s is connected, as process %s', coalesce(nullif(application_name, ''), 'a program'), pid)), '')
 		from pg_stat_activity where datname = current_database() and not exists (select from pg_publication where pubname = 'levada')
-			and (query ~ $1 and exists (select from replaced union all select from levada.meta where restoring is not null)
-				or application_name = 'psql' and state is null and 'levada.ledger' in (table replaced))`, lateStatement).Scan(&restorer)
+			and query ~ $1 and exists (select from replaced union all select from levada.meta where restoring is not null)`,
+		lateStatement).Scan(&restorer)
 	if restorer != "" {
 		return fmt.Errorf("%w: %s; if it has finished, close it", errRestoring, restorer)
 	} else if strings.HasPrefix(sqlState(err), "42") { // the schema levada is missing, not ours yet, or an early release's
