@@ -192,6 +192,10 @@ func (r *Reloader) apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// After a reset Apply would install the schema under a new id, and the node would take the database for another.
+	if err := db.CheckInstalled(ctx); err != nil {
+		return fmt.Errorf("waiting for the node to follow a reset or a restore; if it does not, start levada dev again: %w", err)
+	}
 	changed, err := db.Apply(ctx, c.CheckRules)
 	if len(changed) > 0 {
 		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
