@@ -8,4 +8,4 @@
 
 **Fix.** That transaction first locks every table with `NOWAIT`. If one is busy it rolls back, logs the table's name, waits for that table alone, and begins again. Each wait lasts one and a half times `deadlock_timeout`: long enough for an autovacuum to give way, and too short for an index build to find a deadlock with it. The test is `TestAMintHoldsNoTableWhileItWaitsForAnother`.
 
-**Cost.** The new epoch still begins only once the index build or the `VACUUM` has ended, since Postgres cannot publish the table sooner. It now needs a moment at which no synced table is locked so. Setting a replica identity or a trigger still waits up to 1.5 s for the table's users, with the other tables locked against migrations.
+**Cost.** The new epoch still begins only once the index build or the `VACUUM` has ended, since Postgres cannot publish the table sooner. As first made, this fix needed a moment at which no synced table was locked so, which might never come. [O430](bug-O430-a-new-epoch-might-never-begin.md) changed how it waits. Setting a replica identity or a trigger still waits up to 1.5 s for the table's users, with the other tables locked against migrations.

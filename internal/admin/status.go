@@ -169,7 +169,7 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 	case postgresErr != nil:
 		s.problem("Postgres does not answer: %s", OneLine(postgresErr))
 	case slot == nil || slot.Lost:
-		s.problem("there is no usable slot: a tailer will make one, once Postgres's open transactions have ended")
+		s.problem("there is no usable slot: a tailer will make one, once Postgres's open transactions, index builds and VACUUMs have ended")
 	case slot.Holder == "":
 		s.problem("no tailer reads the slot, so no commit reaches a client, and WAL piles up: start one")
 	case slot.Limit > 0 && slot.Kept > slot.Limit/2:

@@ -269,12 +269,12 @@ var ownPublished = []string{"levada.ended", "levada.synced", "levada.fill", "lev
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
-func (c *slotClaim) publish(ctx context.Context) (*state, error) {
+func (c *slotClaim) publish(ctx context.Context, attempt int) (*state, error) {
 	notes, err := c.freshNotes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := lockTables(ctx, c.conn, notes); err != nil {
+	if err := lockTables(ctx, c.conn, notes, attempt); err != nil {
 		return nil, err
 	}
 	if err := prepare(ctx, c.conn, notes); err != nil {

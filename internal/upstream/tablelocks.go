@@ -9,44 +9,67 @@ import (
 )
 
 // A mint locks many tables in one transaction, in a mode that conflicts with migrations, index builds and VACUUM. If it
-// waited for one table while it had another, it would hold up the app's use of that, or deadlock with the app. So it takes
-// them all without waiting. If one is busy, it lets go of everything, waits for that one alone, and begins again.
+// waited for one table while it had another, it could hold up the app's use of that, or deadlock with the app. So if a table
+// is busy, it lets go of everything and begins again, by queueing for that table alone.
+//
+// There may never be a moment at which all tables are free, and nothing is synced until the mint ends. So later attempts
+// wait for the other tables too, and keep what they have: first briefly, and in the end for as long as it takes.
+const (
+	attemptsWithoutWaiting = 2
+	attemptsWithALimit     = 20
+)
 
-// busyTableError is the quoted name of a table that a mint could not lock at once.
+// lockTimeout is the lock_timeout of an attempt, in SQL. The brief one outlasts deadlock_timeout, which is when an autovacuum
+// gives way. It ends before twice that, so whoever begins to wait for this session meanwhile never finds a deadlock.
+func lockTimeout(attempt int) string {
+	if attempt < attemptsWithALimit {
+		return "(select least(setting::int * 1.5, 1e9)::int from pg_settings where name = 'deadlock_timeout')"
+	}
+	return "0"
+}
+
+// busyTableError is the quoted name of a table that a mint could not lock in time.
 type busyTableError string
 
 func (e busyTableError) Error() string { return string(e) + " is locked" }
 
 // publishWhenFree commits publish.
 func (c *slotClaim) publishWhenFree(ctx context.Context) (first *state, err error) {
-	for {
-		err = pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) { first, err = c.publish(ctx); return err })
+	var awaited string
+	for attempt := 0; ; attempt++ {
+		err = pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) {
+			if awaited != "" {
+				if err := lockTable(ctx, c.conn, awaited, ""); err != nil {
+					return err
+				}
+			}
+			first, err = c.publish(ctx, attempt)
+			return err
+		})
 		table, busy := errors.AsType[busyTableError](err)
 		if !busy {
 			return first, err
 		}
-		c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", string(table))
-		if err := awaitTable(ctx, c.conn, string(table)); err != nil {
+		awaited = string(table)
+		c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", awaited)
+		// This fills the session's catalog cache. Else LOCK would queue with a snapshot, for which an index build would wait.
+		if _, err := c.conn.Exec(ctx, "select has_table_privilege($1::text, 'update')", awaited); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// awaitTable queues in a mode that holds up no reader or writer. Each wait outlasts deadlock_timeout, which is when an
-// autovacuum gives way. It ends before twice that, so an index build that has begun to wait for this session's
-// snapshot never finds a deadlock.
-func awaitTable(ctx context.Context, conn *pgx.Conn, table string) error {
-	for {
-		_, err := conn.Exec(ctx, `select set_config('lock_timeout', least(setting::int * 1.5, 1e9)::int::text, true)
-			from pg_settings where name = 'deadlock_timeout'; lock table only `+table+` in share update exclusive mode`)
-		if state := sqlState(err); state != lockNotAvailable && state != deadlockDetected {
-			return err
-		}
+// lockTable uses a mode that holds up no reader or writer.
+func lockTable(ctx context.Context, conn *pgx.Conn, table, option string) error {
+	_, err := conn.Exec(ctx, "lock table only "+table+" in share update exclusive mode"+option)
+	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
+		return busyTableError(table)
 	}
+	return err
 }
 
 // lockTables locks what the publication will, and the partitions that prepare will change.
-func lockTables(ctx context.Context, conn *pgx.Conn, notes []note) error {
+func lockTables(ctx context.Context, conn *pgx.Conn, notes []note, attempt int) error {
 	var changed, leaves []uint32
 	for _, n := range notes {
 		if err := n.prepared().check(ctx, conn); errors.Is(err, ErrSetup) {
@@ -69,13 +92,18 @@ func lockTables(ctx context.Context, conn *pgx.Conn, notes []note) error {
 	if err != nil {
 		return err
 	}
+	if _, err := conn.Exec(ctx, "select set_config('lock_timeout', "+lockTimeout(attempt)+"::text, true)"); err != nil {
+		return err
+	}
+	option := ""
+	if attempt < attemptsWithoutWaiting {
+		option = " nowait"
+	}
 	for _, table := range tables {
-		_, err := conn.Exec(ctx, "lock table only "+table+" in share update exclusive mode nowait")
-		if sqlState(err) == lockNotAvailable {
-			return busyTableError(table)
-		} else if err != nil {
+		if err := lockTable(ctx, conn, table, option); err != nil {
 			return err
 		}
 	}
-	return nil
+	_, err = conn.Exec(ctx, "set local lock_timeout = 0")
+	return err
 }
