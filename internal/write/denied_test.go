@@ -51,3 +51,18 @@ func TestAWriteThatTheOwnerMayNotMakeIsStillRejected(t *testing.T) {
 		t.Errorf("the rejections are %v", list)
 	}
 }
+
+func TestAWriteWaitsWhileTheRoleLacksTheRightsOfATableThatItsRuleReads(t *testing.T) {
+	f := newFixture(t)
+	w, exec := asMember(f)
+	exec("ALTER TABLE doc OWNER TO MEMBER; ALTER TABLE member OWNER TO KEEPER; REVOKE KEEPER FROM MEMBER")
+	settled := make(chan protocol.Code, 1)
+	write := ops(1, `{"insert": "doc", "row": {"id": 3, "team": 1, "title": "new"}}`)
+	go func() { settled <- f.settle(w, "c", time.Now(), write) }()
+	f.until("the write waits, or is settled", func() bool {
+		return len(settled) > 0 || strings.Contains(w.Trouble().LastError, "GRANT the table's owner")
+	})
+	exec("GRANT KEEPER TO MEMBER")
+	<-settled
+	f.want("SELECT title FROM doc WHERE id = 3", "new")
+}

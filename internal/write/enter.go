@@ -59,8 +59,9 @@ func expectOwnership(statements []statement) {
 	for i := range statements {
 		if statements[i].enters {
 			statements[i].sql += `, levada.expect((
-				SELECT CASE WHEN pg_catalog.pg_has_role(relowner, 'usage') THEN 'ok' ELSE 'not_owner' END FROM pg_catalog.pg_class
-				WHERE oid OPERATOR(pg_catalog.=) pg_catalog.jsonb_array_element_text($1, 0)::pg_catalog.regclass))`
+				SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END
+				FROM pg_catalog.jsonb_array_elements_text($1) AS t (name)
+				JOIN pg_catalog.pg_class ON oid OPERATOR(pg_catalog.=) t.name::pg_catalog.regclass))`
 		}
 	}
 }
