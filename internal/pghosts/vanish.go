@@ -1,7 +1,11 @@
 package pghosts
 
 import (
+	"context"
+	"fmt"
 	"maps"
+	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -17,5 +21,22 @@ func KeepAlive(config *pgconn.Config, streams bool) {
 	})
 	if !streams {
 		config.RuntimeParams["tcp_user_timeout"] = "16000"
+	}
+}
+
+// KeepAliveUnlessPooled is KeepAlive for a connection that may lead to a pooler. That would refuse the settings at the
+// login, and lend them to others later. A pooler makes up the process id that it reports.
+func KeepAliveUnlessPooled(config *pgconn.Config) {
+	wanted := pgconn.Config{RuntimeParams: map[string]string{}}
+	KeepAlive(&wanted, false)
+	var calls []string
+	for name, value := range wanted.RuntimeParams {
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', '%s', false)", name, value))
+	}
+	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error {
+		ctx, cancel := context.WithTimeout(ctx, 16*time.Second) // pgconn limits only the login
+		defer cancel()
+		return c.Exec(ctx, fmt.Sprintf("select %s where pg_catalog.pg_backend_pid() operator(pg_catalog.=) %d",
+			strings.Join(calls, ", "), c.PID())).Close()
 	}
 }

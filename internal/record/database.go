@@ -23,7 +23,7 @@ func parseURL(url string) (*pgxpool.Config, error) {
 	// At a higher level, a write of a record that another node has just written would fail, and not be fenced off.
 	settings.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
 	pghosts.SkipSilent(&settings.ConnConfig.Config)
-	pghosts.KeepAlive(&settings.ConnConfig.Config, false)
+	pghosts.KeepAliveUnlessPooled(&settings.ConnConfig.Config)
 	return settings, nil
 }
 
