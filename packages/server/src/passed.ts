@@ -7,10 +7,26 @@ import { encodeArgs, type Json, type TableSchema } from "@levada/client";
 import { objectsIn, own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
 
+type Row = ReadonlyMap<string, unknown>;
+
+const noKey: TableSchema["key"] = [];
+
+function once<K, V>(known: Map<K, V>, key: K, make: () => V): V {
+  if (!known.has(key)) known.set(key, make());
+  return known.get(key)!;
+}
+
+/** A client chooses how many fields there are, so the work for one field must not grow with the hints or the arguments. */
 export class PassedRows {
   readonly #call: Pick<Call, "args" | "hints" | "synced">;
-  /** For a list of fields, the values that they have together in each object of the arguments. */
-  readonly #values = new Map<string, Set<string>>();
+  /** The lists of the hints. */
+  readonly #sets = new Map<readonly string[], Set<string>>();
+  /** For a table's key, each field of each object in the arguments that has that key, with the numbers of both values. */
+  readonly #passed = new Map<TableSchema["key"], Set<string>>();
+  /** The numbers of the keys of the rows that were judged. */
+  readonly #ids = new Map<Row, number>();
+  /** By a value's text, and by the object itself once it has been seen. */
+  readonly #numbers = new Map<string | object, number>();
 
   constructor(call: Pick<Call, "args" | "hints" | "synced"> = {}) {
     this.#call = call;
@@ -22,34 +38,49 @@ export class PassedRows {
   }
 
   /** Whether a field has the related rows that the app's query gave it. */
-  isRelated(table: string, field: string, row: ReadonlyMap<string, unknown>): boolean {
-    return !!own(this.#call.hints, table)?.related?.includes(field) && this.#wasPassed([field], row);
+  isRelated(table: string, field: string, row: Row): boolean {
+    return this.#isListed(table, "related", field) && this.#wasPassed(noKey, field, row);
   }
 
   /**
    * Whether a field only repeats what the device showed for this row, and no release of the backend would bring it. That is so
    * if its column is no longer synced, or is `known` under another name.
    */
-  isLeftOver(
-    table: string,
-    key: TableSchema["key"],
-    known: string[],
-    field: string,
-    row: ReadonlyMap<string, unknown>,
-  ) {
-    if (!own(this.#call.hints, table)?.unchanged?.includes(field)) return false;
+  isLeftOver(table: string, key: TableSchema["key"], known: string[], field: string, row: Row) {
+    if (!this.#isListed(table, "unchanged", field)) return false;
     const column = this.column(table, field);
     const gone = own(this.#call.synced, table)?.includes(column) === false;
-    return (gone || known.includes(column)) && this.#wasPassed([...key, field], row);
+    return (gone || known.includes(column)) && this.#wasPassed(key, field, row);
   }
 
-  #wasPassed(fields: string[], row: ReadonlyMap<string, unknown>): boolean {
-    const name = JSON.stringify(fields);
-    const spell = (value: (field: string) => Json) => JSON.stringify(fields.map(value));
-    if (!this.#values.has(name)) {
-      const objects = objectsIn(this.#call.args ?? null).filter((o) => fields.every((f) => Object.hasOwn(o, f)));
-      this.#values.set(name, new Set(objects.map((object) => spell((field) => object[field]!))));
-    }
-    return this.#values.get(name)!.has(spell((field) => encodeArgs(row.get(field))));
+  #isListed(table: string, list: "related" | "unchanged", field: string): boolean {
+    const fields = own(this.#call.hints, table)?.[list];
+    return !!fields && once(this.#sets, fields, () => new Set(fields)).has(field);
+  }
+
+  /** Whether one object of the arguments has the row's values both for `key` and for `field`. */
+  #wasPassed(key: TableSchema["key"], field: string, row: Row): boolean {
+    const passed = once(this.#passed, key, () => {
+      const found = new Set<string>();
+      for (const object of objectsIn(this.#call.args ?? null)) {
+        if (!key.every((column) => Object.hasOwn(object, column))) continue;
+        const id = this.#number(key.map((column) => object[column]!));
+        for (const [name, value] of Object.entries(object)) found.add(`${id} ${this.#number(value)} ${name}`);
+      }
+      return found;
+    });
+    const idOfRow = () => this.#number(key.map((column) => encodeArgs(row.get(column))));
+    const id = key === noKey ? idOfRow() : once(this.#ids, row, idOfRow);
+    return passed.has(`${id} ${this.#number(encodeArgs(row.get(field)))} ${field}`);
+  }
+
+  /** Gives equal values the same number. Spelling them out would repeat a value for each object that encloses it. */
+  #number(value: Json): number {
+    const numberOf = (text: string) => once(this.#numbers, text, () => this.#numbers.size);
+    if (typeof value !== "object" || value === null) return numberOf(JSON.stringify(value));
+    return once(this.#numbers, value, () => {
+      const parts = Object.entries(value).map(([name, part]) => [name, this.#number(part)]);
+      return numberOf(JSON.stringify([Array.isArray(value), parts]));
+    });
   }
 }

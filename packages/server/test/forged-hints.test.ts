@@ -1,0 +1,21 @@
+/** Any signed-in client can send any hints. */
+import type { Json } from "@levada/client";
+import { expect, test } from "vitest";
+import { change } from "../src/change.ts";
+import { PassedRows } from "../src/passed.ts";
+
+const int = { kind: "int", name: "int4" } as const;
+const schema = { book: { key: ["id"], columns: { id: int, pages: int } } };
+const synced = { book: ["id", "pages"] };
+
+test.for(["related", "unchanged"])("the work does not grow with the square of the %s fields", (list) => {
+  const fields = Array.from({ length: 300 }, (_, i) => `f${i}`);
+  let reads = 0;
+  const counted = <T extends object>(target: T) =>
+    new Proxy(target, { get: (target, name) => (reads++, Reflect.get(target, name)) });
+  const row = { id: 1, pages: 2, ...Object.fromEntries(fields.map((field) => [field, { a: [field] }])) };
+  const deep = fields.reduce<Json>((inner, field) => counted({ [field]: inner }), 0);
+  const passed = new PassedRows({ args: [counted(row), deep], hints: { book: { [list]: counted(fields) } }, synced });
+  change(schema, "update", "book", row, passed);
+  expect(reads).toBeLessThan(20 * fields.length);
+});
