@@ -199,8 +199,8 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     mutate: mapValues(mutators, (_, mutator) => (given: unknown) => {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
-      const [args, { replica }] = [encodeArgs(given), group.screen];
-      const hints = replica.asShown(() => hintsFor(schema, replica, args));
+      const args = encodeArgs(given);
+      const hints = hintsFor(schema, group.screen.replica, args);
       const body = { mutator, args, hints, ...(tables.length > 0 && { block: newBlock(), tables }) };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };

@@ -7,14 +7,15 @@ import { decodeArgs, encodeArgs } from "./mutators.ts";
 import { relatedFields, sqlColumn, sqlTable } from "./names.ts";
 import type { Replica } from "./replica/replica.ts";
 import { idIn } from "./replica/standins.ts";
-import type { Table } from "./replica/table.ts";
+import type { Row, Table } from "./replica/table.ts";
+import type { Sortable } from "./replica/decode.ts";
 import type { Json, Schema, TableSchema } from "./schema.ts";
 
 /** What the device knows of the fields in a mutator's arguments, if they are saved to one table. */
 export interface Hint {
   /** Those that hold related rows, and are no columns. */
   readonly related?: readonly string[];
-  /** Those that occur only in whole rows, and with the values that the device showed for those rows. */
+  /** Those that occur only in whole rows, and with the values that the device both showed and had confirmed for those rows. */
   readonly unchanged?: readonly string[];
   /** Postgres's names for those that the app calls otherwise. */
   readonly columns?: Readonly<Record<string, string>>;
@@ -32,24 +33,37 @@ export function objectsIn(json: Json): Fields[] {
   return found;
 }
 
-function unchangedFields({ key, columns }: TableSchema, table: Table, objects: Fields[], given: Set<string>): string[] {
+const has = (object: Fields, fields: readonly string[]) => fields.every((field) => Object.hasOwn(object, field));
+
+function unchangedFields(
+  { key, columns }: TableSchema,
+  replica: Replica,
+  table: Table,
+  objects: Fields[],
+  given: Set<string>,
+) {
   const synced = table.layout.columns.map((column) => column.name);
   const whole = synced.filter((column) => own(columns, column) && !columns[column]!.guarded);
   if (!whole.every((column) => given.has(column))) return [];
-  const has = (object: Fields, fields: readonly string[]) => fields.every((field) => Object.hasOwn(object, field));
   let unchanged = synced.filter((column) => given.has(column) && !key.includes(column));
-  for (const object of objects.filter((object) => has(object, key))) {
-    let shown: Fields | undefined;
-    try {
-      // The app may have edited the value that it was given, so this makes a new one.
-      if (has(object, whole))
-        shown = encodeArgs(table.pick(table.rows.get(idIn(table, decodeArgs(object) as object))!)) as Fields;
-    } catch {
-      // The device has no such row.
+  const compare = (rowOf: (id: Sortable) => Row | undefined) => {
+    for (const object of objects) {
+      if (!has(object, key)) continue;
+      let held: Fields | undefined;
+      try {
+        // The app may have edited the value that it was given, so this makes a new one.
+        if (has(object, whole))
+          held = encodeArgs(table.pick(rowOf(idIn(table, decodeArgs(object) as object))!)) as Fields;
+      } catch {
+        // The device has no such row.
+      }
+      const same = (field: string) => JSON.stringify(object[field]) === JSON.stringify(own(held, field));
+      unchanged = unchanged.filter((field) => !has(object, [field]) || same(field));
     }
-    const same = (field: string) => JSON.stringify(object[field]) === JSON.stringify(own(shown, field));
-    unchanged = unchanged.filter((field) => !has(object, [field]) || same(field));
-  }
+  };
+  replica.asShown(() => compare((id) => table.rows.get(id)));
+  // What is shown may be the user's own edit, by a write that has yet to be saved.
+  if (unchanged.length > 0) compare(replica.confirmedIn(table));
   return unchanged;
 }
 
@@ -64,7 +78,7 @@ export function hintsFor(schema: Schema, replica: Replica, args: Json): Hints | 
     const related = [...Object.keys(table.relations ?? {}), ...(relatedFields.get(table) ?? [])].filter(
       (field) => given.has(field) && !own(table.columns, field),
     );
-    const unchanged = unchangedFields(table, replica.table(name), objects, given);
+    const unchanged = unchangedFields(table, replica, replica.table(name), objects, given);
     const columns = Object.keys(table.columns).flatMap((field) => {
       const column = sqlColumn(schema, name, field);
       const needed = unchanged.includes(field) ? column !== field : given.has(field) && bare(column) !== bare(field);

@@ -105,3 +105,25 @@ test.for([
   expect(await statusOf(write)).toBe("saved");
   expect(await rig.saved("SELECT page_count::text FROM book WHERE id = 1")).toEqual([`${value}`]);
 });
+
+test("the user's own pending edit of a renamed column does not count as unchanged", async () => {
+  const { rig, q, connect, release } = await start();
+  const [client, other] = [connect(), connect()];
+  const [first, second] = await client.fetch(q.book);
+  client.setOffline(true);
+  const writes: ReturnType<typeof client.mutate.save>[] = [];
+  for (const row of [
+    { ...first, legacy: [2] },
+    { ...first, legacy: [2] },
+    { ...second, title: "a" },
+    { ...second, title: "b" },
+  ]) {
+    writes.push(client.mutate.save(row));
+    await writes.at(-1)!.guess;
+  }
+  await rig.sql("ALTER TABLE book RENAME legacy TO modern");
+  release("book", ({ legacy: _legacy, ...rest }) => rest);
+  await other.catchUp();
+  client.setOffline(false);
+  expect(await Promise.all(writes.map(statusOf))).toEqual(["rejected", "rejected", "saved", "saved"]);
+});

@@ -142,6 +142,13 @@ export class Replica {
     return undone(this.#guesses, read);
   }
 
+  /** Looks up a table's rows without the guesses. Unlike `asConfirmed`, it moves no row in any index. */
+  confirmedIn(table: Table): (id: Sortable) => Row | undefined {
+    const before = new Map<Sortable, Row | undefined>();
+    for (const [guessed, id, row] of this.#guesses) if (guessed === table && !before.has(id)) before.set(id, row);
+    return (id) => (before.has(id) ? before : table.rows).get(id);
+  }
+
   forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
     this.asConfirmed(() => {
       for (const table of this.tables)
