@@ -13,7 +13,7 @@ The node adds which columns are synced. The backend (packages/server/src/passed.
 - It is a relation.
 - It is unchanged, it goes to the row that it came from, that row exists, and no release would bring the column: it is no longer synced, or the backend has it under another name.
 
-So only writes that were rejected are now saved. A write with a column that is merely newer than the backend still waits. A client that lies gains nothing, since it could have left the field out itself.
+So only writes that were rejected are now saved. A write with a column that is merely newer than the backend still waits. What a client can gain by lying is in [H436](bug-H436-a-forged-hint-left-out-a-new-column.md).
 
 **Test.** packages/server/test/passed-rows.test.ts.
 

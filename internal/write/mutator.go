@@ -69,7 +69,7 @@ func (w *Writer) syncedColumns(p pending) map[string][]string {
 	synced := map[string][]string{}
 	for name, hint := range p.write.Hints {
 		t := policy.schema.Table(name)
-		if t == nil || len(hint.Unchanged) == 0 {
+		if t == nil || len(hint.Unchanged)+len(hint.Related) == 0 {
 			continue
 		}
 		for _, c := range t.Columns {

@@ -68,7 +68,7 @@ function unchangedFields(
 }
 
 /** A node can match a column by itself if the names differ only in case and underscores. */
-const bare = (name: string) => name.replaceAll("_", "").toLowerCase();
+export const bare = (name: string) => name.replaceAll("_", "").toLowerCase();
 
 /** Returns nothing if there is nothing to say. */
 export function hintsFor(schema: Schema, replica: Replica, args: Json): Hints | undefined {

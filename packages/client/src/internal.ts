@@ -1,7 +1,7 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
 export { nullsFirst, own, reference, tieBreakers, toLiteral, totalOrder } from "./ast.ts";
 export { writtenFields } from "./guess.ts";
-export { objectsIn, type Hints } from "./hints.ts";
+export { bare, objectsIn, type Hints } from "./hints.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
 export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";

@@ -57,7 +57,7 @@ function knownFields(table: TableSchema, name: string, verb: Verb, row: object, 
   let ifNew: TypeError | undefined;
   for (const field of given.keys()) {
     if (Object.hasOwn(table.columns, field)) continue;
-    if (!passed.isRelated(sqlName, field, given)) {
+    if (!passed.isRelated(sqlName, known, field, given)) {
       if (verb === "insert" || !passed.isLeftOver(sqlName, table.key, known, field, given)) throw refusal(field);
       ifNew ??= refusal(field);
     }

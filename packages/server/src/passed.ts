@@ -1,10 +1,10 @@
 /**
  * Judges the fields of a row that the backend's schema lacks, by what the device has said of the mutator's arguments. A field is
- * left out only while it has the value that it has there, so whatever the mutator itself has set or misspelled still fails.
- * A client that lies gains nothing, since it could have left the field out by itself.
+ * left out only while it has the value that it has there. A client that lies can guess a value that the mutator itself sets, so
+ * no hint counts for a field that is named like a synced column which the backend has yet to learn of.
  */
 import { encodeArgs, type Json, type TableSchema } from "@levada/client";
-import { objectsIn, own } from "@levada/client/internal";
+import { bare, objectsIn, own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
 
 type Row = ReadonlyMap<string, unknown>;
@@ -21,6 +21,8 @@ export class PassedRows {
   readonly #call: Pick<Call, "args" | "hints" | "synced">;
   /** The lists of the hints. */
   readonly #sets = new Map<readonly string[], Set<string>>();
+  /** For a table, the bare names of the synced columns that the backend does not know. */
+  readonly #newer = new Map<string, Set<string>>();
   /** For a table's key, each field of each object in the arguments that has that key, with the numbers of both values. */
   readonly #passed = new Map<TableSchema["key"], Set<string>>();
   /** The numbers of the keys of the rows that were judged. */
@@ -38,8 +40,12 @@ export class PassedRows {
   }
 
   /** Whether a field has the related rows that the app's query gave it. */
-  isRelated(table: string, field: string, row: Row): boolean {
-    return this.#isListed(table, "related", field) && this.#wasPassed(noKey, field, row);
+  isRelated(table: string, known: string[], field: string, row: Row): boolean {
+    return (
+      this.#isListed(table, "related", field) &&
+      !this.#mayBeNewer(table, known, field) &&
+      this.#wasPassed(noKey, field, row)
+    );
   }
 
   /**
@@ -47,10 +53,17 @@ export class PassedRows {
    * if its column is no longer synced, or is `known` under another name.
    */
   isLeftOver(table: string, key: TableSchema["key"], known: string[], field: string, row: Row) {
-    if (!this.#isListed(table, "unchanged", field)) return false;
+    if (!this.#isListed(table, "unchanged", field) || this.#mayBeNewer(table, known, field)) return false;
     const column = this.column(table, field);
     const gone = own(this.#call.synced, table)?.includes(column) === false;
     return (gone || known.includes(column)) && this.#wasPassed(key, field, row);
+  }
+
+  /** Whether the field is named like a synced column that is not `known`, or the node cannot tell. This asks no hint. */
+  #mayBeNewer(table: string, known: string[], field: string): boolean {
+    const synced = own(this.#call.synced, table);
+    const newer = () => new Set(synced!.filter((column) => !known.includes(column)).map(bare));
+    return !synced || once(this.#newer, table, newer).has(bare(field));
   }
 
   #isListed(table: string, list: "related" | "unchanged", field: string): boolean {

@@ -19,3 +19,16 @@ test.for(["related", "unchanged"])("the work does not grow with the square of th
   change(schema, "update", "book", row, passed);
   expect(reads).toBeLessThan(20 * fields.length);
 });
+
+test.for([
+  { related: ["onHold"] },
+  { related: ["onHold"], columns: { onHold: "gone" } },
+  { unchanged: ["onHold"], columns: { onHold: "gone" } },
+  { unchanged: ["onHold"], columns: { onHold: "pages" } },
+])("%j does not leave out a synced column that is newer than the backend", (hint) => {
+  const row = { id: 1, pages: 2, onHold: true };
+  for (const synced of [{ book: ["id", "pages", "on_hold"] }, {} as Record<string, string[]>]) {
+    const passed = new PassedRows({ args: row, hints: { book: hint }, synced });
+    expect(() => change(schema, "update", "book", row, passed)).toThrow();
+  }
+});
