@@ -48,7 +48,8 @@ function unchangedFields(
   let unchanged = synced.filter((column) => given.has(column) && !key.includes(column));
   const compare = (rowOf: (id: Sortable) => Row | undefined) => {
     for (const object of objects) {
-      if (!has(object, key)) continue;
+      // A row that is not held rules out all its fields, so few lookups can fail.
+      if (!unchanged.some((field) => Object.hasOwn(object, field)) || !has(object, key)) continue;
       let held: Fields | undefined;
       try {
         // The app may have edited the value that it was given, so this makes a new one.
