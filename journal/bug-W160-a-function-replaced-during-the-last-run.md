@@ -17,9 +17,9 @@ So is a view in a run that ends in an error of Postgres's, and a table under a n
 **Fix** (`unexcused` in packages/server/src/rewrites.ts). Each repeated run notes the tables that it has locked or scanned. A function that was pointed at another table leads the next run to a table that no earlier run used, and then no change is excused.
 A migration that is no concern of the mutator's leaves its tables the same, so it still costs two runs at most. The test is packages/server/test/attachments.test.ts.
 
-**Cost.** A mutator that uses other tables in each run, as by choosing a partition at random, can be repeated more often while a migration keeps replacing functions.
+**Cost.** A mutator that uses other tables in each run can be repeated three times and not twice ([H431](bug-H431-a-dropped-trigger-repeated-mutators.md)).
 
-**What is left.** The new definition reads new rows of a table that an earlier run has used too.
+**What is left.** The new definition reads new rows of a table that an earlier run has used too, in any of its partitions. Or the mutator has already been repeated three times.
 
 **What is left to try.** Where `track_functions` is `all`, `pg_stat_get_xact_function_calls` proves a use, except of an SQL function that was inlined.
 

@@ -16,7 +16,7 @@ The one query is now planned with `random_page_cost` at 0. A second connection f
 
 **Test.** packages/server/test/attachments.test.ts.
 
-**Cost.** No more round trips. With the fixes of W160 and W163, a trivial mutator takes about 9 ms where it took 7, and 3 to 4 ms longer with 2,000 tables. After a trigger or policy is dropped, the mutators of its table run twice for as long as an older transaction is open.
+**Cost.** No more round trips. With the fixes of W160 and W163, a trivial mutator takes about 9 ms where it took 7, and 3 to 4 ms longer with 2,000 tables. After a trigger or policy is dropped, the mutators of its table run twice, or up to four times if each run uses other tables. That lasts as long as an older transaction is open, and about 20 s without one, since Levada's slot keeps the old entry too.
 A mutator that Postgres refuses runs twice if any trigger or policy is newer than the oldest open transaction.
 
 **What is left** (packages/server/test/w161.known.ts). A rollback to a savepoint gives up the lock by which the table is found. With `track_counts` off there are no counts. A run that has used up its repeats is [W160](bug-W160-a-function-replaced-during-the-last-run.md).

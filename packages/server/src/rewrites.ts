@@ -88,25 +88,31 @@ const locked = `SELECT relation, every(mode <> 'AccessExclusiveLock') AS used,
 
 /**
  * The app's tables that this run has used, and those that it only may have, since a count of scans can be an earlier transaction's.
- * One that it has locked is listed in both ways, because an insert is not always counted.
+ * One that it has locked is listed in both ways, because an insert is not always counted. A partition counts as its
+ * whole table, since a random key leads each run to another.
  */
-const footprint = `ARRAY(SELECT unnest(CASE WHEN used THEN ARRAY['used ' || oid, 'maybe ' || oid] ELSE ARRAY['maybe ' || oid] END)
-  FROM pg_catalog.pg_class LEFT JOIN locked ON relation = oid
+const footprint = `ARRAY(SELECT DISTINCT unnest(CASE WHEN used THEN ARRAY['used ' || root, 'maybe ' || root] ELSE ARRAY['maybe ' || root] END)
+  FROM (SELECT *, coalesce(CASE WHEN relispartition THEN pg_partition_root(oid)::oid END, oid) AS root FROM pg_catalog.pg_class) c
+    LEFT JOIN locked ON relation = oid
   WHERE oid >= ${firstUserOid} AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'levada'::regnamespace
     AND coalesce(used, ${scanned("oid")}))`;
 
 /**
  * Keeps those of the changes `found`, a query that may read `locked`, for which a run must be repeated. Nothing is `excused` if
- * the run has used a table that the `earlier` runs did not, since a new definition may have led it there.
+ * the run has used a table that the `earlier` runs did not, since a new definition may have led it there. Without `earlier`, that
+ * is not asked.
  */
-const unexcused = (found: string, excused: Excused, earlier: string[]) => `
+const unexcused = (found: string, excused: Excused, earlier: string[] | undefined) => `
   WITH locked AS MATERIALIZED (${locked}), this_run AS MATERIALIZED (SELECT ${footprint} AS footprint)
   SELECT *, CASE WHEN row_number() OVER () = 1 THEN (TABLE this_run) END AS footprint FROM (${found}) found
   WHERE used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`}
-    OR NOT (TABLE this_run) <@ ${list(earlier)}`;
+    OR ${earlier ? `NOT (TABLE this_run) <@ ${list(earlier)}` : "false"}`;
 
 /** A run is repeated at most so often for changes that it only may have used, or a long migration would win every run. */
 const mostUnprovenRepeats = 2;
+
+/** The bound for a run that has used a further table. It stays below the number of conflicts after which tables are locked. */
+const mostRepeatsForTables = 3;
 
 /**
  * Lists the changes that may matter to this transaction. No lock holds off a GRANT, so a table
@@ -322,7 +328,8 @@ export class Rewrites {
     );
     const altered = rows.filter(({ name }) => name !== null);
     const used = rows.filter(({ name }) => name === null).map(({ state }) => state as string);
-    const excused = used.every((table) => this.#footprints.has(table)) ? this.#excused : [];
+    const further = this.#heedsFootprints && used.some((table) => !this.#footprints.has(table));
+    const excused = further ? [] : this.#excused;
     for (const table of used) this.#footprints.add(table);
     const found = (altered as (Change & { state: string; intact: boolean | null })[]).filter(
       ({ name, used, state, intact }) =>
@@ -336,7 +343,11 @@ export class Rewrites {
 
   #changes(oldest: string): string {
     const found = `${changes(oldest, this.#locked, this.#lockedLate)} UNION ALL ${attachments(oldest)}`;
-    return unexcused(found, this.#excused, [...this.#footprints]);
+    return unexcused(found, this.#excused, this.#heedsFootprints ? [...this.#footprints] : undefined);
+  }
+
+  get #heedsFootprints(): boolean {
+    return this.#unprovenRepeats < mostRepeatsForTables;
   }
 
   get #excused(): Excused {

@@ -83,3 +83,29 @@ test("triggers and policies that stay cost no run, and those that a job keeps re
     expect.soft([await post(randomUUID()), runs <= 3], job).toEqual(["done", true]);
   }
 });
+
+test.for([
+  ["partition", "PARTITION OF log FOR VALUES IN (%)", 2],
+  ["table", "(n int)", 4],
+] as const)(
+  "a dropped trigger costs a mutator that uses another %s in each run few repeats",
+  async ([, like, most]) => {
+    const logs = Array.from({ length: 10 }, (_, n) => `CREATE TABLE log_${n} ${like.replace("%", `${n}`)}`);
+    let runs = 0;
+    const { pool, post } = await startBackend(
+      `CREATE TABLE item (id int); CREATE TABLE log (n int) PARTITION BY LIST (n); ${logs.join(";")};
+     CREATE TRIGGER gone BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+     SELECT pg_stat_force_next_flush()`,
+      (tx) => sql(tx, `INSERT INTO item VALUES (1); INSERT INTO log_${++runs} VALUES (${runs})`),
+    );
+    const dump = await pool.connect();
+    try {
+      await dump.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      await pool.query("DROP TRIGGER gone ON item");
+      expect(await post()).toBe("done");
+      expect(runs).toBeLessThanOrEqual(most);
+    } finally {
+      dump.release(true);
+    }
+  },
+);
