@@ -6,8 +6,8 @@
 
 **Cause.** The repeated run locks the partition, whose file had changed, and the parent only when the mutator reads it. `TRUNCATE` locks them the other way round.
 
-**Fix.** `locksToHold` in packages/server/src/rewrites.ts locks a partition's ancestors too, from the top down. If the role may lock the partition but not an ancestor, that lock could only come later, so it is not taken.
+**Fix.** `locksToHold` in packages/server/src/rewrites.ts also locks those of a partition's ancestors that the mutator has used, from the top down. If the role may lock the partition but not an ancestor, that lock could only come later, so it is not taken.
 
 **Test.** packages/server/test/repeated-jobs.test.ts, for four sets of privileges.
 
-**Cost.** A job that alters the parent waits for the repeated run even if the mutator uses only the partition. A role that may read a partition, but reaches its parent only through a view, still takes the locks in the old order.
+**Cost.** After a run that ended in an error of Postgres's, all ancestors are locked ([H438](bug-H438-an-unused-parent-was-locked.md)). A role that may read a partition, but reaches its parent only through a view, still takes the locks in the old order.

@@ -74,9 +74,14 @@ const noJit = "SET LOCAL jit = off";
 
 /**
  * Something that has changed since the snapshot. It is not `used` if the mutator only may have used it. The first in a list also
- * has the run's `footprint`.
+ * has the run's `footprint`, and the `relations` that it had locked.
  */
-type Change = { readonly name: string; readonly used: boolean; readonly footprint?: string[] | null };
+type Change = {
+  readonly name: string;
+  readonly used: boolean;
+  readonly footprint?: string[] | null;
+  readonly relations?: string[] | null;
+};
 
 /** The names whose changes count only with a proof of their use. */
 type Excused = string[] | "all";
@@ -104,7 +109,8 @@ const footprint = `ARRAY(SELECT DISTINCT unnest(CASE WHEN used THEN ARRAY['used 
  */
 const unexcused = (found: string, excused: Excused, earlier: string[] | undefined) => `
   WITH locked AS MATERIALIZED (${locked}), this_run AS MATERIALIZED (SELECT ${footprint} AS footprint)
-  SELECT *, CASE WHEN row_number() OVER () = 1 THEN (TABLE this_run) END AS footprint FROM (${found}) found
+  SELECT *, CASE WHEN row_number() OVER () = 1 THEN (TABLE this_run) END AS footprint,
+    CASE WHEN row_number() OVER () = 1 THEN ARRAY(SELECT relation::text FROM locked) END AS relations FROM (${found}) found
   WHERE used OR ${excused === "all" ? "false" : `name <> ALL (${list(excused)})`}
     OR ${earlier ? `NOT (TABLE this_run) <@ ${list(earlier)}` : "false"}`;
 
@@ -204,6 +210,8 @@ export class Rewrites {
   #unprovenRepeats = 0;
   /** The footprints of the runs that have been repeated. */
   readonly #footprints = new Set<string>();
+  /** The ids of the relations that those runs had locked. They are unknown once an error has taken a run's locks with it. */
+  #relations: string[] | undefined = [];
   /** The error of an earlier run's COMMIT. */
   #commitError: unknown;
 
@@ -218,7 +226,7 @@ export class Rewrites {
    * So it does for a `security_invoker` view and those over it, since LOCK would ask for privileges on the whole of its tables.
    *
    * A partition comes after its ancestors, as it does for the job, or the two would deadlock. So an ancestor that could only be
-   * locked after the partition is left out.
+   * locked after the partition is left out. So is one that the mutator did not use, since a job may also begin at the partition.
    */
   async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
@@ -237,6 +245,7 @@ export class Rewrites {
        SELECT name, mode, allowed FROM (
          TABLE suspects UNION SELECT above.* FROM suspects s, pg_partition_ancestors(s.oid) a, lockable above
          WHERE above.oid = a.relid AND (above.allowed OR NOT s.allowed)
+           AND ${this.#relations ? `above.oid::text = ANY (${list(this.#relations)})` : "true"}
        ) t ORDER BY (SELECT count(*) FROM pg_partition_ancestors(oid) a WHERE a.relid <> oid), name`,
     );
     const allowed = rows.filter((row) => row.allowed);
@@ -336,6 +345,7 @@ export class Rewrites {
         !this.#older.has(state) && !intact && (used || (excused !== "all" && !excused.includes(name))),
     );
     for (const { state } of altered) this.#older.add(state);
+    if (found.length > 0) this.#relations = undefined;
     const first = commitError && !this.#commitError;
     if (commitError) this.#commitError = commitError;
     this.#repeatFor(first ? found.map(({ name }) => ({ name, used: false })) : found);
@@ -357,6 +367,7 @@ export class Rewrites {
   #repeatFor(found: Change[]): void {
     if (found.length > 0 && !found.some(({ used }) => used)) this.#unprovenRepeats++;
     for (const table of found.flatMap((change) => change.footprint ?? [])) this.#footprints.add(table);
+    this.#relations = this.#relations?.concat(found.flatMap((change) => change.relations ?? []));
     for (const { name, used } of found) (used ? this.#suspects : this.#unproven).push(name);
     if (found[0]) throw new TableRewritten(`${found[0].name} was altered while the mutator ran`);
   }

@@ -94,6 +94,25 @@ test("a migration between a repeated run's snapshot and its late lock is noticed
     }
 });
 
+test("a repeated mutator that reads only a partition leaves its parent to a job", async () => {
+  const held: unknown[] = [];
+  const { pool, post } = await startBackend(
+    "CREATE TABLE price (n int) PARTITION BY LIST (n); CREATE TABLE leaf PARTITION OF price FOR VALUES IN (1)",
+    async (tx) => {
+      held.push(
+        await sql(
+          tx,
+          `SELECT relname FROM pg_locks JOIN pg_class ON oid = relation
+        WHERE pid = pg_backend_pid() AND relname IN ('price', 'leaf')`,
+        ),
+      );
+      if (held.length === 1) await pool.query("TRUNCATE leaf");
+      await sql(tx, "TABLE leaf");
+    },
+  );
+  expect([await post(), held]).toEqual(["done", [[], [{ relname: "leaf" }]]]);
+});
+
 test("a repeated mutator does not deadlock with a job that truncates a partitioned table", async () => {
   const role = `backend_${randomUUID().slice(0, 8)}`;
   let [runs, from, job] = [0, "", Promise.resolve("not run")];
