@@ -180,7 +180,8 @@ function attachments(oldest: string): string {
  * Has Postgres plan plain scans of indexes even for a small table, since only those both count entries and mark the dead ones.
  * `byUsualPlans` brings the settings back, for the deferred triggers.
  */
-const costs = "(VALUES ('random_page_cost', '0'), ('enable_bitmapscan', 'off')) costs (name, value)";
+const costs =
+  "(VALUES ('random_page_cost', '0'), ('enable_bitmapscan', 'off'), ('enable_indexscan', 'on')) costs (name, value)";
 const byIndexes = `SELECT set_config('levada.' || name, current_setting(name), true), set_config(name, value, true) FROM ${costs}`;
 const byUsualPlans = `SELECT set_config(name, current_setting('levada.' || name), true) FROM ${costs}`;
 

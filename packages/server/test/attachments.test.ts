@@ -109,3 +109,12 @@ test.for([
     }
   },
 );
+
+test("a new policy is noticed in a session that has index scans off", async () => {
+  const jobs = [`${fill}; CREATE POLICY later ON item AS RESTRICTIVE USING (id IN (TABLE ready))`];
+  const { pool, post } = await startBackend(`${once}; ${ddl}`, async (tx) => {
+    await pool.query(jobs.shift() ?? "");
+    await sql(tx, `SET LOCAL enable_indexscan = off; SET LOCAL ROLE ${role}; ${note("count(*)", "item")}`);
+  });
+  expect([await post(), (await pool.query("TABLE seen")).rows]).toEqual(["done", [{ n: 1 }]]);
+});
