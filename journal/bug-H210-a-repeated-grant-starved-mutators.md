@@ -12,4 +12,4 @@ And `LOCK` of a `security_invoker` view asks for privileges on the whole of its 
 
 **Test.** `packages/server/test/repeated-jobs.test.ts`.
 
-**Cost.** A job that keeps replacing a `security_invoker` view wins a run if it begins between the run's wait for it and the run's lock. A `GRANT` on several schemas is [W163](bug-W163-a-job-that-keeps-changing-two-schemas.md).
+**Cost.** A job that keeps replacing a `security_invoker` view wins a run if it begins between the run's wait for it and the run's lock. A `GRANT` on several schemas is still open: [W163](bug-W163-a-job-that-keeps-changing-two-schemas.md).

@@ -36,21 +36,10 @@ const outdated = (xmax: string, oldest: string) =>
 
 /**
  * Whether the table `t` may have traded places with its namesake in another schema, since both schemas have `changed`.
- * Renaming a schema waits for no lock, and once it has been renamed back, its row looks as after a GRANT.
+ * Renaming a schema waits for no lock, and once it has been renamed back, it cannot be told from a GRANT.
  */
 const swappable = (changed: (table: string) => string) =>
   `(${changed("t")} AND EXISTS (SELECT FROM ${tables} o WHERE o.relname = t.relname AND o.oid <> t.oid AND ${changed("o")}))`;
-
-/**
- * Counts the `rows` of a catalogue that meet a condition, and the `entries` that this takes from an index. Those include the
- * entries of rows that the snapshot does not see. There are none if the plan is another, or `track_counts` is off.
- */
-function entries(catalogue: string, index: string, condition: string): string {
-  const soFar = `pg_stat_get_xact_tuples_returned('pg_catalog.${index}'::regclass)`;
-  return `LATERAL (SELECT rows, after - before AS entries FROM (
-    SELECT ${soFar} AS before, (SELECT count(*) FROM pg_catalog.${catalogue} WHERE ${condition}) AS rows, ${soFar} AS after OFFSET 0
-  ) counts) counts`;
-}
 
 /** What a rewrite or redefinition of the table or view `t` changes, and a GRANT does not. */
 const shape = `(t.oid, name, relfilenode,
@@ -127,7 +116,6 @@ const mostRepeatsForTables = 3;
  * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
  * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
  * partitioned tables and functions have no counts. A view goes by its name and definition, since a GRANT alters it too.
- * A schema that is renamed always gets a further entry in its indexes, and after a GRANT it seldom does.
  */
 const changes = (oldest: string, held: unknown[], late: unknown[]) => `
   WITH late AS (
@@ -140,9 +128,6 @@ const changes = (oldest: string, held: unknown[], late: unknown[]) => `
       WHERE attrelid = ANY (ARRAY(SELECT relation FROM locked UNION SELECT oid FROM ${tables} t WHERE ${scanned("oid")}))
         AND ${outdated("xmax", oldest)}
         AND (attrelid NOT IN (TABLE late) OR attname IS DISTINCT FROM ${latestName("attrelid", "attnum")})
-  ), maybe_renamed AS MATERIALIZED (
-    SELECT n.oid FROM pg_catalog.pg_namespace n, ${entries("pg_namespace", "pg_namespace_oid_index", "oid = n.oid")}
-    WHERE ${outdated("n.xmax", oldest)} AND entries <> rows
   ), altered AS (
     SELECT oid FROM ${tables} t WHERE ${outdated("xmax", oldest)} OR ${outdated("schema_xmax", oldest)}
     UNION TABLE redefined
@@ -157,20 +142,24 @@ const changes = (oldest: string, held: unknown[], late: unknown[]) => `
       SELECT name FROM ${tables} t WHERE oid = relation
         AND (relkind = 'm' OR oid NOT IN (TABLE altered)
           OR (name = ANY (${list(held)}) OR (relkind = 'v' OR oid IN (TABLE late)) AND oid NOT IN (TABLE redefined))
-            AND NOT ${swappable((table) => `${table}.relnamespace IN (TABLE maybe_renamed)`)}))
+            AND NOT ${swappable((table) => outdated(`${table}.schema_xmax`, oldest))}))
     UNION SELECT name, false FROM ${functions} f WHERE ${outdated("xmax", oldest)}`;
 
 /**
  * Lists the tables in use whose triggers or policies the snapshot does not know as they are. A new one replaces no row of the
- * catalogue, and shows only as an entry of an index. So does one that is long gone, until a scan finds it dead to all, so this
- * proves nothing. The name has the count, so that a further one is another change.
+ * catalogue, and no query can see it. But Postgres counts the entries that a scan takes from an index, seen or not. The entry of
+ * one that is long gone counts too, until a scan finds it dead to all, so this proves nothing. The name has the count, so that
+ * a further one is another change.
  */
 function attachments(oldest: string): string {
   const unseen = (kind: string, catalogue: string, column: string, index: string, when: string) => {
-    const current = `${column} = relation AND NOT ${outdated("xmax", oldest)}`;
-    return `SELECT format('%s (%s ${kind})', relation::regclass, entries) AS name, false AS used
-      FROM locked, ${entries(catalogue, index, current)}
-      WHERE ${when} AND entries > rows AND relation IN (SELECT oid FROM pg_catalog.pg_class WHERE oid = relation)`;
+    const read = `pg_stat_get_xact_tuples_returned('pg_catalog.${index}'::regclass)`;
+    return `SELECT format('%s (%s ${kind})', relation::regclass, after - before) AS name, false AS used FROM (
+        SELECT relation, ${read} AS before,
+          (SELECT count(*) FROM pg_catalog.${catalogue} WHERE ${column} = relation AND NOT ${outdated("xmax", oldest)}) AS seen,
+          ${read} AS after
+        FROM locked WHERE ${when} OFFSET 0
+      ) counts WHERE after - before > seen AND relation IN (SELECT oid FROM pg_catalog.pg_class WHERE oid = relation)`;
   };
   return `${unseen("triggers", "pg_trigger", "tgrelid", "pg_trigger_tgrelid_tgname_index", "written")}
     UNION ALL ${unseen("policies", "pg_policy", "polrelid", "pg_policy_polrelid_polname_index", "true")}`;

@@ -137,12 +137,3 @@ test("a repeated mutator does not deadlock with a job that truncates a partition
     expect.soft([await post(randomUUID()), await job, runs], readable).toEqual(["done", "done", 2]);
   }
 });
-
-test("a job that keeps granting on two schemas with tables of the same name does not starve a mutator", async () => {
-  const ddl = "CREATE SCHEMA live CREATE TABLE price (n int); CREATE SCHEMA next CREATE TABLE price (n int)";
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    await pool.query("GRANT USAGE ON SCHEMA live, next TO PUBLIC");
-    await sql(tx, "TABLE live.price");
-  });
-  expect(await post()).toBe("done");
-});

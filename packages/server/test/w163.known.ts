@@ -2,8 +2,10 @@ import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { startBackend } from "./backend.ts";
 
-test("a mutator is saved while a job keeps swapping two schemas", async () => {
-  const job = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA old RENAME TO next";
+test.for([
+  "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA old RENAME TO next",
+  "GRANT USAGE ON SCHEMA live, next TO PUBLIC",
+])("a mutator is saved while a job repeats %s", async (job) => {
   const ddl = "CREATE SCHEMA live CREATE TABLE price (n int); CREATE SCHEMA next CREATE TABLE price (n int)";
   const { pool, post } = await startBackend(ddl, async (tx) => {
     await pool.query(job);
