@@ -15,3 +15,4 @@ An object that loses a field twice is in a graph and not a tree, and still throw
 
 **What is left** (packages/server/test/h185.known.ts). A branch that is passed without its root still throws, since its cycle closes at the parent's list of children. Leaving out any accessor that lies on a cycle would cover that.
 It was not built, because it cannot tell `parent` from `children`, and would silently lose the children of a tree that keeps them in a `$state` field.
+A tree also throws if one of its nodes occurs twice in the value, as in `{draft: root, published: root}`, since that is taken for a graph. A tester found that (H435), and no fix was built.

@@ -12,10 +12,11 @@ class Branch {
   }
 }
 
-test("a branch of a tree whose nodes keep their parent in an accessor can be a mutator's argument", async () => {
+test("a tree with accessors for its parents, in part or twice, can be a mutator's argument", async () => {
   const { connect } = await startWorldWithBackend("SELECT 1", [], { it() {} });
   const [root, child] = [new Branch(), new Branch()];
   child.parent = root;
   root.children.push(child);
-  expect(() => connect().mutate.it(child), "the tree was refused for a cycle").not.toThrow();
+  for (const value of [child, { draft: root, published: root }])
+    expect.soft(() => connect().mutate.it(value), "the tree was refused for a cycle").not.toThrow();
 });
