@@ -13,7 +13,7 @@ type Storage interface {
 	// Load returns what was last saved, or nil.
 	Load() ([]byte, error)
 	// Save replaces the state, all or nothing, and returns when that is durable. It is called before a patch or a
-	// write is shown. If it fails, the Client ends.
+	// write is shown. If it fails, the Client ends, and Load may return either state.
 	Save(state []byte) error
 }
 

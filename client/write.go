@@ -85,7 +85,8 @@ type Write struct {
 }
 
 // Write shows the operations at once, and has them run as one transaction, after all earlier writes and at most once.
-// When it returns, the write is in Storage.
+// When it returns, the write is in Storage. After an error the write is not made, unless the error wraps ErrUnknown:
+// then Storage failed but may have the write all the same, and the next Client to load it would send it.
 func (c *Client) Write(ops ...Op) (*Write, error) {
 	raw := make([]protocol.Op, len(ops))
 	var err error
@@ -121,15 +122,19 @@ func (c *Client) CatchUp(ctx context.Context) error {
 
 func (c *Client) track(add func() (uint64, error)) (*Write, error) {
 	w := &Write{client: c, done: make(chan struct{})}
+	added := false
 	err := c.step(func(time.Time) (err error) {
 		if c.core.IsSignedOut() {
 			return core.ErrSignedOut
 		}
 		if w.ref, err = add(); err == nil {
-			c.writes[w.ref] = w
+			c.writes[w.ref], added = w, true
 		}
 		return err
 	})
+	if err != nil && added {
+		return nil, fmt.Errorf("%w: %w", ErrUnknown, err)
+	}
 	if err != nil {
 		return nil, err
 	}
