@@ -15,3 +15,4 @@ From the year 2000 they were saved, but under a name in 2054, and enough of thos
 
 **Cost.** Once a slow clock has passed the last time that was heard, it is taken to be right until the next welcome. Its names are then as slow as it is, but never before that time.
 A clock that jumps from one wrong time to a later wrong time still gives a name that is too late by that jump.
+A fast clock that was put right gives a name that is too early by its old error, once the device has been away for longer than that: see [H501](bug-H501-a-fast-clock-put-right-long-ago.md).
