@@ -30,7 +30,6 @@ type manner struct {
 	atCommit   bool // its deferred triggers failed when they were run early; see ending.go
 	failedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 	doubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
-	queuedOp   int  // the operation whose row it waits for first, and for long, or 0; see hotrow.go
 
 	plain []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
 }
@@ -81,17 +80,16 @@ func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
 	b.locking = false
 }
 
-const setLockTimeout = "pg_catalog.set_config('lock_timeout', "
-
 // briefly adds a test whose locks a first attempt hardly waits for, since their holder may be waiting for one of its own.
 func (b *sqlBuilder) briefly(test func()) {
 	if b.grants.patient {
 		test()
 		return
 	}
-	b.add("CASE WHEN ", setLockTimeout, "'50ms', true) IS NULL THEN NULL WHEN ")
+	const set = "pg_catalog.set_config('lock_timeout', "
+	b.add("CASE WHEN ", set, "'50ms', true) IS NULL THEN NULL WHEN ")
 	test()
-	b.add(" THEN ", setLockTimeout, "NULL, true) IS NOT NULL ELSE ", setLockTimeout, "NULL, true) IS NULL END")
+	b.add(" THEN ", set, "NULL, true) IS NOT NULL ELSE ", set, "NULL, true) IS NULL END")
 }
 
 // lockRowFirst adds an arm of a CASE that is never taken. It locks the operation's row before those that grant it, which is

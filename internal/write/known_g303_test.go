@@ -12,10 +12,8 @@ import (
 )
 
 // Eight sessions take turns at one row, so each gets it about every 2 s.
-func TestATriggerGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
-	f := newFixture(t, `INSERT INTO event VALUES (1, 0);
-		CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE event SET n = 1; RETURN NEW; END $$;
-		CREATE TRIGGER tally AFTER INSERT ON notice FOR EACH ROW EXECUTE FUNCTION tally()`)
+func TestAWriteGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
+	f := newFixture(t, "INSERT INTO event VALUES (1, 0)")
 	ctx, stop := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -33,7 +31,7 @@ func TestATriggerGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
 	})
 	limited, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	write := pending{write: ops(1, `{"insert": "notice", "row": {"id": 2, "author": 1}}`), claims: personOne, schema: ruled}
+	write := pending{write: ops(1, `{"update": "event", "row": {"id": 1, "n": 1}}`), schema: ruled}
 	_ = f.node(Config{}).settle(limited, ticket{client: "a", issued: time.Now(), id: 1}, write)
 	if f.value("SELECT n FROM event") != "1" {
 		t.Error("the write never got its row")

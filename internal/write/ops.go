@@ -104,9 +104,6 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 		}
 		o.givable = t.failedOp > 0 && p.givable(o)
 		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
-		if o.number == t.queuedOp { // after the claim
-			statements = slices.Insert(statements, 1, o.enter(o.tables()), o.queueForRow())
-		}
 		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
 			statements, entered = append(statements, o.enter(tables)), tables
 		}
@@ -222,7 +219,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		sql := string(first) + mark + string(rest)
 		statements = append(statements, statement{
 			sql: sql, args: b.args, op: o.number, refusals: b.refusals, upserts: b.upserts, inserts: b.inserts,
-			table: o.table, partial: b.partial, locksRow: b.checking && o.findsRow(),
+			table: o.table, partial: b.partial,
 		})
 	}
 	return statements

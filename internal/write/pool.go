@@ -57,7 +57,6 @@ type statement struct {
 	upserts  bool              // it is an upsert's change
 	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
 	table    *row.Table        // the operation's, if it is its check, its change or a look at that
-	locksRow bool              // it is a check that locks a row which could be locked before all else
 	partial  bool              // the change goes on in the next statement, so the check's verdict stands
 }
 

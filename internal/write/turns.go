@@ -3,7 +3,6 @@ package write
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 )
 
 // writesForUser is how many of one user's writes may run, or wait for a connection, at once. As many patient ones may besides.
@@ -15,7 +14,6 @@ const writesForUser = 4
 type places struct {
 	all, patient        semaphore
 	users, patientUsers turns
-	waitsLong           atomic.Bool // a write has the right to wait long for a row
 }
 
 func newPlaces(size int) *places {

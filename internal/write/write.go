@@ -240,14 +240,6 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy
 			wears: t.failedOp > 0 || t.doubtedOp > 0,
 		})
 		o = judge(statements, r)
-		if patient && t.queuedOp == 0 && timedOutOnLock(r.err) && r.failed > 0 && r.failed < len(statements) &&
-			statements[r.failed].locksRow && ctx.Err() == nil {
-			if leave := w.pool.takeLongWait(); leave != nil {
-				defer leave()
-				t.queuedOp = statements[r.failed].op
-				continue
-			}
-		}
 		var failed statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]
