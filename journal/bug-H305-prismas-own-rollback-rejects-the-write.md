@@ -10,7 +10,7 @@
 
 **Test.** packages/server/test/orm.test.ts.
 
-**Cost.** None that we know of.
+**Cost.** The old verdict had hidden one form of [H460](bug-H460-part-of-a-transaction-saved.md), which this fix exposed until that was fixed too.
 
 **What is left** (packages/server/test/h305.known.ts). Without such a savepoint the write is still rejected, even if the transaction changed nothing. We built nothing for that.
 The count of rows does not prove that nothing was changed: a `SELECT` may call a function that writes, and an `UPDATE` of no row fires statement triggers. A wrong guess would save work that the app has rolled back.

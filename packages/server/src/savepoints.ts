@@ -66,11 +66,16 @@ export class Savepoints {
     if (at >= 0) this.#stack.length = at;
   }
 
-  /** Notes a rollback. Returns how many ids remain, or nothing if it has undone another's work. */
-  undo(name: string, { owner, after }: Origin): number | undefined {
+  /**
+   * Notes a rollback. Returns how many ids remain, or nothing if it has undone another's work. `open` are the libraries'
+   * transactions that have yet to end.
+   */
+  undo(name: string, { owner, after }: Origin, open: ReadonlySet<object>): number | undefined {
     this.#stack.length = this.#find(name) + 1;
     const savepoint = this.#stack.at(-1);
     if (!savepoint || savepoint.shared || savepoint.owner !== owner) return undefined;
+    // A transaction that began inside the savepoint would go on without its first part. In a library's, `ran` sees to that.
+    if (!owner && [...open].some((transaction) => this.#began.get(transaction)! >= savepoint.number)) return undefined;
     if (savepoint.number <= this.#abandoned) this.#abandoned = Infinity;
     const meantEarlier = after < savepoint.number && this.#stack.slice(0, -1).some((other) => other.name === name);
     return meantEarlier ? undefined : savepoint.ids;

@@ -207,7 +207,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (kind === "savepoint") origin.after = this.#savepoints.add(name, origin, this.#ids.length);
     if (kind === "release") this.#savepoints.release(name);
     if (kind === "undo") {
-      const ids = this.#savepoints.undo(name, origin);
+      const ids = this.#savepoints.undo(name, origin, this.#open);
       if (ids !== undefined) this.#ids.length = ids;
       else this.#doom ??= new TypeError(undoneByAnother);
     }
