@@ -61,6 +61,7 @@ export function createMutatorHandler<S extends Schema>(
   const budget = new LockBudget();
 
   return async (request) => {
+    const deadline = Date.now() + timeoutOf(options);
     if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
       return new Response("the secret is not the one in this backend's options", { status: 401 });
     }
@@ -75,7 +76,7 @@ export function createMutatorHandler<S extends Schema>(
       inSession(options, async (session, restart) => {
         used = session;
         if (again) await expectFresh(options.pool, session);
-        const verdict = await decide(options, call, session, restart, budget);
+        const verdict = await decide(options, call, session, restart, budget, deadline);
         if (verdict.outcome === "rejected" && session.doubtsTypes) await expectFresh(options.pool, session);
         return verdict;
       }).catch((error) => (error instanceof StaleConnection ? run(true) : Promise.reject(error)));
@@ -163,6 +164,7 @@ async function decide<S extends Schema>(
   session: Session,
   restartClock: () => void,
   budget: LockBudget,
+  deadline: number,
 ): Promise<Verdict> {
   const rewrites = new Rewrites(session, options.isolation !== "read committed");
   let conflict: unknown;
@@ -176,8 +178,13 @@ async function decide<S extends Schema>(
       await rewrites.lockLate();
       restartClock();
       session.mayHaveRaced = false;
+      const started = Date.now();
       const verdict = await attempt(options, call, session, claimed, rewrites);
-      return verdict.outcome === "rejected" && session.mayHaveRaced && races++ < mostRaces ? run(plan) : verdict;
+      // The node stops waiting for an answer, and its next request would count the races from 0.
+      const anotherFits = Date.now() - started < deadline - Date.now();
+      return verdict.outcome === "rejected" && session.mayHaveRaced && anotherFits && races++ < mostRaces
+        ? run(plan)
+        : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
       if (!stale && !isConflict(error)) throw error;

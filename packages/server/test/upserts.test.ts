@@ -1,5 +1,5 @@
 import pg from "pg";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { sql } from "../src/index.ts";
 import { startHandler } from "./handle.ts";
 
@@ -43,4 +43,15 @@ test("an upsert is tried again while its table has no key, but the app's own wro
   await expect.poll(upsert).toBe("done");
   const wrong = "INSERT INTO doc VALUES (2, 2) ON CONFLICT (n) DO NOTHING";
   await expect.poll(async () => (await mutate((tx) => sql(tx, wrong))).outcome).toBe("rejected");
+});
+
+test("a slow mutator whose upsert breaks a constraint is rejected before the node stops waiting", async () => {
+  const ddl = "CREATE TABLE tag (id int PRIMARY KEY, n int UNIQUE); INSERT INTO tag VALUES (1, 1)";
+  const { mutate } = await startHandler(ddl, ["tag"]);
+  let runs = 0;
+  const now = Date.now;
+  const clock = vi.spyOn(Date, "now").mockImplementation(() => now() + runs * 12_000);
+  onTestFinished(() => clock.mockRestore());
+  expect((await mutate((tx) => (runs++, tx.upsert("tag", { id: 2, n: 1 })))).outcome).toBe("rejected");
+  expect(runs).toBe(1);
 });
