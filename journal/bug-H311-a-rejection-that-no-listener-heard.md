@@ -14,6 +14,7 @@ not log the same rejection at each start. Marking now reads the record first, so
 
 **Cost.** In an app that never listens, the contents of an earlier page's rejected write stay on the device for the next 20,000 writes, or until a
 logout, and each start has one more transaction. The stored record has a fourth item, which older clients ignore.
+A page that dies between a listener's call and the mark reports the rejection again. At first, so did one that was closed ([H462](bug-H462-rejection-heard-twice.md)).
 
 **Unchanged.** A write that is rejected in the page that made it counts as reported, since its `outcome` says so. The same goes for a tab that was
 open when another tab made the write.

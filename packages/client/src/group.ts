@@ -154,6 +154,7 @@ export class Group {
     this.#nextToken.stop();
     this.#resign();
     await this.#loop;
+    if (this.#storage === this.#device) await this.#device.markTold(this.screen.heard, this.screen.missed);
     await this.#left?.close();
     this.#tabs?.close();
     this.#device?.close();
@@ -241,13 +242,12 @@ export class Group {
     if (!this.#leading && this.#left) this.#goAlone(queued);
     // A new leader starts from what it reads after it has won, since the last one may have committed until then.
     const electing = this.#leading && !this.#session;
-    const session = this.#session;
     const { commits, settled } = screen.state;
     const request: Request = {
       seen: { commits: screen.sound ? commits : 0, settled, last: this.#last },
       adds: adding.map((write) => write.json!),
       given,
-      commit: session?.take(adding.length),
+      commit: this.#session?.take(adding.length),
       look: this.#hinted,
       wantQueries: electing,
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,

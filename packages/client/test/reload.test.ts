@@ -106,6 +106,24 @@ test("a rejection outlasts pages that have no listener, and is logged once and h
   expect(logged.filter((line) => JSON.stringify(line).includes("was rejected"))).toHaveLength(1);
 });
 
+test.for(["in", "just after"])("a rejection is heard once if the client is closed %s its listener", async (when) => {
+  const [db, failed] = [new DatabaseSync(":memory:"), [] as FailedWrite[]];
+  const before = load(db).client;
+  before.setOffline(true);
+  before.insert("comment", { id: 3, issue_id: 100, author_id: 2, body: "unheard" });
+  await before.close();
+  const { client } = load(db);
+  await client.catchUp();
+  await client.catchUp();
+  await new Promise((heard) => client.onFailedWrite(() => heard(when === "in" && client.close())));
+  await client.close();
+
+  const after = load(db).client;
+  after.onFailedWrite((write) => failed.push(write));
+  await after.catchUp();
+  expect(failed).toEqual([]);
+});
+
 test("it is no damage if storage gives an object's fields in another order", async () => {
   const db = new DatabaseSync(":memory:");
   const before = load(db).client;

@@ -121,7 +121,7 @@ export class DeviceStorage implements Storage {
         tx.put("writes", number, [number, record[1], unheard.has(number) && record[2], true]);
       }
     }
-    await this.#db.transaction("write", mark).catch(() => {});
+    if (numbers.length > 0) await this.#db.transaction("write", mark).catch(() => {});
   }
 
   /** Removes the rows, which are unreadable or out of date, so that the next load fetches them again. */
