@@ -13,3 +13,4 @@ Making such mutators wait for the release would also have stopped those that onl
 **Test.** packages/server/test/retyped-moments.test.ts.
 
 **Cost.** Until its release, a backend gets a timestamp where its types promise a date, as an old client does.
+At first the fix also rejected a date given with `T24:00:00Z` or `T23:59:60Z`. Such a time is now cut off, as before.

@@ -77,7 +77,7 @@ const instant: ColumnType = { kind: "timestamp", name: "timestamptz" };
 /** Postgres has no year 0. It cuts the time off by itself if the column is a date. */
 function momentText(type: ColumnType, literal: string): string | undefined {
   if (isInfinite(literal)) return literal;
-  const [year, rest] = inUTC(literal.endsWith("Z") ? instant : type, literal) ?? [];
+  const [year, rest] = inUTC(literal.endsWith("Z") ? instant : type, literal) ?? inUTC(type, literal) ?? [];
   if (year === undefined) return undefined;
   return year > 0 ? pad(year, 4) + rest : `${pad(1 - year, 4)}${rest} BC`;
 }

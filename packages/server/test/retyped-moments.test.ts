@@ -19,12 +19,15 @@ test.for(["timestamptz", "timestamp"])("a mutator keeps the times of columns tha
   expect(write).toEqual({ outcome: "done", value });
 });
 
-test("a date that is given with a time is that day, in any zone", async () => {
-  const { q, mutate } = await startHandler(ddl, ["event"]);
-  const write = await mutate(async (tx) => {
-    await sql(tx, "SET LOCAL timezone = 'Europe/Berlin'");
-    await tx.update("event", { id: 1, day: "2027-03-05T23:30:00.000Z" });
-    return (await tx.read(q.event.where("day", "=", "2027-03-05").one())).day;
-  });
-  expect(write).toEqual({ outcome: "done", value: "2027-03-05" });
-});
+test.for(["23:30:00.000", "24:00:00", "23:59:60"])(
+  "a date given with the time %s is that day, in any zone",
+  async (time) => {
+    const { q, mutate } = await startHandler(ddl, ["event"]);
+    const write = await mutate(async (tx) => {
+      await sql(tx, "SET LOCAL timezone = 'Europe/Berlin'");
+      await tx.update("event", { id: 1, day: `2027-03-05T${time}Z` });
+      return (await tx.read(q.event.where("day", "=", "2027-03-05").one())).day;
+    });
+    expect(write).toEqual({ outcome: "done", value: "2027-03-05" });
+  },
+);
