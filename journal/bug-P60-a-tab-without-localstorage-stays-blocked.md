@@ -17,7 +17,7 @@ A database whose count of writes has gone back was cleared. It is not believed, 
 
 **Cost.** One read of the queue for each batch of writes that such a tab would reject. With C80 and C71, the bundle has grown to 46.2 KB.
 
-**What is left.** A tab that can read neither its database nor `localStorage` had no way to learn that the queue is gone. That was [T34](bug-T34-a-tab-that-can-read-nothing.md), which has since been fixed.
+**What is left.** A tab that can read neither its database nor `localStorage` had no way to learn that the queue is gone. That was [T34](bug-T34-a-tab-that-can-read-nothing.md), which has since been narrowed.
 
 **The black-box check afterwards.** The scene `tabs` held at seeds 270921, 271021 and 271005, and at 270921 with `localStorage` taken away, where it had broken 104 times. At 270905 it reported `right-outcome` once:
 the first write of a client with SQLite, whose disk was full from its first moments, was `unknown`, and was applied once after a reload. [The client's page](../docs/client.md#when-storage-fails) says so of a failure before the first connection,
