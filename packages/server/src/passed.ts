@@ -11,6 +11,9 @@ type Row = ReadonlyMap<string, unknown>;
 
 const noKey: TableSchema["key"] = [];
 
+/** How many characters of JSON one run may have compared, its arguments included. */
+const MOST_CHARACTERS = 512 << 10;
+
 function once<K, V>(known: Map<K, V>, key: K, make: () => V): V {
   if (!known.has(key)) known.set(key, make());
   return known.get(key)!;
@@ -29,6 +32,8 @@ export class PassedRows {
   readonly #ids = new Map<Row, number>();
   /** By a value's text, and by the object itself once it has been seen. */
   readonly #numbers = new Map<string | object, number>();
+  /** What may still be compared. A mutator can give one value to any number of rows; past this, no hint counts. */
+  #characters: number | undefined;
 
   constructor(call: Pick<Call, "args" | "hints" | "synced"> = {}) {
     this.#call = call;
@@ -73,6 +78,8 @@ export class PassedRows {
 
   /** Whether one object of the arguments has the row's values both for `key` and for `field`. */
   #wasPassed(key: TableSchema["key"], field: string, row: Row): boolean {
+    this.#characters ??= MOST_CHARACTERS - JSON.stringify(this.#call.args ?? null).length;
+    if (this.#characters < 0) return false;
     const passed = once(this.#passed, key, () => {
       const found = new Set<string>();
       for (const object of objectsIn(this.#call.args ?? null)) {
@@ -82,9 +89,15 @@ export class PassedRows {
       }
       return found;
     });
-    const idOfRow = () => this.#number(key.map((column) => encodeArgs(row.get(column))));
+    const idOfRow = () => this.#number(key.map((column) => this.#encode(row, column)));
     const id = key === noKey ? idOfRow() : once(this.#ids, row, idOfRow);
-    return passed.has(`${id} ${this.#number(encodeArgs(row.get(field)))} ${field}`);
+    return passed.has(`${id} ${this.#number(this.#encode(row, field))} ${field}`);
+  }
+
+  #encode(row: Row, field: string): Json {
+    const value = encodeArgs(row.get(field));
+    this.#characters! -= field.length + JSON.stringify(value).length;
+    return value;
   }
 
   /** Gives equal values the same number. Spelling them out would repeat a value for each object that encloses it. */

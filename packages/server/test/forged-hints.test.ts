@@ -32,3 +32,22 @@ test.for([
     expect(() => change(schema, "update", "book", row, passed)).toThrow();
   }
 });
+
+test.for(["related", "unchanged"])("the work does not grow with the rows that are given one %s field", (list) => {
+  let encoded = 0;
+  const text = "x".repeat(100_000);
+  const row = { id: 1, pages: 2, junk: { toJSON: () => (encoded++, text) } };
+  const passed = new PassedRows({ args: { ...row, junk: text }, hints: { book: { [list]: ["junk"] } }, synced });
+  const save = () => change(schema, "update", "book", row, passed);
+  save();
+  save();
+  for (let i = 0; i < 100; i++) {
+    try {
+      save();
+    } catch {
+      // A mutator may go on with its next row.
+    }
+  }
+  expect(encoded).toBeLessThan(10);
+  expect(save).toThrow("junk");
+});
