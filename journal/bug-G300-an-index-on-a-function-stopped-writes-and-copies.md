@@ -17,3 +17,5 @@ Postgres 17 refuses such an index, but statistics on that expression, or a parti
 
 **What failed.** We built a wrapper for the queries of copies, backfills and the trigger for generated columns. Their names were bound in Levada's path, the planner then changed to the app's, and Levada's was back before a row was read.
 It copied and filled these tables, but let a guest run SQL as Levada's role, and was undone: see [G400](bug-G400-a-guests-function-ran-while-a-copy-was-planned.md).
+
+**An upgrade can set it off (O501).** A tester added such an index after the nodes had copied, and all was well until an upgrade made them copy again. `levada doctor` had found nothing. The changelog's steps for an upgrade begin with the remedy.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -29,17 +30,20 @@ func lockTimeout(attempt int) string {
 }
 
 // busyTableError is the quoted name of a table that a mint could not lock in time.
-type busyTableError string
+type busyTableError struct {
+	table string
+	all   []string // those that the attempt wanted
+}
 
-func (e busyTableError) Error() string { return string(e) + " is locked" }
+func (e busyTableError) Error() string { return e.table + " is locked" }
 
 // publishWhenFree commits publish.
 func (c *slotClaim) publishWhenFree(ctx context.Context) (first *state, err error) {
-	var awaited string
+	var awaited busyTableError
 	for attempt := 0; ; attempt++ {
 		err = pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) {
-			if awaited != "" {
-				if err := lockTable(ctx, c.conn, awaited, ""); err != nil {
+			if awaited.table != "" {
+				if err := awaitTable(ctx, c.conn, awaited); err != nil {
 					return err
 				}
 			}
@@ -50,20 +54,39 @@ func (c *slotClaim) publishWhenFree(ctx context.Context) (first *state, err erro
 		if !busy {
 			return first, err
 		}
-		awaited = string(table)
-		c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", awaited)
+		awaited = table
+		c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", awaited.table)
 		// This fills the session's catalog cache. Else LOCK would queue with a snapshot, for which an index build would wait.
-		if _, err := c.conn.Exec(ctx, "select has_table_privilege($1::text, 'update')", awaited); err != nil {
+		if _, err := c.conn.Exec(ctx, "select has_table_privilege($1::text, 'update')", awaited.table); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// lockTable uses a mode that holds up no reader or writer.
-func lockTable(ctx context.Context, conn *pgx.Conn, table, option string) error {
-	_, err := conn.Exec(ctx, "lock table only "+table+" in share update exclusive mode"+option)
+// awaitTable queues for the busy table, and tries for all others in the same round trip. So it is there before a job
+// that goes through the tables one by one, as vacuumdb does.
+func awaitTable(ctx context.Context, conn *pgx.Conn, busy busyTableError) error {
+	statements := []string{lockSQL(busy.table), "savepoint others"}
+	for _, table := range busy.all {
+		statements = append(statements, lockSQL(table)+" nowait")
+	}
+	_, err := conn.Exec(ctx, strings.Join(statements, ";")+";release others")
+	if err != nil {
+		if _, undone := conn.Exec(ctx, "rollback to others"); undone == nil {
+			return nil
+		}
+	}
+	return busy.explain(err)
+}
+
+// lockSQL uses a mode that holds up no reader or writer.
+func lockSQL(table string) string {
+	return "lock table only " + table + " in share update exclusive mode"
+}
+
+func (e busyTableError) explain(err error) error {
 	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
-		return busyTableError(table)
+		return e
 	}
 	return err
 }
@@ -100,8 +123,8 @@ func lockTables(ctx context.Context, conn *pgx.Conn, notes []note, attempt int) 
 		option = " nowait"
 	}
 	for _, table := range tables {
-		if err := lockTable(ctx, conn, table, option); err != nil {
-			return err
+		if _, err := conn.Exec(ctx, lockSQL(table)+option); err != nil {
+			return busyTableError{table, tables}.explain(err)
 		}
 	}
 	_, err = conn.Exec(ctx, "set local lock_timeout = 0")

@@ -104,3 +104,20 @@ func TestAMintKeepsItsTurnAtATableWithAQueue(t *testing.T) {
 	f.goOn(next, "commit")
 	finish()
 }
+
+// vacuumdb asks for its next table one round trip after it has let go of the last, so the mint must not take longer.
+func TestAMintTakesTheOtherTablesWithTheOneThatItWaitedFor(t *testing.T) {
+	t.Parallel()
+	f, holder, finish := mintBehind(t)
+	f.awaitSQL("exists (" + queueSQL("z") + ")")
+	gate := f.open("lock table levada.revision") // stops the mint at its next statement
+	f.goOn(holder, "commit")
+	f.awaitSQL("exists (" + queueSQL("levada.revision") + ")")
+	_, err := holder.Exec(f.ctx, "begin; lock table a in share update exclusive mode nowait")
+	if sqlState(err) != lockNotAvailable {
+		t.Errorf("a job got to its next table before the mint: %v", err)
+	}
+	f.goOn(holder, "rollback")
+	f.goOn(gate, "commit")
+	finish()
+}
