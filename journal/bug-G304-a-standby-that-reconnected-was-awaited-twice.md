@@ -16,3 +16,5 @@ To forget the row only when the same process is seen with a slot would not do: a
 **Cost.** The installed SQL has a further table. A real standby without a slot is forgotten if it leaves while it is a newcomer, and another of its name has a slot. It had then been seen once, or had held up all delivery for under a minute, for want of the grant.
 
 **What it does not mend.** A row that an earlier release has recorded stays until it is deleted. So does one for a handshake that hangs for over a minute, if the role lacks the grant. The log names the statement that deletes it. `TestAStandbyWhoseHandshakeTakesAMinuteIsAwaitedOnce` shows the latter, as a known bug.
+
+The cost above is open as [G500](bug-G500-a-new-standby-is-taken-for-a-namesake.md).
