@@ -13,3 +13,5 @@ A node that dies before it has served the new rules may still not know them. Its
 **Test.** `TestANodeThatIsKilledSoonAfterAnApplyRemembersItsRules`.
 
 **Cost.** At each apply that changes something, a node's commits wait for one flush of what has changed since the last. That was not measured.
+
+**What is left.** If neither a folder nor the log knows the later rules, the backup's are in force again. `TestARestoreOfTheFoldersTooBringsBackNoRuleThatWasTightened` shows that, as a known bug: a user reads 100 rows where the applied rule allows 3.
