@@ -14,3 +14,5 @@ next process gave.
 **Cost.** The saved state has a further field.
 
 **What lost, and what remains.** Writes that were made before the client ever had a token belong to the first user who comes.
+
+`TestWritesFromBeforeAnyTokenAreNotSentAsAnotherUser` shows that, as a known bug.
