@@ -15,3 +15,5 @@ A node gets those values as two params, so it compares them when it binds the qu
 **Tests.** packages/server/test/unordered-key.test.ts, and `TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough`.
 
 **Cost.** None.
+
+What is left is a known bug, which packages/server/test/h41.known.ts shows.
