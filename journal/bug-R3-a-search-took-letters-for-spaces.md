@@ -14,3 +14,5 @@ by nodes, on the device and in `tx.read`. Emoji and symbols still separate words
 **Cost.** The documented SQL has changed. The format of a node's own indexes has a new number, so they are built again after an upgrade.
 
 **What is left.** In a row, a letter of the remaining blocks is still a separator. So `ab` finds a word in which such a letter stands before `ab`.
+
+That is a known bug, which packages/server/test/r3.known.ts shows.
