@@ -13,3 +13,5 @@
 **Cost.** A row with a relation that is named like such a column waits for the backend's release, as it did before there were hints.
 
 **What a hint can still do.** It can leave out a field that is in no schema of the backend's and is named like no such column: a misspelling in the mutator, or a new column under a quite different name in Drizzle. Such code does not pass the type check, and fails for every honest client.
+
+That is a known bug, which packages/server/test/h436.known.ts shows.
