@@ -14,3 +14,5 @@
 
 **What is left.** Nothing in SQL shows that a commit is in the WAL before it is visible, so some microseconds remain. A session that Levada's role may not see was [U35](bug-U35-another-roles-migration-and-a-standby.md). What is delivered then is a state that
 a `SELECT` could see. Waiting for every lock would close that, but would stop all sync during each migration.
+
+`TestNoCommitPassesAMigrationWhoseProcessStallsInItsCommit` shows what is left, as a known bug. It stops the migration's process in that moment.
