@@ -433,3 +433,7 @@ A tester ran these with the check unchanged.
 |--:|---|---|
 | 360004 | `--seconds 120 --clients 16 --rate 50 --standby async --overlap 2 --reloads --faults failover,roll-back-postgres,roll-back-some,apply-rules,rewrite-members,kill-node,drop-slot` | [G304](bug-G304-a-standby-that-reconnected-was-awaited-twice.md). It also broke `only-needed-rows` 49 times, at the final check of the stuck devices; those were not traced apart. |
 | 360021 | `--seconds 130 --clients 14 --rate 40 --overlap 3 --log-mib 16 --faults lose-client-links,lose-log-links,lose-postgres-links,lose-backend-links,pause-backend,restart-postgres,big-commit,kill-node,wipe-log,rewrite-column` | [G306](bug-G306-a-silent-connection-held-up-a-start.md) |
+
+## Single scenes, by those who made and tested fixes of the client
+
+The scene `tabs` held at seed 270921, with the fixes of H213 and T34, and at seeds 50071 and 50072, with those of H400 to H402 (36 and 26 faults).

@@ -526,3 +526,4 @@ Add each new entry at the end. The files `bug-ID-*.md` are not listed: each tell
 - [830](830-testers-at-work.md) What independent testers found
 - [835](835-a-delete-that-seemed-to-pass-its-rule.md) A delete that seemed to be saved against its rule
 - [840](840-a-second-round-of-testers.md) A second round of testers
+- [850](850-a-third-round-of-testers.md) A third round of testers
