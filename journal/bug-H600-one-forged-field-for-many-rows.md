@@ -12,6 +12,6 @@ The tester's two writes are now rejected in 0.7 s, with about 200 MB at most.
 
 **Test.** "the work does not grow with the rows that are given one related field", in packages/server/test/forged-hints.test.ts.
 
-**Cost.** An honest write of that size gets no help from its hints, which is part of W162. A forged write can still hold the backend's process for 0.7 s, where deeply nested arguments without hints take 0.5 s.
+**Cost.** An honest write of that size gets no help from its hints, which is part of W162. A forged write can still hold the backend's process for 0.7 s, or 1.6 s if its arguments are deeply nested, where those without hints take 0.5 s.
 
 **What lost.** To remember each value by its identity would miss that a mutator had changed it between two rows, and then drop what it had set.

@@ -8,7 +8,7 @@
 
 **Fix** (`awaitTable` in internal/upstream/tablelocks.go). In the same round trip as the awaited lock, the mint tries for all other tables without waiting. If one is busy, it lets go of those others. The epoch now begins in 4 to 6 s.
 
-**Test.** `TestAMintTakesTheOtherTablesWithTheOneThatItWaitedFor`. Nobody but its author has tried to break this repair.
+**Test.** `TestAMintTakesTheOtherTablesWithTheOneThatItWaitedFor`.
 
 **Cost.** Migrations of the other tables wait for some round trips longer.
 
