@@ -12,7 +12,7 @@ A `catchUp` is never in doubt. It may go ahead of the queue, and its origin woul
 
 **Tests.** The four tests with "whose commit throws" in packages/client/test/unread.test.ts.
 
-**Cost.** The next start reports such a write to `onFailedWrite` as `unknown`, with the code `restored`, though it was saved.
+**Cost.** The next start reports such a write to `onFailedWrite` as `unknown`, with the code `restored`, though it was saved. Since the fix of [H502](bug-H502-a-write-in-doubt-stays-on-the-device.md), that happens only if it could not be deleted.
 
 **Other duplicates.** The tester's random test, with jumping clocks, failing storage and restored backups, had shown one more duplicate, of which no record was kept. It was run again with a record of each failure.
 It gave eight duplicates on the last release and two on the build before this fix, and each was this bug. When statements failed only before they ran, it gave none in 38,000 writes, with or without the fix of W150. With this fix it gave none in 47,000.

@@ -259,10 +259,12 @@ export class Group {
       news = await this.#storage.exchange(request);
     } catch (error) {
       if (this.ended) return;
-      this.#backlog.doubt(adding, error);
+      const strays = this.#backlog.doubt(adding, error);
       // Only the tab that set the note takes it back. Another may have read it as a queue, and must not set it again.
       if (adding.length > 0 && !queued) this.#noteQueue(false);
-      if (!(await this.#fallBack(error))) {
+      const goesOn = await this.#fallBack(error);
+      if (goesOn || !queued) await this.#left!.dropStrays(strays); // otherwise the next start sends them with the queue
+      if (!goesOn) {
         this.#goAlone(queued);
         if (first) this.#backlog.neverRead(error);
         return this.#trade();
@@ -333,11 +335,8 @@ export class Group {
 
   #repair(): void {
     const { status } = this.screen;
-    if (!status.current.storageError) {
-      status.set({
-        storageError: { code: "storage", message: "the stored data was damaged, and is being synced anew" },
-      });
-    }
+    const storageError = { code: "storage", message: "the stored data was damaged, and is being synced anew" } as const;
+    if (!status.current.storageError) status.set({ storageError });
     const { step } = this.screen.state.position;
     if (!this.#session && this.#askedForRowsAt !== step) this.#tabs?.post({ type: "damaged" });
     this.#askedForRowsAt = step;

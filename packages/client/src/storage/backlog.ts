@@ -39,10 +39,11 @@ export class Backlog {
     this.#note?.set(this.#name, queued);
   }
 
-  /** Storing these writes has failed, perhaps after the commit. */
-  doubt(writes: readonly PendingWrite[], error: unknown): void {
+  /** Storing these writes has failed, perhaps after the commit. Returns those that the device may have, for this tab alone. */
+  doubt(writes: readonly PendingWrite[], error: unknown): readonly PendingWrite[] {
     // A barrier may go ahead of the queue, so it must not get an origin, which would count the queue as settled.
     for (const write of writes) write.inDoubt = !isFull(error) && !write.body.barrier;
+    return isFull(error) || this.#shared ? [] : writes;
   }
 
   /** Of a write that this tab will not send. IndexedDB, which tabs share, fails by aborting. SQLite may have it all the same. */

@@ -96,14 +96,17 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction("read", read).catch(() => undefined);
   }
 
-  /** Whether any write is queued, apart from a group's writes up to a number. Gives `undefined` if that cannot be read. */
-  async queuedAfter(client: string, last: number): Promise<boolean | undefined> {
+  /**
+   * Whether any write is queued, apart from a group's writes up to a number, and the `strays`. Gives `undefined` if that
+   * cannot be read.
+   */
+  async queuedAfter(client: string, last: number, strays: readonly unknown[]): Promise<boolean | undefined> {
     async function read(tx: StorageTransaction) {
       const stored = await tx.get("meta", "state");
       const state = isState(stored) ? stored : firstState;
       // A database that was cleared has another group's writes, numbered anew.
       const records = await tx.range("writes", Math.max(state.settled, state.client === client ? last : 0), END);
-      return records.some(([, body]) => typeof body === "string");
+      return records.some(([, body]) => typeof body === "string" && !strays.includes(body));
     }
     return this.#db.transaction("read", read).catch(() => undefined);
   }
@@ -127,6 +130,15 @@ export class DeviceStorage implements Storage {
   /** Removes the rows, which are unreadable or out of date, so that the next load fetches them again. */
   dropRows(): Promise<boolean> {
     return this.#tidy((tx) => tx.delete("log", 0, END));
+  }
+
+  /** Removes those writes after a number whose JSON is among the `strays`. It has a write's name, so no other matches. */
+  dropStrays(after: number, strays: readonly unknown[]): Promise<boolean> {
+    return this.#tidy(async (tx) => {
+      for (const [number, body] of await tx.range("writes", after, END)) {
+        if (strays.includes(body)) tx.delete("writes", number - 1, number);
+      }
+    });
   }
 
   /**

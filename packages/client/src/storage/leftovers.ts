@@ -16,9 +16,11 @@ export class Leftovers {
   readonly #state: GroupState;
   /** The writes that were pending on the device. */
   readonly #queue: readonly PendingWrite[];
+  /** The JSON of writes that the device may have though storing them failed, and that this tab sends from memory. */
+  #strays: readonly unknown[] = [];
   #rowsOutdated = false;
   /** The deletions that have yet to succeed. Each says whether it has. */
-  readonly #due = new Map<"rows" | "writes", () => Promise<boolean>>();
+  readonly #due = new Map<"rows" | "writes" | "strays", () => Promise<boolean>>();
   #deleting = Promise.resolve();
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -33,6 +35,14 @@ export class Leftovers {
     if (this.#rowsOutdated) return;
     this.#rowsOutdated = true;
     this.#due.set("rows", () => this.#device.dropRows());
+    await this.#delete();
+  }
+
+  /** Removes writes whose commit threw, in case it stood. None was reported as queued, and no other tab may have read them. */
+  async dropStrays(writes: readonly PendingWrite[]): Promise<void> {
+    if (writes.length === 0) return;
+    this.#strays = writes.map(({ json }) => json);
+    this.#due.set("strays", () => this.#device.dropStrays(this.last, this.#strays));
     await this.#delete();
   }
 
@@ -53,7 +63,7 @@ export class Leftovers {
 
   /** Whether other tabs have queued writes that this one has not read. `heard` is the last that any has told of. */
   async hasUnread(heard: number): Promise<boolean> {
-    return (await this.#device.queuedAfter(this.#state.client, this.last)) ?? heard > this.last;
+    return (await this.#device.queuedAfter(this.#state.client, this.last, this.#strays)) ?? heard > this.last;
   }
 
   /** Tries what is due for the last time. */
