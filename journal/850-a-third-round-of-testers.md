@@ -8,9 +8,9 @@ Three new testers were given `789b465e`, with the promises and the known bugs, a
 | the clients and connectors | 12, H300 to H311. The worst saved made-up values over confirmed ones after an upsert, and shifted times after a migration. | 15,980 queued writes in Chromium and Firefox, under 307 faults. Vue, Svelte, Solid and Next.js were only read. |
 | the operator's tools | 10, O300 to O309. The worst aborted the app's index builds and migrations when an epoch began. | About 100 runs and 58,000 saved writes, with 66 restores and 22 failovers. Seven more failovers lost writes, apparently because the script had given the standby a slot that did not exist; with that mended, nine of nine held. |
 
-**The fixes were tested in turn,** each batch by somebody new, and then the repairs. Those testers found 36 more, of which 24 were caused by a fix.
+**The fixes were tested in turn,** each batch by somebody new, and then the repairs. Those testers found 37 more, of which 24 were caused by a fix.
 The fixes of G303 and W163 were undone, and those of G300 and O34 were cut back. G500, H436, H501, H601, H602, O450 and O502 came with fixes that stay, since the old bug was worse.
-The tester of the last two repairs found nothing, but every other tester found new bugs, so there are very likely more.
+The tester of O500 and H600 found nothing, but every other tester found new bugs, so there are very likely more.
 
 **Leads that nobody followed,** besides those in 830 and 840 that did not become bugs.
 
