@@ -437,3 +437,27 @@ A tester ran these with the check unchanged.
 ## Single scenes, by those who made and tested fixes of the client
 
 The scene `tabs` held at seed 270921, with the fixes of H213 and T34, and at seeds 50071 and 50072, with those of H400 to H402 (36 and 26 faults).
+
+## Seed 370106 at `2b8defc2`: all 22 runs held
+
+This is after the fix of H502. Seven runs at once had 24 cores and a network namespace. The pass was run once, took under seven minutes, and judged 871,980 states under 284 faults.
+
+| seed | states | faults | outcome |
+|--:|--:|--:|---|
+| 370106 | 229,617 | 7 | held |
+| 370107 | 106,594 | 11 | held |
+| 370108 | 57,315 | 20 | held |
+| 370109 | 68,937 | 24 | held |
+| 370110 | 60,866 | 27 | held |
+| 370111 | 55,001 | 8 | held |
+| 370112 | 78,251 | 39 | held |
+| 370113 | 52,150 | 16 | held |
+| 370114 | 43,645 | 24 | held |
+| 370115 | 8,677 | 5 | held |
+| 370116 to 370117 | 61,131 | 4 | held |
+| 370118 to 370127 | 49,796 | 99 | held |
+
+**The plants, at the same seed and commit: all 29 were caught,** each by a verdict that is meant to catch it. They used the seeds 370106 to 370134, eleven at once.
+
+`lost-save`, at seed 370119, broke `no-wrong-patch` as well as `saved-is-kept`. To see why, we ran it once more and kept the record. It was caught again, with the same two verdicts.
+There `no-wrong-patch` was broken 35 times, and the record has only one of the errors that count for it: `ledger_behind`. That is the right answer once the plant has lost a saved write, and the check does not excuse it after a failover that was meant to be synchronous.
