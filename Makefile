@@ -8,7 +8,7 @@ export CGO_ENABLED = 0
 # Go records no commit in a linked worktree, or with -buildvcs=false. The lab's reports need one.
 COMMIT ?= $(shell git describe --always --abbrev=40 --dirty --exclude='*' 2>/dev/null)
 build:
-	go build -ldflags '-X github.com/levada-sync/levada/internal/admin.commit=$(COMMIT)' -o bin/ ./cmd/...
+	go build -ldflags '-X github.com/levada-sync/levada/internal/ops/admin.commit=$(COMMIT)' -o bin/ ./cmd/...
 
 # Builds all that a release would publish, in bin/release, and publishes nothing. See release/README.md.
 release: node_modules
@@ -32,7 +32,7 @@ dev: build postgres node_modules
 # No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
 # The tag "invariants" switches on the costly internal checks. The binary that the end-to-end tests and the lab start is
 # built without it, as it is shipped.
-TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
+TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write)$$
 GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -tags invariants -vet off -timeout 9m -count 1
 test known: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
@@ -52,7 +52,7 @@ test: build postgres node_modules
 
 # The race detector, on the packages that have goroutines, and then on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
-SEQUENTIAL = /internal/(config|oracle|row|row/.*|typescript|query|query/.*|ivm|ivm/.*|group|rollover|hub|registry|sched)$$
+SEQUENTIAL = /(lab/oracle|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
 race: export CGO_ENABLED = 1
 race: export GORACE = halt_on_error=1
 race: postgres

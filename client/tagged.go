@@ -18,7 +18,7 @@ import (
 )
 
 // In a mutator's arguments and result, a bigint travels as {"$bigint": "123"} and bytes as {"$bytes": "\\x01ff"}.
-// A field of the app's own that is named so gets a further $. packages/client/src/mutators.ts does the same.
+// A field of the app's own that is named so gets a further $. packages/client/src/write/mutators.ts does the same.
 const bigintField, bytesField = "$bigint", "$bytes"
 
 var (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // The node's index of an array's contents is searched once for each value, so it gives a row that has both values twice.

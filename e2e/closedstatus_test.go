@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 func TestTheStatusNamesATableThatAMigrationHasClosed(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // leakableSlots leaves out only the second tailer's, and only if it goes with its connection.

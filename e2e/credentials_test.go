@@ -16,9 +16,9 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/balance"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
+	"github.com/levada-sync/levada/internal/session/balance"
 )
 
 func TestTheAdminPortGivesOnlyMetricsWithoutItsToken(t *testing.T) {

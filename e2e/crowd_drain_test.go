@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // bookOfEntries has a query that costs a node some milliseconds for each client, and the client nothing.

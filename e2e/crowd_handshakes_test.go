@@ -20,12 +20,12 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // timedCrowds shows the recovery itself, where the other tests count its causes; it has no measured gain. It is off
 // because a busy machine would fail it by chance. Turn it on after a change to handshakes, on four idle cores. See
-// journal/bug-F10-handshakes-for-clients-that-had-gone.md.
+// journal/bugs/F10-handshakes-for-clients-that-had-gone.md.
 var timedCrowds = flag.Bool("crowds", false, "also run the crowds that are judged by the clock, which need four idle cores")
 
 func needsIdleCores(t *testing.T) {

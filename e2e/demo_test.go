@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // command is levada running in the background.

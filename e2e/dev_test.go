@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 // checkout is a developer's own project, with @levada/client installed. packages/testing/guide.test.ts has the way that goes

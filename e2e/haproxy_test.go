@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 // startHAProxy runs the documented configuration in front of three nodes, and returns its address.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // Each user may read the 20 accounts of its own team, and a query may have 30 rows. One commit takes the user out of 40 other

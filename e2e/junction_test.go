@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // Until version 6, Prisma gave a many-to-many table only a unique index. Its next migration swaps that for a primary key.

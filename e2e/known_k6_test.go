@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // The client has no query of the large table. Its own commit comes just after the large one.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // The last release installs its own functions of the ledger whenever it starts, and a node looks at them only as it starts.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // A release has deleted the notes that nobody might read, and then loosened the rule. The backup has them, and no rules.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // The horizon is an hour ahead of the nodes' time, as if devices with fast clocks had named its user's latest runs before they first connected.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // Another transaction has changed a post, and goes on to count that in the post's board, as a trigger would.

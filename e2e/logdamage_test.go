@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // One bit of the embedded log changes while the process is stopped. A record in JetStream's file is its

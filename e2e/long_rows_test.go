@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // One user stores 15 entries of 1 MB, and then changes their stars, in writes of 700 bytes.

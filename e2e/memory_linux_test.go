@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
 )
 
 func TestANodeThatCannotGetItsMemorySaysSoAtStart(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // An import adds its rows under one team, and sorts them into their own teams before it commits. So team 1 has 100 notes at

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // valve is a TCP proxy that can hold back all traffic, with its connections left open.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // While Levada is down, an operator frees the WAL that the slot keeps. Any DDL on a synced table lies in the part that is skipped.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // newBlackout is a valve that also holds back the news that one end has closed, as a broken network does.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/examples/tallyboard"
-	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
 )
 

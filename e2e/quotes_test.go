@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // A Postgres has one ICU, so the test stands in for an upgrade of that by replacing the function that asks it.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 func TestResumeAfterARestartResendsNoUnchangedRow(t *testing.T) {

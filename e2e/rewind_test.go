@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // A snapshot of a machine with its memory cannot be made here. So the disks are put back, and pg_postmaster_start_time

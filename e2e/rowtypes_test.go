@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // Each table is partitioned, has a key of two columns, and skips an update that changes nothing. The database's

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // As the body of note 1 of team 1, these two texts give rows with the same 64-bit FNV-1a hash and the same CRC-32C. A plain

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 func (w *world) untilReadyAnswers(node *devcluster.Process, code int) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // Each migration leaves the salaries, or what was computed from them, in a column that the family does not name.

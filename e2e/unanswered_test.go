@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // One user opens 300 ranges of a paged list, each of 40,000 short rows, and reads nothing from its socket.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // A service passes on JSON from elsewhere, in which one text is in Latin-1. json.Valid and json.Marshal accept that.

@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // The deadline is a nanosecond, so the query waits too long however fast the machine is. Which cause a wait is given
-// depends on time, and is tested under a simulated clock in internal/hub.
+// depends on time, and is tested under a simulated clock in internal/engine/hub.
 func TestAnOperatorFindsOutWhyAUserWaited(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("budget", `{"wait_s": 0.000000001}`), devcluster.Options{})

@@ -15,10 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
 )
 

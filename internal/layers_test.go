@@ -2,6 +2,7 @@ package internal
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -11,11 +12,22 @@ const module = "github.com/levada-sync/levada/"
 
 // layers is the way of a row through a node. A package may import only those before it, and what is below its own folder.
 var layers = strings.Fields(`
-	internal/invariants internal/redact internal/mapped internal/cores internal/pghosts protocol internal/row internal/query
-	internal/upstream internal/changelog internal/store internal/follow
-	internal/ivm internal/sched internal/registry internal/rollover internal/resume internal/group internal/hub
-	internal/record internal/write internal/auth internal/gateway internal/engine
-	internal/explain internal/admin internal/balance internal/config internal/node`)
+	internal/sys internal/pg/pghosts protocol internal/row internal/query
+	internal/pg internal/changelog internal/store internal/follow internal/ivm
+	internal/engine/sched internal/engine/registry internal/engine/rollover internal/session/resume
+	internal/engine/group internal/engine/hub
+	internal/session/record internal/write internal/session/auth internal/session/gateway internal/engine
+	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
+
+// layer is the place of the nearest listed folder that holds the package, or -1.
+func layer(pkg string) int {
+	for ; pkg != "."; pkg = path.Dir(pkg) {
+		if i := slices.Index(layers, pkg); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
 
 func within(path, folder string) bool { return path == folder || strings.HasPrefix(path, folder+"/") }
 
@@ -23,9 +35,6 @@ func TestImportsPointOneWay(t *testing.T) {
 	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../...").Output()
 	if err != nil {
 		t.Fatal(err)
-	}
-	layer := func(path string) int {
-		return slices.IndexFunc(layers, func(folder string) bool { return within(path, folder) })
 	}
 	for line := range strings.Lines(string(listing)) {
 		paths := strings.Fields(line)

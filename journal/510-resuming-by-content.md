@@ -20,10 +20,10 @@ Both have one remedy: know when a version cannot be trusted, and then do without
 | **The time at which Postgres started** | Chosen. A disk cannot be put back without a restart, and within one run the WAL only grows. So two versions from one run are in one line of commits. |
 
 The price is caution: after every restart of Postgres, each client's next resume is by content, although nothing was lost. A snapshot of a running machine with its memory
-goes back without a restart, so it is not recognised. So [a resume by keys is verified](bug-U21-restore-without-a-restart.md) too.
+goes back without a restart, so it is not recognised. So [a resume by keys is verified](bugs/U21-restore-without-a-restart.md) too.
 
 A client can also be *ahead* of a restored Postgres. A node waits for a client's version, so that client would have waited until the WAL grew past it. The node now asks Postgres where its WAL ends,
-and says `rewound` in the welcome if the version lies beyond. That client then [gets a new name for the epoch](bug-U21-restore-without-a-restart.md).
+and says `rewound` in the welcome if the version lies beyond. That client then [gets a new name for the epoch](bugs/U21-restore-without-a-restart.md).
 
 ## What does the client send?
 

@@ -147,7 +147,7 @@ Three runs at once had six cores, on a machine at a load of 25 to 50. **From abo
 No run showed a wrong row or lost a write, and in both that broke `convergence` every device was right by the end.
 
 - **270407:** 60 s after `roll-back-everything` with `big-commit`, eight devices were stale. The five that waited longest, for 44 to 66 s, all had tokens that last 3 to 6 s. A client sends no fresh token before its first patch,
-  so a socket ends if that patch takes longer than the token lasts. The last two got through just after the load ended, when their tokens last longer. That is [P50](bug-P50-a-token-expired-while-its-client-waited.md).
+  so a socket ends if that patch takes longer than the token lasts. The last two got through just after the load ended, when their tokens last longer. That is [P50](bugs/P50-a-token-expired-while-its-client-waited.md).
 - **270408:** during the minute after `crash-postgres` with `apply-rules`, some device always had a write that was over 1.5 s old. Writes went on being settled throughout, with a median of 0.3 to 3 s. That minute was the one of our trials.
 - **270409** had starved clients, by its own figure.
 
@@ -171,7 +171,7 @@ The check gained six scenes, three faults that cut off part of a cluster, and tw
 Nothing here makes E8's million changes under a slow view.
 
 The same trials at `d1adc2d` held, but for three. `words --locale libc` at seed 2 broke `one-version`, since a final sigma was ordered before σ and Σ (Q20). `hostile` broke `bounded-memory`, since one hello took 2 GiB (S5).
-And one trial of the bank broke `no-crash`, since another program had a node's port; later runs had a network namespace. The trial of `strand-node-and-restart-others` held, but a drain in it disconnected 20 clients, which is [P40](bug-P40-a-drain-right-after-a-peers-start.md).
+And one trial of the bank broke `no-crash`, since another program had a node's port; later runs had a network namespace. The trial of `strand-node-and-restart-others` held, but a drain in it disconnected 20 clients, which is [P40](bugs/P40-a-drain-right-after-a-peers-start.md).
 
 ## The planted bugs, seed 270505: 23 of 27 were caught
 
@@ -203,7 +203,7 @@ This was the first pass with the new runs, which have the seeds from 270615. It 
 | 270615, 270616 | parts of the cluster cut off, in en_US | 56,970 | 4 | held | |
 | 270617 to 270626 | the ten runs of scenes | 49,937 | 97 | held | |
 
-- **Those five** are `rejected-shown`, `saved-means-committed`, `right-outcome`, `one-version` and `real-ids`, in each run with `--reloads`. **They are the product's fault,** [P41](bug-P41-loaded-before-it-is-shown.md):
+- **Those five** are `rejected-shown`, `saved-means-committed`, `right-outcome`, `one-version` and `real-ids`, in each run with `--reloads`. **They are the product's fault,** [P41](bugs/P41-loaded-before-it-is-shown.md):
   a client said that it was loaded, and had no pending write, before it showed those that it had stored. The device took those for saved. Every example that the runs printed is of a device with IndexedDB.
 - **`within-a-second` is not decided.** The clients were starved in all six runs.
 
@@ -266,7 +266,7 @@ A few unit tests ran on the same cores during the first run, at the lowest prior
 At 270921, seven tabs whose storage had filled up rejected valid writes as `storage`. None of those writes took effect, and no other was lost or repeated. There were two causes.
 
 - **The scene was out of date.** Since C70, such a tab rejects writes until the device's queue has been sent. The scene now allows that, but only in a tab whose storage was filled, and only while there may be a queue.
-- **The tabs went on rejecting after that, which is the product's fault,** [P60](bug-P60-a-tab-without-localstorage-stays-blocked.md). That happens only without `localStorage`, and the check's browser had none.
+- **The tabs went on rejecting after that, which is the product's fault,** [P60](bugs/P60-a-tab-without-localstorage-stays-blocked.md). That happens only without `localStorage`, and the check's browser had none.
   It has one now, as a page has. So the standard pass no longer shows P60, which has a test of its own.
 
 We tried the changed scene six times at once, on the product of `c312db07`. None of these replaces the run that failed.
@@ -299,7 +299,7 @@ Six runs at once had all 32 cores and a network namespace, at a load of 10 to 25
 | 271021, `tabs` | 2,479 | 43 | **`right-outcome`**, six times | | 4 |
 | 271022 to 271026 | 25,672 | 42 | held | | |
 
-**Both are the product's fault.** At 271020 one user took too much of a node's memory, which is [P62](bug-P62-wide-queries-on-many-cores.md). At 271021 a tab rejected writes though nothing was queued, which is [P61](bug-P61-two-tabs-leave-a-note-of-no-queue.md).
+**Both are the product's fault.** At 271020 one user took too much of a node's memory, which is [P62](bugs/P62-wide-queries-on-many-cores.md). At 271021 a tab rejected writes though nothing was queued, which is [P61](bugs/P61-two-tabs-leave-a-note-of-no-queue.md).
 
 To trace P62 and write its test, we ran that attack nine more times, alone but for the second line.
 
@@ -324,7 +324,7 @@ Single runs, while the bugs of [830](830-testers-at-work.md) were mended:
 |--:|---|---|
 | 270905 | `tabs` | **`right-outcome`** once, which was H50; it held after that fix |
 | 270921, 271005, 271021 | `tabs`, after the fixes of P60 and P61 | held |
-| 1 | restores, after the fix of O6 | **`one-version`**, since the check did not model that fix; see [H33](bug-H33-the-check-was-loosened-for-o6.md) |
+| 1 | restores, after the fix of O6 | **`one-version`**, since the check did not model that fix; see [H33](bugs/H33-the-check-was-loosened-for-o6.md) |
 | 2 | the same, with the loosened check | held |
 | not recorded | three runs of restores, with the strict check | one held; one broke **`saved-is-kept`** with `failover_may_lose_writes` set; one broke **`within-a-second`** with its clients short of cores |
 
@@ -334,7 +334,7 @@ Six runs at once had 20 cores and a network namespace. They used the seeds 28010
 
 ## Seed 290106 at `5deba89b`: 21 runs of 22 held
 
-Seed 290110 (`--reloads --seconds 95 --overlap 3 --balancer least`) broke **`one-version`** in one of its 63,936 states, just after a restore. That was the client's fault, [C100](bug-C100-a-guess-outlived-its-id.md).
+Seed 290110 (`--reloads --seconds 95 --overlap 3 --balancer least`) broke **`one-version`** in one of its 63,936 states, just after a restore. That was the client's fault, [C100](bugs/C100-a-guess-outlived-its-id.md).
 That seed held after its fix, and again after those of H51 and H62. So did seed 290201, with four restores and failovers.
 
 ## Seed 310106 at `5deba89b`: all 22 runs held
@@ -431,8 +431,8 @@ A tester ran these with the check unchanged.
 
 | seed | flags | cause |
 |--:|---|---|
-| 360004 | `--seconds 120 --clients 16 --rate 50 --standby async --overlap 2 --reloads --faults failover,roll-back-postgres,roll-back-some,apply-rules,rewrite-members,kill-node,drop-slot` | [G304](bug-G304-a-standby-that-reconnected-was-awaited-twice.md). It also broke `only-needed-rows` 49 times, at the final check of the stuck devices; those were not traced apart. |
-| 360021 | `--seconds 130 --clients 14 --rate 40 --overlap 3 --log-mib 16 --faults lose-client-links,lose-log-links,lose-postgres-links,lose-backend-links,pause-backend,restart-postgres,big-commit,kill-node,wipe-log,rewrite-column` | [G306](bug-G306-a-silent-connection-held-up-a-start.md) |
+| 360004 | `--seconds 120 --clients 16 --rate 50 --standby async --overlap 2 --reloads --faults failover,roll-back-postgres,roll-back-some,apply-rules,rewrite-members,kill-node,drop-slot` | [G304](bugs/G304-a-standby-that-reconnected-was-awaited-twice.md). It also broke `only-needed-rows` 49 times, at the final check of the stuck devices; those were not traced apart. |
+| 360021 | `--seconds 130 --clients 14 --rate 40 --overlap 3 --log-mib 16 --faults lose-client-links,lose-log-links,lose-postgres-links,lose-backend-links,pause-backend,restart-postgres,big-commit,kill-node,wipe-log,rewrite-column` | [G306](bugs/G306-a-silent-connection-held-up-a-start.md) |
 
 ## Single scenes, by those who made and tested fixes of the client
 

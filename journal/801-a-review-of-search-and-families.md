@@ -4,9 +4,9 @@ Search, `select`, column families and their neighbours came after the last hunt 
 
 ## What broke
 
-- **R1:** [a hidden column was shown under another name](bug-R1-a-hidden-column-under-another-name.md), in six ways.
-- **R2:** [saving a row back changed the JSON of a family that the device had dropped](bug-R2-json-of-a-dropped-family-was-respelled.md).
-- **R3:** [a search took the letters of some scripts for spaces](bug-R3-a-search-took-letters-for-spaces.md).
+- **R1:** [a hidden column was shown under another name](bugs/R1-a-hidden-column-under-another-name.md), in six ways.
+- **R2:** [saving a row back changed the JSON of a family that the device had dropped](bugs/R2-json-of-a-dropped-family-was-respelled.md).
+- **R3:** [a search took the letters of some scripts for spaces](bugs/R3-a-search-took-letters-for-spaces.md).
 
 ## What held
 

@@ -4,7 +4,7 @@
 Someone who wrote none of them compared each with its former version, and restored what was still missing.
 
 **`5ff01a6` lost nothing that has no successor. Four of the ten checks were still loose, and are strict again. That work found three bugs:
-[T10](bug-T10-a-held-group-missed-a-new-row.md) and [T12](bug-T12-a-node-that-reached-nothing-was-ready.md) are fixed, and [T11](bug-T11-a-lack-of-memory-tells-of-a-hidden-row.md) is open.**
+[T10](bugs/T10-a-held-group-missed-a-new-row.md) and [T12](bugs/T12-a-node-that-reached-nothing-was-ready.md) are fixed, and [T11](bugs/T11-a-lack-of-memory-tells-of-a-hidden-row.md) is open.**
 
 ## `5ff01a6` against `b9051ec`
 

@@ -1,11 +1,11 @@
 # 820. The soak on the present core, and a second look at changed checks
 
 **49 of 54 runs passed.** [soak-earlier.txt](../docs/runs/soak-earlier.txt) has each verdict, and [the table](../docs/faults.md) is now of a later soak. No run was repeated.
-There was no time for the other 52 runs. Six runs were at `332f124`, and the rest at `be7606b`, which has the mended checker and [P50](bug-P50-a-token-expired-while-its-client-waited.md).
+There was no time for the other 52 runs. Six runs were at `332f124`, and the rest at `be7606b`, which has the mended checker and [P50](bugs/P50-a-token-expired-while-its-client-waited.md).
 
 ## The runs that failed
 
-**`migrate` on Tallyboard, and `migrate+restart-postgres` on Quaydesk,** had 48 and 3 violations of promises 13 and 9. Since [K11](bug-K11-a-write-that-names-a-new-column.md), a client shows a pending write without the columns that its replica lacks.
+**`migrate` on Tallyboard, and `migrate+restart-postgres` on Quaydesk,** had 48 and 3 violations of promises 13 and 9. Since [K11](bugs/K11-a-write-that-names-a-new-column.md), a client shows a pending write without the columns that its replica lacks.
 The checker still expected nothing of that write to be shown. It now demands the new answer, as exactly. We gave it the kept histories of both runs, and it found no violation. That check compared 100 states with SQL, but every shown row with its replica.
 
 **`migrate-no-trigger` on Quaydesk** was not valid: three clients left their nodes, in the seconds after `ticket` was retyped. Two of them have histories. They were on different nodes, and heard nothing for 2.0 and 2.1 s, while other clients there got patches.

@@ -15,7 +15,7 @@ The testers still found new bugs in their last runs, so there are surely more.
 **Leads that nobody followed.**
 
 - Replacing all three log servers under new names left JetStream down, once.
-- A failover may take back a `levada apply`. That was since fixed with [O10](bug-O10-a-backup-brings-back-its-rules.md).
+- A failover may take back a `levada apply`. That was since fixed with [O10](bugs/O10-a-backup-brings-back-its-rules.md).
 - A dump without the schema `levada` may fail to restore if a table has the trigger `levada_generated`.
 - `logout()` waits while another tab shows a dialog.
 - In Chromium on a full disk, the database once came back empty, without its queued writes.

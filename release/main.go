@@ -95,7 +95,7 @@ func (r *release) build(built string) error {
 	for _, p := range platforms {
 		// The symbols stay, so that a profile of a node in production names its functions.
 		cmd := exec.Command("go", "build", "-trimpath", "-o", path,
-			"-ldflags", "-w -X github.com/levada-sync/levada/internal/admin.release="+r.version, "./cmd/levada")
+			"-ldflags", "-w -X github.com/levada-sync/levada/internal/ops/admin.release="+r.version, "./cmd/levada")
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+p.os, "GOARCH="+p.arch)
 		if said, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("building for %s/%s: %w\n%s", p.os, p.arch, err, said)

@@ -1,5 +1,5 @@
 // A prototype that learns ICU's root order from a Postgres, by comparisons alone, and measures what it has learnt.
-// journal/bug-Q20-rare-characters-have-other-places-than-in-icu.md has the results. Nothing in Levada uses it.
+// journal/bugs/Q20-rare-characters-have-other-places-than-in-icu.md has the results. Nothing in Levada uses it.
 //
 //   node scripts/learn-collation.mjs POSTGRES_URL [FILE for the sorted texts]
 import { writeFileSync } from "node:fs";

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Makes sure that there are Postgres binaries, and prints their folder.
 #
-#   scripts/postgres.sh       those that internal/localpg would find; if there are none, installs .tools/postgres
+#   scripts/postgres.sh       those that internal/dev/localpg would find; if there are none, installs .tools/postgres
 #   scripts/postgres.sh 17    installs that major version as .tools/postgres-17, to be named in LEVADA_PG_BIN
 set -eu
 

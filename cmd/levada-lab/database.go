@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/lab/database"
 )
 

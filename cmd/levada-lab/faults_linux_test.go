@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
 )
 
 // These faults take long, but mostly wait. So their loads are light, and they run beside the others.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/lab/report"

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/report"
 )
@@ -28,7 +28,7 @@ const (
 	tallyboard = "../../examples/tallyboard/workload"
 	quaydesk   = "../../examples/quaydesk/workload"
 	longview   = "../../examples/longview/workload"
-	odd        = "../../internal/workload/testdata/odd"
+	odd        = "../../internal/dev/workload/testdata/odd"
 )
 
 // TestMain lets the test binary stand in for levada-lab, also when that starts itself.
@@ -162,14 +162,14 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 }
 
 func TestFilmsInHumanOrderWithJunctionsJSONIntervalsAndFamilies(t *testing.T) {
-	r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6")
+	r := short(t, "--workload ../../internal/dev/workload/testdata/films --seconds 6")
 	if r.Check.CheckedShows == 0 || r.Check.CheckedAggregates == 0 || r.Check.CheckedShownAggregates == 0 {
 		t.Error("want answers that were shown, and aggregates, to be compared with SQL")
 	}
 }
 
 func TestIDsThatPostgresMakesThroughACrash(t *testing.T) {
-	r := short(t, "--workload ../../internal/workload/testdata/forum --seconds 4 --fault kill-node")
+	r := short(t, "--workload ../../internal/dev/workload/testdata/forum --seconds 4 --fault kill-node")
 	if r.Check.CheckedIDs == 0 || r.Check.CheckedReferences == 0 || r.Check.CheckedOrphans == 0 {
 		t.Error("want the ids in outcomes, references to them, and writes that lack theirs to be checked")
 	}

@@ -22,7 +22,7 @@ func TestAReportNamesTheCommitThatTheLinkerWasGivenOrWarns(t *testing.T) {
 	for stamp, want := range map[string]report.Origin{
 		"": {}, "abc123": {Commit: "abc123"}, "abc123-dirty": {Commit: "abc123", Modified: true},
 	} {
-		flags := "-X github.com/levada-sync/levada/internal/admin.commit=" + stamp
+		flags := "-X github.com/levada-sync/levada/internal/ops/admin.commit=" + stamp
 		if output, err := exec.Command("go", "build", "-ldflags", flags, "-o", program, source).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}

@@ -76,7 +76,7 @@ func runCommand() *cobra.Command {
 		"the small install: one process, with the log and the tailer in it")
 	// These two have a run pay what real clients cost a node. They are off because that is more: with TLS, 0.57 cores
 	// and 75 KB a client in place of 0.50 and 56. RSA alone was not measured. Turn them on for figures to publish, and
-	// for crowds. See journal/380-tls-as-a-transformer.md and journal/bug-K1-a-failover-fed-on-itself.md.
+	// for crowds. See journal/380-tls-as-a-transformer.md and journal/bugs/K1-a-failover-fed-on-itself.md.
 	flags.BoolVar(&options.TLS, "tls", false, "clients connect over TLS")
 	flags.BoolVar(&options.RSA, "rsa", false, "with --tls, the certificate's key is RSA-2048, which costs more than ECDSA")
 	// This shows what attackers achieve against the nodes' default, and has no measured gain. It is off because their

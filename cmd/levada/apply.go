@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 // standbyPatience is how long levada apply waits for Postgres's standbys to have the configuration.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/project"
-	"github.com/levada-sync/levada/internal/typescript"
+	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/dev/typescript"
 )
 
 func declareCommand() *cobra.Command {

@@ -21,13 +21,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/admin"
-	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/project"
-	"github.com/levada-sync/levada/internal/redact"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/sys/redact"
 )
 
 const reloadGap = 500 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/doctor"
-	"github.com/levada-sync/levada/internal/project"
+	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/ops/doctor"
 )
 
 // doctorCommand takes every flag of serve, so that a node's command line can be checked as it stands.

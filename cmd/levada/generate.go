@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/project"
+	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/ops/config"
 )
 
 func generateCommand() *cobra.Command {

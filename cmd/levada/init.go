@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/project"
+	"github.com/levada-sync/levada/internal/dev/project"
 )
 
 var errNoDatabase = errors.New(`found no database. Do one of these:

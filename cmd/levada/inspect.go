@@ -17,8 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/admin"
-	"github.com/levada-sync/levada/internal/explain"
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/ops/explain"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/levada-sync/levada/internal/admin"
-	"github.com/levada-sync/levada/internal/cores"
-	"github.com/levada-sync/levada/internal/redact"
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/redact"
 )
 
 // errTerminated is the cause of the main context's end on SIGTERM, after which a node drains.

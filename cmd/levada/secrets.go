@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/ops/config"
 )
 
 // weakPassword returns nothing for a flag that was not given.

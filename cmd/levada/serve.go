@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/node"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // sharedFlags are those of a node and of a tailer.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/project"
+	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/auth"
 )
 
 // signer holds the flags that say whose token to make, and with which secret.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/node"
-	"github.com/levada-sync/levada/internal/record"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/write"
 )
 

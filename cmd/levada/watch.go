@@ -14,8 +14,8 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/examples/tallyboard"
-	"github.com/levada-sync/levada/internal/project"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/dev/workload"
 )
 
 type watch struct {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 func startCluster(t *testing.T, secure *tls.Config) (servers []*Server, urls []string) {

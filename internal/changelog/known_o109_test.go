@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 func TestTheLogsServersMayBeReplacedUnderNewNames(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/session/gateway"
 )
 
 // The gateway counts a user's unread patches, and the hub holds back further ones. This is the way from one to the other.

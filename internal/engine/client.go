@@ -3,9 +3,9 @@ package engine
 import (
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/engine/hub"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -6,13 +6,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/mapped"
-	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // defaultGap spares a busy client a patch for every tick. To save frames on a busy node is the business of Config.Hold.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
-	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
+	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/follow"
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Engine serves one run of ticks after another.

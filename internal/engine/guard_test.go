@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )

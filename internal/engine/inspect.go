@@ -3,11 +3,11 @@ package engine
 import (
 	"runtime/debug"
 
-	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/registry"
-	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // spinLock is a mutex whose waiters spin for longer than those of sync.Mutex do. The hub's lock is taken a hundred thousand

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )

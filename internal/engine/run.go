@@ -6,15 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/protocol"
 )
 

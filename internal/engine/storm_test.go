@@ -12,10 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 // The test is the other node. It has the turn for a while, and goes without ever having a copy.

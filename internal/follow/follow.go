@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/upstream"
 )
 
 const (

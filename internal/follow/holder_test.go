@@ -3,7 +3,7 @@ package follow
 import (
 	"testing"
 
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 // To the rest of the cluster, this is how a tailer looks that is cut off together with one of the log's servers.

@@ -5,7 +5,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 // A node that cannot get the checkpoint which it is offered must copy from Postgres, whatever answers at that address.

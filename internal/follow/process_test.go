@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
 // Log servers and tailers are this test program run again, so that they can really be killed and frozen.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Frozen is the state of a small View that has nothing to do, serialized. Most of a node's views wait minutes for a

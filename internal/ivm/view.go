@@ -7,13 +7,13 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Env is what all the views of a node have in common.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/ops/admin"
 )
 
 func (n *Node) startAdmin(s *workerGroup) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"github.com/levada-sync/levada/internal/balance"
+	"github.com/levada-sync/levada/internal/session/balance"
 )
 
 const (

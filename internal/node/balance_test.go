@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/balance"
 	"github.com/levada-sync/levada/internal/engine"
+	"github.com/levada-sync/levada/internal/session/balance"
 )
 
 // Were the outage to end with the first copy, every other node would refuse all its clients, and those would go from one

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/balance"
+	"github.com/levada-sync/levada/internal/session/balance"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/balance"
+	"github.com/levada-sync/levada/internal/session/balance"
 )
 
 // network carries a request to the node that has its address, and loses any other. The host "gone" refuses connections.

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // leastAddressSpace is what a node with an empty copy reserves, beyond the Go runtime's own: two memtables of half a

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
+	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/auth"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }

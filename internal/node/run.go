@@ -15,11 +15,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/follow"
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
 )
 

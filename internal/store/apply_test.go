@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 var plainTable, oddTable = uint32(1), uint32(2)

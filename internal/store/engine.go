@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // tuning is the store's settings. They change what the work costs, and never which rows a read returns.

@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/invariants"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 func panics(f func()) (did bool) {

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // The manifest is the copy at one whole version: its schema, its runs, and which of their rows are dead. It is replaced

@@ -3,11 +3,11 @@ package store
 import (
 	"slices"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // indexParts says where the entries of one index lie: each layer of the table has a part of them.

@@ -3,10 +3,10 @@ package store
 import (
 	"slices"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // prefetchAhead is how many operations have their old rows prefetched together.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/invariants"
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // pastAll is greater than every sort key.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 

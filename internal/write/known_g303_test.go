@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // Eight sessions take turns at one row, so each gets it about every 2 s.

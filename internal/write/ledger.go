@@ -19,7 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 

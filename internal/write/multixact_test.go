@@ -3,8 +3,8 @@ package write
 import (
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 func TestAMultixactIsNotTakenForTheTransactionWithItsNumber(t *testing.T) {

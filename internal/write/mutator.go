@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/redact"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/redact"
 	"github.com/levada-sync/levada/protocol"
 )
 

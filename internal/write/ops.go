@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/upstream"
 )
 
 // pastEveryCommit plays a node that catches up, and so hears of any migration, whenever it is asked how far it has come.

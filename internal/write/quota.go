@@ -11,7 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 

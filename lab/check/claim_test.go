@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 func TestRulesReadClaimsAsDocumented(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // Parents p have children c, which have grandchildren g. The rules hide c(20).

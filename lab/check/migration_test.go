@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 

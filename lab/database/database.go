@@ -20,8 +20,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/workload"
 )
 
 // Name is the database that holds the workload.

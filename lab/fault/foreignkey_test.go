@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // The step "drop a query's column and undo it" takes the column's foreign key away for a second or two. The workload and

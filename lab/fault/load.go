@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/report"
 )

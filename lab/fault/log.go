@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // killTailer crashes the tailer that holds the slot, and then leaves the cluster with none for a while.

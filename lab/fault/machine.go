@@ -6,7 +6,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 // powerCut stops every process of Levada at once, and starts each on its disk of some seconds before. That loses what

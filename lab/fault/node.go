@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/lab/report"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"

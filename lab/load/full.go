@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/backend"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/history"

@@ -10,7 +10,7 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check"
 )
 

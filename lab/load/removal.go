@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/workload"
 	"github.com/levada-sync/levada/lab/check"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/protocol"
 )

@@ -28,22 +28,22 @@ var trials = map[string]trial{
 	"tallyboard-crash": {args: tallyboard + shortCrash},
 	// A client gets its record up to ten seconds after it has loaded, and until then resumes by content.
 	"tallyboard-late-crash": {args: tallyboard + shortCrash + " --warmup 12"},
-	"films":                 {args: "--workload internal/workload/testdata/films --full-clients 12 --states 200 --warmup 1 --seconds 8 --embedded"},
-	"forum-crash": {args: "--workload internal/workload/testdata/forum --full-clients 12 --states 200 --warmup 1 --seconds 8 " +
+	"films":                 {args: "--workload internal/dev/workload/testdata/films --full-clients 12 --states 200 --warmup 1 --seconds 8 --embedded"},
+	"forum-crash": {args: "--workload internal/dev/workload/testdata/forum --full-clients 12 --states 200 --warmup 1 --seconds 8 " +
 		"--nodes 2 --fault kill-node"},
 	// One client in a hundred is a full one, as in the small install, so the thin ones must notice.
 	"tallyboard-thin": {args: tallyboard + "--scale 0.002 --clients 1200 --commits 100 --full-clients 12 --states 200 " +
 		"--spot-checks 1200 --warmup 1 --seconds 10 --embedded"},
 
-	"simulation":           {"./internal/oracle", "-test.run TestRandomCases " + seeds},
-	"aggregate-simulation": {"./internal/oracle", "-test.run TestRandomAggregates " + seeds},
-	"twins":                {"./internal/oracle", "-test.run TestHiddenRows -first {seed}0000 -keep {dir}"},
+	"simulation":           {"./lab/oracle", "-test.run TestRandomCases " + seeds},
+	"aggregate-simulation": {"./lab/oracle", "-test.run TestRandomAggregates " + seeds},
+	"twins":                {"./lab/oracle", "-test.run TestHiddenRows -first {seed}0000 -keep {dir}"},
 
 	// These take no seed, so their three runs differ only in their timing.
 	"changelog-tests": {"./internal/changelog", "-test.run Chain|Tailers|Forked"},
 	"declare-tests":   {"./internal/query/declare", ""},
-	"gateway-tests":   {"./internal/gateway", ""},
-	"hub-tests":       {"./internal/hub", "-test.run Hidden|Common|CutShort|LosesAccess"},
+	"gateway-tests":   {"./internal/session/gateway", ""},
+	"hub-tests":       {"./internal/engine/hub", "-test.run Hidden|Common|CutShort|LosesAccess"},
 	"query-tests":     {"./internal/query", ""},
 	"replica-tests":   {"./client/replica", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},

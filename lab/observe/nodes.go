@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/redact"
+	"github.com/levada-sync/levada/internal/sys/redact"
 	"github.com/levada-sync/levada/lab/measure"
 )
 

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing/fstest"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 )
 
 // Shape is the load that was asked for. Where a field is zero, the workload and the scale decide.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/dev/workload"
 )
 
 func TestRates(t *testing.T) {

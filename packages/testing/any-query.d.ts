@@ -1,7 +1,7 @@
 /** The packages' tests make up their queries, and their nodes serve any. The demo app is checked without this. */
 export {};
 
-declare module "../client/src/query.ts" {
+declare module "../client/src/query/query.ts" {
   interface Register {
     anyQuery: true;
   }

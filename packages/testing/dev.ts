@@ -27,7 +27,7 @@ function portSpan(): [from: number, to: number] {
   return last < 63_536 ? [Math.max(last + 1, 11_000), 65_536] : [11_000, 32_000];
 }
 
-/** Reserves a port for as long as this process lives, by the same rule as internal/ports, which gives the reasons. */
+/** Reserves a port for as long as this process lives, by the same rule as internal/dev/ports, which gives the reasons. */
 export async function freePort(): Promise<number> {
   for (let tries = 0; tries < 1000; tries++) {
     const port = randomInt(...portSpan());

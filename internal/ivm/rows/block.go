@@ -3,7 +3,7 @@ package rows
 import (
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/invariants"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Block is many Rows in one allocation. Most rows are needed by only one view, and stay until that ends. A Block of them

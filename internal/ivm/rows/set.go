@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Member is a row of a Set, with the number of places in the view that need it. As an argument of Apply, it is a change

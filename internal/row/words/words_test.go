@@ -9,7 +9,7 @@ import (
 	"unicode/utf16"
 )
 
-// testdata/corpus/search.txt has examples, and internal/oracle compares every character with the SQL.
+// testdata/corpus/search.txt has examples, and lab/oracle compares every character with the SQL.
 
 // The TypeScript client's test splits the same texts, and must get the same digest.
 func TestEveryCharacterIsSplitAsClientsSplitIt(t *testing.T) {

@@ -3,7 +3,7 @@ package filter
 import (
 	"math/bits"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 const wordsInLine = 7

@@ -3,7 +3,7 @@ package memtable
 import (
 	"slices"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // batchSize is how many changes to the skip lists are made together.

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/store/trigram"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 const filterBytes = 512 << 10

@@ -3,8 +3,8 @@ package run
 import (
 	"fmt"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // batchSize is how many searches go through each step together, so that their cache misses overlap.

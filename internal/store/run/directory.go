@@ -5,8 +5,8 @@ import (
 	"math"
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Each index's leaves are followed by its directory, which starts at a cache line and is read in place: its filter, its

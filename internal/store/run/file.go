@@ -7,7 +7,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // syncEvery bounds the dirty pages of a large file, which would hold up everybody's fsync on that disk.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Mapping is the bytes of a run or of a side file, mapped into memory.

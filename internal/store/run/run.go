@@ -23,9 +23,9 @@ import (
 	"hash/crc32"
 	"runtime/debug"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // ErrDamaged means that stored bytes are not what was written.

@@ -4,9 +4,9 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Scan walks the live entries of an index between two bounds. It can be started again and again.

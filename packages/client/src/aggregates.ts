@@ -6,9 +6,9 @@
  *     q.issue.limit(50).related("comments", (comments) => count(comments), "commentCount")
  *     sum(q.issue, "points", { by: ["assignee_id"] })
  */
-import type { AggregateName, QueryAst } from "./ast.ts";
-import type { AnyQuery, Query, QueryBuilder, Register } from "./query.ts";
-import type { ColumnName, Flat, Row, Schema, TableName } from "./schema.ts";
+import type { AggregateName, QueryAst } from "./query/ast.ts";
+import type { AnyQuery, Query, QueryBuilder, Register } from "./query/query.ts";
+import type { ColumnName, Flat, Row, Schema, TableName } from "./query/schema.ts";
 import { compileAggregate } from "./view/aggregate.ts";
 import { extensions } from "./view/plan.ts";
 

@@ -1,7 +1,7 @@
 /** The client, as an app sees it. */
-import type { Mutators, RowChanger, RowWriter } from "./mutators.ts";
-import type { Query } from "./query.ts";
-import type { Id, Insert, Json, Schema, TableName } from "./schema.ts";
+import type { Mutators, RowChanger, RowWriter } from "./write/mutators.ts";
+import type { Query } from "./query/query.ts";
+import type { Id, Insert, Json, Schema, TableName } from "./query/schema.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 
 export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {

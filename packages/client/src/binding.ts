@@ -17,11 +17,11 @@ import type {
   Status,
   Write,
 } from "./api.ts";
-import { own, queryKey } from "./ast.ts";
-import { floors } from "./floor.ts";
+import { own, queryKey } from "./query/ast.ts";
+import { floors } from "./view/floor.ts";
 import { firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
-import type { Query } from "./query.ts";
+import type { Query } from "./query/query.ts";
 import { withMemory } from "./replica/stored.ts";
 import { noAnswer } from "./view/view.ts";
 

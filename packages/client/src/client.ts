@@ -9,20 +9,30 @@ import {
   type Result,
   type Write,
 } from "./api.ts";
-import { mapValues } from "./ast.ts";
-import { Group } from "./group.ts";
-import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./guess.ts";
-import { hintsFor } from "./hints.ts";
-import { blockName, blockOf, idsIn, idsOf, newBlock, readId, serialColumn, wasGiven, withRealIds } from "./ids.ts";
-import { decodeArgs, encodeArgs, type Mutators } from "./mutators.ts";
-import { sqlTable, sqlWrite } from "./names.ts";
-import { PagedList } from "./pages.ts";
+import { mapValues } from "./query/ast.ts";
+import { Group } from "./tabs/group.ts";
+import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./write/guess.ts";
+import { hintsFor } from "./write/hints.ts";
+import {
+  blockName,
+  blockOf,
+  idsIn,
+  idsOf,
+  newBlock,
+  readId,
+  serialColumn,
+  wasGiven,
+  withRealIds,
+} from "./write/ids.ts";
+import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
+import { sqlTable, sqlWrite } from "./query/names.ts";
+import { PagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { StandInsLeft } from "./replica/replica.ts";
 import { reporter } from "./report.ts";
-import type { Schema } from "./schema.ts";
-import type { PendingWrite } from "./screen.ts";
+import type { Schema } from "./query/schema.ts";
+import type { PendingWrite } from "./view/screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import type { Settlement } from "./storage/storage.ts";

@@ -3,7 +3,7 @@
  * shadow root, so it neither takes nor gives styles. Rows are users' text, so everything is set as text and never as HTML.
  */
 import type { Client, FailedWrite, InspectedQuery, Inspection, Problem, Status } from "./api.ts";
-import { nameOf } from "./guess.ts";
+import { nameOf } from "./write/guess.ts";
 import { remedyFor } from "./report.ts";
 
 type Inspected = Pick<Client, "user" | "status" | "inspect" | "onFailedWrite" | "setOffline">;

@@ -1,8 +1,8 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
-export { nullsFirst, own, reference, tieBreakers, toLiteral, totalOrder } from "./ast.ts";
-export { writtenFields } from "./guess.ts";
-export { bare, objectsIn, type Hints } from "./hints.ts";
-export { MAX_IDS, readId, serialColumn } from "./ids.ts";
+export { nullsFirst, own, reference, tieBreakers, toLiteral, totalOrder } from "./query/ast.ts";
+export { writtenFields } from "./write/guess.ts";
+export { bare, objectsIn, type Hints } from "./write/hints.ts";
+export { MAX_IDS, readId, serialColumn } from "./write/ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
 export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";

@@ -1,6 +1,6 @@
 /** Tells the app's developer of whatever went wrong, together with what to do about it. */
 import type { ClientOptions, Live, Problem, Status } from "./api.ts";
-import type { Schema } from "./schema.ts";
+import type { Schema } from "./query/schema.ts";
 
 declare const process: { env: { NODE_ENV?: string } };
 

@@ -3,7 +3,7 @@ import { DatabaseSync } from "@photostructure/sqlite";
 import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { avg, count, max, min, sum } from "../src/aggregates.ts";
-import { queryKey } from "../src/ast.ts";
+import { queryKey } from "../src/query/ast.ts";
 import { querySource } from "../src/binding.ts";
 import { createClient, defineQueries, queries, type Answer, type Params, type Query } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";

@@ -1,5 +1,5 @@
 import { expect, expectTypeOf, test } from "vitest";
-import { toWire } from "../src/names.ts";
+import { toWire } from "../src/query/names.ts";
 import {
   claim,
   decodeArgs,

@@ -5,7 +5,7 @@ import { root } from "../../testing/dev.ts";
 import { cell } from "../src/replica/bytes.ts";
 import type { TableLayout } from "../src/replica/layout.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
-import type { ColumnType, Json, Kind } from "../src/schema.ts";
+import type { ColumnType, Json, Kind } from "../src/query/schema.ts";
 import { Bench, withParams, type Labelled, type Values } from "./engine.ts";
 
 const kinds: Record<string, Kind> = {

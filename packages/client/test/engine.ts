@@ -1,10 +1,10 @@
 /** Runs queries in the protocol's JSON on a bare replica, and spells answers as the corpus does. */
 import { inspect } from "node:util";
-import { own, reference, type Operand, type QueryAst } from "../src/ast.ts";
-import { sqlQuery } from "../src/names.ts";
+import { own, reference, type Operand, type QueryAst } from "../src/query/ast.ts";
+import { sqlQuery } from "../src/query/names.ts";
 import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
 import { Replica } from "../src/replica/replica.ts";
-import type { Json } from "../src/schema.ts";
+import type { Json } from "../src/query/schema.ts";
 import { compileAggregate } from "../src/view/aggregate.ts";
 import { Plan, extensions } from "../src/view/plan.ts";
 import { View } from "../src/view/view.ts";

@@ -1,6 +1,6 @@
 import { expect, test, vi } from "vitest";
 import { count } from "../src/aggregates.ts";
-import { guess } from "../src/guess.ts";
+import { guess } from "../src/write/guess.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { Replica } from "../src/replica/replica.ts";
 import { Plan } from "../src/view/plan.ts";

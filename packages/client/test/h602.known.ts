@@ -1,5 +1,5 @@
 import { expect, test, vi } from "vitest";
-import { guess } from "../src/guess.ts";
+import { guess } from "../src/write/guess.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { Replica } from "../src/replica/replica.ts";
 import { schema } from "./tracker.ts";

@@ -1,5 +1,5 @@
 import { expect, test, vi } from "vitest";
-import { hintsFor } from "../src/hints.ts";
+import { hintsFor } from "../src/write/hints.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { Replica } from "../src/replica/replica.ts";
 

@@ -3,12 +3,12 @@ import { readFileSync, readdirSync } from "node:fs";
 import { expect, test } from "vitest";
 import { root } from "../../testing/dev.ts";
 import { claim, defineQueries, defineRules, defineSchema, type Params, type Schema } from "../src/index.ts";
-import { appLayout, sqlQuery } from "../src/names.ts";
+import { appLayout, sqlQuery } from "../src/query/names.ts";
 
 const folder = `${root}testdata/corpus/`;
 const int = { kind: "int", name: "int4" } as const;
 
-// The corpus has every part of the language, so a new part that names a column fails here until src/names.ts knows it.
+// The corpus has every part of the language, so a new part that names a column fails here until src/query/names.ts knows it.
 test.each(readdirSync(folder).filter((file) => file.endsWith(".txt") && file !== "errors.txt"))(
   "every name in the queries of %s is translated",
   (file) => {

@@ -2,7 +2,7 @@
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries, type Query } from "../src/index.ts";
-import { decodeArgs, encodeArgs } from "../src/mutators.ts";
+import { decodeArgs, encodeArgs } from "../src/write/mutators.ts";
 import { like } from "../src/view/like.ts";
 import { View } from "../src/view/view.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";

@@ -7,7 +7,7 @@ import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { expect, onTestFinished, test } from "vitest";
 import { root } from "../../testing/dev.ts";
-import type { QueryAst } from "../src/ast.ts";
+import type { QueryAst } from "../src/query/ast.ts";
 import { Bench, parseExactly, withParams, type Labelled, type Values } from "./engine.ts";
 
 const seeds = Number(process.env["LEVADA_SEEDS"] ?? 100);
@@ -67,7 +67,7 @@ test.for(["Cases", "Aggregates", "Families", "Searches"])(
     onTestFinished(() => rm(folder, { recursive: true }));
     const args = [
       "test",
-      "./internal/oracle",
+      "./lab/oracle",
       "-vet=off",
       "-timeout=0",
       `-run=Random${kind}`,

@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { Run } from "../src/run.ts";
+import { Run } from "../src/write/run.ts";
 import { firstState } from "../src/storage/storage.ts";
 
 const [heard, hour] = [1_800_000_000_000, 3_600_000];

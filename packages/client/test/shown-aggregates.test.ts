@@ -1,7 +1,7 @@
 /** What an app is shown of aggregates, judged by Postgres. LEVADA_SEEDS makes the random run longer. */
 import { expect, test } from "vitest";
 import { avg, count } from "../src/aggregates.ts";
-import type { ConditionAst, QueryAst } from "../src/ast.ts";
+import type { ConditionAst, QueryAst } from "../src/query/ast.ts";
 import { average } from "../src/view/aggregate.ts";
 import { seeded } from "./engine.ts";
 import { allColumns, tokenFor } from "./rig.ts";

@@ -7,7 +7,7 @@ import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createMutatorHandler, toNodeHandler } from "../../server/src/index.ts";
 import { freePort } from "../../testing/dev.ts";
-import { idsIn } from "../src/ids.ts";
+import { idsIn } from "../src/write/ids.ts";
 import { createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { secret, startRig, tokenFor, type Rig } from "./rig.ts";

@@ -8,7 +8,7 @@ import { drizzle, type NodePgDatabase } from "drizzle-orm/node-postgres";
 import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
 import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
-import { schema } from "../../../internal/typescript/testdata/shop.ts";
+import { schema } from "../../../internal/dev/typescript/testdata/shop.ts";
 import { root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, sql, type HandlerOptions } from "../src/index.ts";
 import { poolOf } from "../src/orm.ts";
@@ -23,7 +23,7 @@ let pool: pg.Pool;
 beforeAll(async () => {
   dev = await startDev();
   pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
-  await pool.query(readFileSync(`${root}internal/typescript/testdata/shop.sql`, "utf8"));
+  await pool.query(readFileSync(`${root}internal/dev/typescript/testdata/shop.sql`, "utf8"));
   await pool.query("CREATE TABLE outbox (message text); CREATE TABLE ticket (id serial PRIMARY KEY)");
 });
 beforeEach(async () => void (await pool.query("DELETE FROM outbox; DELETE FROM levada.ledger")));

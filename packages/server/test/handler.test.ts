@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { encodeArgs, queries, type Mutator } from "@levada/client";
 import pg from "pg";
 import { afterAll, beforeAll, beforeEach, expect, test, vi } from "vitest";
-import { schema } from "../../../internal/typescript/testdata/shop.ts";
+import { schema } from "../../../internal/dev/typescript/testdata/shop.ts";
 import { freePort, root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, RetryLater, sql, toNodeHandler, type HandlerOptions } from "../src/index.ts";
 
@@ -21,7 +21,7 @@ let pool: pg.Pool;
 beforeAll(async () => {
   dev = await startDev();
   pool = new pg.Pool({ connectionString: dev.upstream });
-  await pool.query(readFileSync(`${root}internal/typescript/testdata/shop.sql`, "utf8"));
+  await pool.query(readFileSync(`${root}internal/dev/typescript/testdata/shop.sql`, "utf8"));
 });
 
 beforeEach(async () => {

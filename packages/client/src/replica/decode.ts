@@ -1,5 +1,5 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
-import type { ColumnType } from "../schema.ts";
+import type { ColumnType } from "../query/schema.ts";
 import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collationKey } from "./collate.ts";
 import { foldText } from "./equality.ts";

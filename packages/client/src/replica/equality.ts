@@ -1,6 +1,6 @@
 /** Which comparisons of a type give Postgres's answer here. A node refuses the others, and so does a client. */
-import type { Subject, Test } from "../ast.ts";
-import type { ColumnType } from "../schema.ts";
+import type { Subject, Test } from "../query/ast.ts";
+import type { ColumnType } from "../query/schema.ts";
 
 /** The places of capitals from after Unicode 15, which one browser knows and another does not. */
 const laterCapitals = "\u1c89-\u1c8f\ua7cb-\ua7cf\ua7d2\ua7d4\ua7da-\ua7f1\u{10d50}-\u{10d65}\u{16ea0}-\u{16eb8}";

@@ -2,8 +2,8 @@
  * JSON values between Postgres's text and the app. JavaScript keeps less than the text says: not every digit of a number,
  * nor the zero of 19.90, nor the difference between `null` and SQL's NULL. None of that may be lost by saving what was read.
  */
-import { enter, own, withClassFields } from "../ast.ts";
-import type { ColumnType, Json } from "../schema.ts";
+import { enter, own, withClassFields } from "../query/ast.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
 
 /** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
 const token = /\\.|"|-?\d[\d.eE+-]*/g;

@@ -1,5 +1,5 @@
 /** The schema as a node describes it, by which rows are laid out, and how it compares with the app's. */
-import type { ColumnType, Schema } from "../schema.ts";
+import type { ColumnType, Schema } from "../query/schema.ts";
 import type { Bytes } from "./bytes.ts";
 
 export interface TableLayout {

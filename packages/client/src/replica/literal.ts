@@ -1,7 +1,7 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
-import { findClaim, toLiteral } from "../ast.ts";
-import type { Claims } from "../mutators.ts";
-import type { ColumnType, Json } from "../schema.ts";
+import { findClaim, toLiteral } from "../query/ast.ts";
+import type { Claims } from "../write/mutators.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
 import { withoutPadding } from "./equality.ts";

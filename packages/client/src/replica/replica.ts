@@ -1,6 +1,6 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
-import { appLayout } from "../names.ts";
-import type { Schema } from "../schema.ts";
+import { appLayout } from "../query/names.ts";
+import type { Schema } from "../query/schema.ts";
 import { detach, forEachItem, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";

@@ -3,7 +3,7 @@
  * write of the whole row leaves them out. An app can also mean such a value, so this is done only while the replica still shows
  * it. Leaving it out then changes nothing that the user can see, and at worst gives Postgres's default.
  */
-import { fieldOf, toLiteral } from "../ast.ts";
+import { fieldOf, toLiteral } from "../query/ast.ts";
 import { cell, splitCells } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { parseLiteral, writtenLiteral } from "./literal.ts";

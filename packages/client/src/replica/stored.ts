@@ -2,8 +2,8 @@
  * What the app reads says less than Postgres stores. This remembers the rest with the values and the rows that were read,
  * so that a write of them, also to another row, can store the same again.
  */
-import { mapValues } from "../ast.ts";
-import type { ColumnType, Json } from "../schema.ts";
+import { mapValues } from "../query/ast.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
 import { inside, jsonText, notes, parseJson, spellings, textLiteral } from "./json.ts";
 
 export interface StoredArray {

@@ -4,7 +4,7 @@
  * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
  */
-import type { ColumnType } from "../schema.ts";
+import type { ColumnType } from "../query/schema.ts";
 import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";

@@ -1,5 +1,5 @@
 /** Dates and times as text, over Postgres's whole range, which is wider and finer than a Date's. */
-import type { ColumnType } from "../schema.ts";
+import type { ColumnType } from "../query/schema.ts";
 
 const DAY_MS = 86_400_000;
 const DAY = 86_400_000_000n;

@@ -1,7 +1,7 @@
 /** What a tab knows of the writes that are queued on the device, once it cannot read them. Its own must not overtake those. */
 import type { Problem } from "../api.ts";
-import type { PendingWrite } from "../screen.ts";
-import { queuedByOtherTab } from "../tabs.ts";
+import type { PendingWrite } from "../view/screen.ts";
+import { queuedByOtherTab } from "../tabs/tabs.ts";
 import { isFull, type DeviceStorage } from "./device.ts";
 import type { StorageDriver } from "./driver.ts";
 

@@ -1,6 +1,6 @@
 /** Storage on the device, through any driver. Each exchange is one transaction over three stores: `meta`, `log` and `writes`. */
 import type { Status } from "../api.ts";
-import { withSpan } from "../ids.ts";
+import { withSpan } from "../write/ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { StorageDatabase, StorageTransaction } from "./driver.ts";

@@ -2,8 +2,8 @@
  * What a tab has left on the device when its storage failed. The tab goes on in memory, and takes off the device whatever
  * its news outdates, so that a reload cannot bring that back. A deletion that fails is tried again until the tab closes.
  */
-import { blockName } from "../ids.ts";
-import type { PendingWrite } from "../screen.ts";
+import { blockName } from "../write/ids.ts";
+import type { PendingWrite } from "../view/screen.ts";
 import type { DeviceStorage } from "./device.ts";
 import type { GroupState } from "./storage.ts";
 

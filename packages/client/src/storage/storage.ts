@@ -3,9 +3,9 @@
  * tabs share. Any tab adds writes, the leader alone commits, and each reads what it has not yet seen.
  */
 import type { Inspection, Outcome } from "../api.ts";
-import type { RealIds, SettledIds, Span } from "../ids.ts";
+import type { RealIds, SettledIds, Span } from "../write/ids.ts";
 import type { Change } from "../replica/layout.ts";
-import type { Json } from "../schema.ts";
+import type { Json } from "../query/schema.ts";
 import type { Insert, LostRows } from "../sync/lost.ts";
 import type { Verdict } from "../sync/patch.ts";
 

@@ -1,10 +1,10 @@
 /** Reads a write that another tab or an earlier page has stored. */
-import type { WriteBody } from "../guess.ts";
-import { give } from "../ids.ts";
-import { sqlWrite } from "../names.ts";
+import type { WriteBody } from "../write/guess.ts";
+import { give } from "../write/ids.ts";
+import { sqlWrite } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
-import type { Schema } from "../schema.ts";
-import type { PendingWrite } from "../screen.ts";
+import type { Schema } from "../query/schema.ts";
+import type { PendingWrite } from "../view/screen.ts";
 import { MAX_BODY_BYTES } from "../sync/queries.ts";
 
 /** A stored write that a node would close the socket for must not be sent, or it would be for ever. */

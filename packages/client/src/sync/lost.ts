@@ -3,11 +3,11 @@
  * the old rows would reach other ones. Only the client's own inserts are known to be lost: a row with a higher id may be
  * an older one.
  */
-import { own } from "../ast.ts";
-import type { Op } from "../guess.ts";
-import { serialColumn } from "../ids.ts";
-import { sqlTable } from "../names.ts";
-import type { Schema } from "../schema.ts";
+import { own } from "../query/ast.ts";
+import type { Op } from "../write/guess.ts";
+import { serialColumn } from "../write/ids.ts";
+import { sqlTable } from "../query/names.ts";
+import type { Schema } from "../query/schema.ts";
 
 /** A write's id, a table as Postgres names it, and a run of consecutive ids that Postgres made there for that write. */
 export type Insert = [write: number, table: string, first: string, last: string];

@@ -3,11 +3,20 @@
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
 import type { Problem } from "../api.ts";
-import { mapValues } from "../ast.ts";
-import type { WriteBody } from "../guess.ts";
-import { blockOf, idsIn, idsOf, namedBlock, wasGiven, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
-import type { Schema } from "../schema.ts";
-import type { PendingWrite } from "../screen.ts";
+import { mapValues } from "../query/ast.ts";
+import type { WriteBody } from "../write/guess.ts";
+import {
+  blockOf,
+  idsIn,
+  idsOf,
+  namedBlock,
+  wasGiven,
+  withRealIds,
+  type RealIds,
+  type SettledIds,
+} from "../write/ids.ts";
+import type { Schema } from "../query/schema.ts";
+import type { PendingWrite } from "../view/screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";

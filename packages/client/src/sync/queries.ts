@@ -1,5 +1,5 @@
 /** The queries of all tabs as the node knows them: equal ones are opened once. */
-import type { WireQuery } from "../ast.ts";
+import type { WireQuery } from "../query/ast.ts";
 import { fromText } from "../replica/bytes.ts";
 import { between } from "./link.ts";
 import type { Patch, Verdict } from "./patch.ts";

@@ -6,7 +6,7 @@ import type { Problem, Status } from "../api.ts";
 import { fromArray } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
-import type { Schema } from "../schema.ts";
+import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { Held } from "./held.ts";
 import { Link } from "./link.ts";

@@ -1,5 +1,5 @@
 /** Keeps a fresh token at hand. */
-import type { Claims } from "../mutators.ts";
+import type { Claims } from "../write/mutators.ts";
 import { toText } from "../replica/bytes.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { between } from "./link.ts";

@@ -3,14 +3,14 @@
  * them. A write stops being pending in the patch that brings the node's new answer, so it is never counted twice. Until the
  * node has answered, the held rows are aggregated. docs/protocol.md describes the node's rows, under "Aggregates".
  */
-import type { QueryAst } from "../ast.ts";
-import { toWire } from "../names.ts";
+import type { QueryAst } from "../query/ast.ts";
+import { toWire } from "../query/names.ts";
 import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
 import type { Replica } from "../replica/replica.ts";
 import { combine, type Row } from "../replica/table.ts";
-import type { ColumnType } from "../schema.ts";
+import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
 import type { Plan } from "./plan.ts";
 

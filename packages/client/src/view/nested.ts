@@ -1,10 +1,10 @@
 /** Tests of what is inside an array or a jsonb value. internal/query/nested.go has the same for nodes. */
-import { own } from "../ast.ts";
+import { own } from "../query/ast.ts";
 import { Reader, fromText, toText, type Bytes } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseTagged } from "../replica/json.ts";
 import { plainDecimal } from "../replica/literal.ts";
-import type { ColumnType, Json } from "../schema.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
 
 /**
  * A JSON scalar is compared as a text that starts with its type: `s` for a string, `n` for a number, `b` for a boolean.

@@ -1,5 +1,5 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { conjuncts, nullsFirst, own, tieBreakers, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { conjuncts, nullsFirst, own, tieBreakers, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
 import { fromText } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";

@@ -1,11 +1,11 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
-import { reference, type Operand, type Subject, type Test } from "../ast.ts";
+import { reference, type Operand, type Subject, type Test } from "../query/ast.ts";
 import { splitCells, toText } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkSearch, checkTest, lowerCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
-import type { ColumnType, Json } from "../schema.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
 import { like } from "./like.ts";
 import { elementsAt, scalar, scalarAt } from "./nested.ts";
 import { hasWords } from "./words.ts";

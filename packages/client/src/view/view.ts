@@ -2,7 +2,7 @@
  * Keeps one query's answer. A change costs the windows that it touches and the lists above them. Whatever did not
  * change keeps its identity, so that a UI can skip it.
  */
-import type { QueryAst } from "../ast.ts";
+import type { QueryAst } from "../query/ast.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, type Row } from "../replica/table.ts";

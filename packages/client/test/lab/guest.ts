@@ -1,8 +1,8 @@
 /** What the lab asks of a guest, and a guest in Node. */
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
-import type { QueryAst } from "../../src/ast.ts";
-import type { Op } from "../../src/guess.ts";
+import type { QueryAst } from "../../src/query/ast.ts";
+import type { Op } from "../../src/write/guess.ts";
 import { History } from "./history.ts";
 import { recordedClient, type Recorded, type RecordedOptions } from "./recorded.ts";
 

@@ -1,8 +1,8 @@
 /** A client that tells all that lab/history records, through nothing but its public face. It runs in Node and in a tab. */
-import { mapValues, toLiteral, type QueryAst } from "../../src/ast.ts";
-import { toWire } from "../../src/names.ts";
+import { mapValues, toLiteral, type QueryAst } from "../../src/query/ast.ts";
+import { toWire } from "../../src/query/names.ts";
 import { createClient, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
-import type { Op } from "../../src/guess.ts";
+import type { Op } from "../../src/write/guess.ts";
 import { fromArray } from "../../src/replica/bytes.ts";
 import { compileAggregate } from "../../src/view/aggregate.ts";
 import { extensions } from "../../src/view/plan.ts";

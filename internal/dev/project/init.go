@@ -1,0 +1,230 @@
+package project
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"text/template"
+
+	"github.com/levada-sync/levada/internal/dev/typescript"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+)
+
+// DocsURL is where the documents are, for readers who have no checkout.
+const DocsURL = "https://github.com/levada-sync/levada/blob/main/docs"
+
+//go:embed templates
+var templateFiles embed.FS
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"quote": typescript.Quote, "property": typescript.Property, "member": typescript.Member,
+}).ParseFS(templateFiles, "templates/*"))
+
+// The modules that Init writes. The first is generated, and the others are the developer's to edit.
+const typesModule, rulesModule, queriesModule, clientModule = "schema.ts", "rules.ts", "queries.ts", "levada.ts"
+
+var (
+	// bookkeeping matches the tables of migration tools: Prisma, Drizzle, Knex, Kysely, Rails, Django, Flyway and others.
+	bookkeeping = regexp.MustCompile(`(?i)migrations?(_lock)?$|^(ar_internal_metadata|alembic_version|flyway_schema_history|` +
+		`goose_db_version|SequelizeMeta|databasechangelog(lock)?|__EFMigrationsHistory)$`)
+	// credential matches the columns that no client should get by an oversight.
+	credential = regexp.MustCompile(`(?i)passw(or)?d|(secret|token|api_?key|private_?key)(_?(hash|digest))?$`)
+	// owner matches the columns that usually say whose a row is.
+	owner = regexp.MustCompile(`(?i)^((user|owner|author|person|customer|creator)_?id|owner|created_?by)$`)
+	// users matches the tables whose own key usually says that.
+	users = regexp.MustCompile(`(?i)^(users?|person|people|profiles?)$`)
+)
+
+// quiet is the logger of this package's looks at Postgres. The node gives the same warnings, and only once.
+var quiet = slog.New(slog.DiscardHandler)
+
+// InitOptions are the choices for a new project.
+type InitOptions struct {
+	Upstream       string   // the database to read
+	SQL            string   // what Upstream was made from, if it is a private one
+	Drizzle        string   // a module with Drizzle tables, whose names the project follows
+	Tables         []string // by default all in the schema public that can be synced
+	Dir            string   // for the modules; by default src, or src/levada if one of their names is taken there
+	Listen, Tokens string   // the addresses at which the client will find levada dev
+}
+
+// table is a table that the new project syncs.
+type table struct {
+	Name    string
+	AppName string   // what the modules call it
+	Exclude []string // columns
+	Owner   string   // a column for the example of a rule, or ""
+}
+
+// Init makes the working directory a project, and says what it did. It changes nothing in Postgres, and it writes no
+// file unless it can write all of them.
+func Init(ctx context.Context, o InitOptions, out io.Writer) error {
+	dir, err := chooseDir(o.Dir)
+	if err != nil {
+		return err
+	}
+	db, err := upstream.New(o.Upstream, nil, quiet)
+	if err != nil {
+		return err
+	}
+	candidates, err := db.Survey(ctx, o.Tables)
+	if err != nil {
+		return err
+	}
+	tables, notes := chooseTables(candidates, len(o.Tables) > 0)
+	if len(tables) == 0 || len(tables) < len(o.Tables) {
+		return errors.New(strings.Join(append([]string{
+			"there is nothing to sync yet: run your migrations, or name tables of another schema, as in --tables billing.plan",
+		}, notes...), "\n  "))
+	}
+	files, err := render(ctx, o, dir, tables)
+	if err != nil {
+		return err
+	}
+	for name, text := range files {
+		if _, err := update(name, text); err != nil {
+			return err
+		}
+	}
+	if err := ignoreInGit(DataDir + "/"); err != nil {
+		return err
+	}
+	for _, note := range notes {
+		fmt.Fprintln(out, note)
+	}
+	return templates.ExecuteTemplate(out, "done.txt.tmpl", map[string]any{"Dir": dir, "Tables": tables, "Problem": db.CheckServer(ctx)})
+}
+
+func chooseDir(given string) (string, error) {
+	if exists(ConfigFile) {
+		return "", fmt.Errorf("there is a %s here already: run levada dev, or delete it to start afresh", ConfigFile)
+	}
+	choices := []string{"levada"}
+	if given != "" {
+		choices = []string{path.Clean(filepath.ToSlash(given))}
+	} else if exists("src") {
+		choices = []string{"src", "src/levada"}
+	}
+	for _, dir := range choices {
+		taken := func(module string) bool { return exists(path.Join(dir, module)) }
+		if !slices.ContainsFunc([]string{typesModule, rulesModule, queriesModule, clientModule}, taken) {
+			return dir, nil
+		}
+	}
+	return "", fmt.Errorf("%s already has a %s, %s, %s or %s: choose another folder with --dir",
+		choices[len(choices)-1], typesModule, rulesModule, queriesModule, clientModule)
+}
+
+// chooseTables returns what to sync, and a sentence for each table or column that it leaves out.
+func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, notes []string) {
+	for _, c := range candidates {
+		if !named && bookkeeping.MatchString(c.Name) {
+			continue
+		}
+		if c.Problem != "" {
+			notes = append(notes, fmt.Sprintf("Left out %s: %s", c.Name, c.Problem))
+			continue
+		}
+		t := table{Name: c.Name, Exclude: c.LeftOut}
+		for _, column := range c.LeftOut {
+			notes = append(notes, fmt.Sprintf("Left out %s.%s, which Levada cannot sync.", c.Name, column))
+		}
+		for _, column := range c.Columns {
+			if credential.MatchString(column) && !slices.Contains(c.Key, column) {
+				notes = append(notes, fmt.Sprintf("Left out %s.%s, which looks like a secret.", c.Name, column))
+				t.Exclude = append(t.Exclude, column)
+			} else if t.Owner == "" && owner.MatchString(column) {
+				t.Owner = column
+			}
+		}
+		if users.MatchString(c.Name) && len(c.Key) == 1 {
+			t.Owner = c.Key[0]
+		}
+		tables = append(tables, t)
+	}
+	return tables, notes
+}
+
+// render returns the text of each of the project's files, by path.
+func render(ctx context.Context, o InitOptions, dir string, tables []table) (map[string][]byte, error) {
+	names, err := ReadDrizzle(ctx, config.Project{Drizzle: o.Drizzle, Types: path.Join(dir, typesModule)}, nil)
+	if err != nil {
+		return nil, err
+	}
+	var synced []upstream.Table
+	for i, t := range tables {
+		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
+		synced = append(synced, upstream.Table{Name: t.Name, Exclude: t.Exclude, LevadaOrder: true})
+	}
+	types, err := Describe(ctx, o.Upstream, synced, names)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{path.Join(dir, typesModule): types}
+	data := map[string]any{
+		"Dir": dir, "Tables": tables, "SQL": o.SQL, "Drizzle": o.Drizzle, "Listen": o.Listen, "Tokens": o.Tokens,
+		"Docs": DocsURL, "Extension": importExtension(),
+	}
+	for _, file := range []string{ConfigFile, path.Join(dir, rulesModule), path.Join(dir, queriesModule), path.Join(dir, clientModule)} {
+		var text bytes.Buffer
+		if err := templates.ExecuteTemplate(&text, path.Base(file)+".tmpl", data); err != nil {
+			return nil, err
+		}
+		files[file] = text.Bytes()
+	}
+	return files, nil
+}
+
+// ReadDrizzle returns nil for a project that does not follow a Drizzle schema.
+func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) (*typescript.Drizzle, error) {
+	if p.Drizzle == "" {
+		return nil, nil
+	}
+	return typescript.ReadDrizzle(ctx, p.Drizzle, p.Types, read)
+}
+
+// Describe returns the TypeScript types of some tables.
+func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle) ([]byte, error) {
+	db, err := upstream.New(url, tables, quiet)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := db.Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return typescript.Schema(catalog, names)
+}
+
+var (
+	importsTypeScript = regexp.MustCompile(`(?m)^[^/\n]*"(allowImportingTsExtensions|rewriteRelativeImportExtensions)":\s*true`)
+	resolvesAsNode    = regexp.MustCompile(`(?im)^[^/\n]*"module(Resolution)?":\s*"node(next|\d\d)"`)
+)
+
+// importExtension returns the ending that the project's compiler wants on a relative import. No ending suits them all.
+// The compiler's settings may have comments, so they are searched and not parsed.
+func importExtension() string {
+	var settings []byte
+	for _, file := range []string{"tsconfig.json", "tsconfig.app.json"} {
+		text, _ := os.ReadFile(file) // most projects have only one
+		settings = append(settings, text...)
+	}
+	switch {
+	case importsTypeScript.Match(settings):
+		return ".ts"
+	case resolvesAsNode.Match(settings):
+		return ".js"
+	}
+	return ""
+}

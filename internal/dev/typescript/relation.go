@@ -1,0 +1,159 @@
+package typescript
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// relation leads from a row to the rows of target whose targetColumns equal its columns.
+type relation struct {
+	name                   string
+	target                 *row.Table
+	columns, targetColumns []string
+	one                    bool
+	via                    *relation // to a junction, whose columns are then the ones that are joined to the target
+}
+
+// sameJoin reports whether two relations of one table are the same but for their names. It is false if either has a junction.
+func (r relation) sameJoin(other relation) bool {
+	return r.via == nil && other.via == nil && r.target == other.target &&
+		slices.Equal(r.columns, other.columns) && slices.Equal(r.targetColumns, other.targetColumns)
+}
+
+// relations gives each foreign key a relation in both directions, and each junction table a many-to-many relation in
+// both directions. Unless names clash, a relation's name depends on its
+// own key alone, so a migration that adds another does not rename it.
+func relations(c *upstream.Catalog) map[*row.Table][]relation {
+	all := map[*row.Table][]relation{}
+	add := func(t *row.Table, r relation, names ...string) {
+		r.name = firstFree(names, func(name string) bool {
+			return t.Column(name) >= 0 || slices.ContainsFunc(all[t], func(had relation) bool { return had.name == name })
+		})
+		all[t] = append(all[t], r)
+	}
+	for _, key := range c.ForeignKeys {
+		child, parent := c.Schema.Tables[key.Table], c.Schema.Tables[key.Target]
+		if !joinable(key, child, parent) {
+			continue
+		}
+		column := tellingColumn(key)
+		role := withoutID(column)
+		if slices.Equal(key.Columns, keyColumns(child)) && role == column {
+			role = bare(parent) // the child extends its parent's row
+		}
+		add(child, relation{target: parent, columns: key.Columns, targetColumns: key.TargetColumns, one: true},
+			role, role+"_row")
+
+		children := bare(child)
+		if !key.Unique {
+			children = plural(children)
+		}
+		names := []string{children, children + "_by_" + role}
+		if plural(role) != plural(bare(parent)) {
+			names = names[1:]
+		}
+		add(parent, relation{target: child, columns: key.TargetColumns, targetColumns: key.Columns, one: key.Unique},
+			names...)
+	}
+	for _, near := range c.ForeignKeys {
+		for _, far := range c.ForeignKeys {
+			junction, from, to := c.Schema.Tables[near.Table], c.Schema.Tables[near.Target], c.Schema.Tables[far.Target]
+			if near.Table == far.Table && isJunction(junction, near, far) &&
+				joinable(near, junction, from) && joinable(far, junction, to) {
+				role := withoutID(tellingColumn(far))
+				if len(role) == 1 { // Prisma calls a junction's columns A and B
+					role = bare(to)
+				}
+				name := plural(role)
+				add(from, relation{target: to, columns: far.Columns, targetColumns: far.TargetColumns,
+					via: &relation{target: junction, columns: near.TargetColumns, targetColumns: near.Columns}},
+					name, name+"_via_"+bare(junction))
+			}
+		}
+	}
+	return all
+}
+
+// isJunction reports whether a table's primary key is made of two of its foreign keys, and of neither alone.
+func isJunction(t *row.Table, a, b upstream.ForeignKey) bool {
+	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Columns, b.Columns))))
+	return slices.Equal(both, slices.Sorted(slices.Values(keyColumns(t)))) && len(both) > max(len(a.Columns), len(b.Columns))
+}
+
+// firstFree numbers the last of the names if all are taken.
+func firstFree(names []string, taken func(string) bool) string {
+	for _, name := range names {
+		if !taken(name) {
+			return name
+		}
+	}
+	for n := 2; ; n++ {
+		if name := fmt.Sprintf("%s_%d", names[len(names)-1], n); !taken(name) {
+			return name
+		}
+	}
+}
+
+// joinable reports whether a query may follow a foreign key.
+func joinable(key upstream.ForeignKey, child, parent *row.Table) bool {
+	for i, name := range key.Columns {
+		own, target := child.Column(name), parent.Column(key.TargetColumns[i])
+		if own < 0 || target < 0 {
+			return false
+		}
+		if a, b := child.Type(own), parent.Type(target); cmp.Or(a.CheckEquality(), b.CheckEquality(), a.CheckJoin(b)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// tellingColumn passes over columns that both tables share, such as a tenant's id.
+func tellingColumn(key upstream.ForeignKey) string {
+	for i, column := range slices.Backward(key.Columns) {
+		if column != key.TargetColumns[i] {
+			return column
+		}
+	}
+	return key.Columns[len(key.Columns)-1]
+}
+
+func withoutID(column string) string {
+	for _, suffix := range []string{"_id", "Id", "ID"} {
+		if role, found := strings.CutSuffix(column, suffix); found && role != "" {
+			return role
+		}
+	}
+	return column
+}
+
+// bare is a table's name without its schema.
+func bare(t *row.Table) string { return t.Name[strings.Index(t.Name, ".")+1:] }
+
+func keyColumns(t *row.Table) (names []string) {
+	for _, column := range t.Key {
+		names = append(names, t.Columns[column].Name)
+	}
+	return names
+}
+
+// plural knows regular English nouns, and takes most that end in s to be plural already.
+func plural(noun string) string {
+	ends := func(suffixes ...string) bool {
+		return slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(noun, suffix) })
+	}
+	switch {
+	case ends("ss", "us", "x", "ch", "sh"):
+		return noun + "es"
+	case ends("s"):
+		return noun
+	case ends("y") && !ends("ay", "ey", "oy", "uy"):
+		return strings.TrimSuffix(noun, "y") + "ies"
+	}
+	return noun + "s"
+}

@@ -1,0 +1,207 @@
+// Package typescript writes the schema that @levada/client takes its types from, and reads the queries and rules that
+// an app declares in TypeScript.
+//
+// The schema's text depends on the catalog and the app's Drizzle schema alone, so it can be committed and compared. Any goroutine may call
+// anything here.
+package typescript
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const heading = "// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.\n"
+
+// Schema returns a TypeScript module, whose names and types follow d if that is not nil.
+func Schema(c *upstream.Catalog, d *Drizzle) ([]byte, error) {
+	tables, related := c.Schema.Tables[row.LedgerTable+1:], relations(c)
+	if err := d.checkNames(tables); err != nil {
+		return nil, err
+	}
+	var body, rowTypes bytes.Buffer
+	for _, t := range tables {
+		writeTable(&body, c, d, t, d.relations(c, t, related[t]))
+		if name := d.Table(t.Name); d.table(t.Name) != nil {
+			fmt.Fprintf(&rowTypes, "  %s: (typeof drizzle)[%s][\"$inferSelect\"];\n", Property(name), Quote(name))
+		}
+	}
+	if rowTypes.Len() == 0 {
+		return fmt.Appendf(nil, plainModule, &body), nil
+	}
+	return fmt.Appendf(nil, drizzleModule, Quote(d.specifier), &body, &rowTypes), nil
+}
+
+const plainModule = heading + `import { defineSchema } from "@levada/client";
+
+// prettier-ignore
+export const schema = defineSchema({
+%s});
+`
+
+// drizzleModule imports only types, so neither Drizzle nor the tables that are not synced reach a browser.
+const drizzleModule = heading + `import { defineSchema, type WithTypes } from "@levada/client";
+import type * as drizzle from %s;
+
+// prettier-ignore
+const synced = defineSchema({
+%s});
+
+// prettier-ignore
+export const schema = synced as WithTypes<typeof synced, {
+%s}>;
+`
+
+func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Table, related []relation) {
+	fmt.Fprintf(text, "  %s: {\n", Property(d.Table(t.Name)))
+	if d.Table(t.Name) != t.Name {
+		fmt.Fprintf(text, "    sqlName: %s,\n", Quote(t.Name))
+	}
+	key := keyColumns(t)
+	for i := range key {
+		key[i] = d.Column(t.Name, key[i])
+	}
+	fmt.Fprintf(text, "    key: %s,\n    columns: {\n", list(key))
+	for _, column := range t.Columns {
+		name, fields := d.Column(t.Name, column.Name), typeFields(&column.Type)
+		if name != column.Name {
+			fields = "sqlName: " + Quote(column.Name) + ", " + fields
+		}
+		if column.Nullable {
+			fields += ", nullable: true"
+		}
+		if column.Guarded {
+			fields += ", guarded: true"
+		}
+		if column.ReadOnly() {
+			fields += ", generated: true"
+		}
+		if column.Serial && column.Type.Kind == row.Int && slices.Contains(key, name) {
+			fields += ", serial: true"
+		}
+		if sql, has := c.Defaults[t.ID][column.Name]; has {
+			fields += ", default: " + defaultValue(&column.Type, sql)
+		}
+		fmt.Fprintf(text, "      %s: { %s },\n", Property(name), fields)
+	}
+	if len(related) > 0 {
+		text.WriteString("    },\n    relations: {\n")
+	}
+	for _, r := range related {
+		fmt.Fprintf(text, "      %s: { %s },\n", Property(r.name), relationFields(d, t, r))
+	}
+	text.WriteString("    },\n  },\n")
+}
+
+// typeFields leaves out Lower. A client has that from its node before it has any row, a backend leaves ilike to
+// Postgres, and the module would differ between a developer's database and one that has the C library's en_US.
+func typeFields(t *row.Type) string {
+	fields := fmt.Sprintf("kind: %s, name: %s", Quote(t.Kind.String()), Quote(t.Name))
+	switch t.Kind {
+	case row.Enum:
+		fields += ", labels: " + list(t.Labels)
+	case row.Array:
+		fields += ", elem: { " + typeFields(t.Elem) + " }"
+	}
+	if t.Collated {
+		fields += ", collated: true"
+	}
+	for _, trait := range [][2]string{
+		{"unmatched", t.Unmatched}, {"fold", string(t.Fold)}, {"collation", t.Collation},
+		{"compares", string(t.Compares)}, {"namespace", t.Namespace},
+	} {
+		if trait[1] != "" {
+			fields += ", " + trait[0] + ": " + Quote(trait[1])
+		}
+	}
+	if t.Width > 0 {
+		fields += fmt.Sprint(", width: ", t.Width)
+	}
+	return fields
+}
+
+func relationFields(d *Drizzle, t *row.Table, r relation) string {
+	joined := t
+	if r.via != nil {
+		joined = r.via.target
+	}
+	pairs := make([]string, len(r.columns))
+	for i, column := range r.columns {
+		pairs[i] = Property(d.Column(r.target.Name, r.targetColumns[i])) + ": " + Quote(d.Column(joined.Name, column))
+	}
+	fields := fmt.Sprintf("table: %s, on: { %s }", Quote(d.Table(r.target.Name)), strings.Join(pairs, ", "))
+	if r.one {
+		fields += ", one: true"
+	}
+	if r.via != nil {
+		fields += ", via: { " + relationFields(d, t, *r.via) + " }"
+	}
+	return fields
+}
+
+// constant matches how Postgres prints one. It puts anything computed in brackets, or after a function's name.
+var constant = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::[^':]+)$`)
+
+// defaultValue gives a constant as a literal, for optimistic inserts to show, and "true" for what only Postgres knows.
+func defaultValue(t *row.Type, sql string) string {
+	match := constant.FindStringSubmatch(sql)
+	if match == nil {
+		return "true"
+	}
+	literal := match[1] + strings.ReplaceAll(match[2], "''", "'")
+	switch {
+	case t.Kind == row.Array && literal == "{}":
+		literal = "[]"
+	case t.Kind != row.Bool && t.Kind != row.JSON:
+		literal = Quote(literal)
+	}
+	cell, err := t.ParseJSON([]byte(literal))
+	if err != nil {
+		return "true"
+	}
+	if t.Name != "int8" { // a JavaScript number would round that
+		literal = string(t.AppendJSON(nil, cell))
+	}
+	return "{ value: " + literal + " }"
+}
+
+var identifier = regexp.MustCompile(`^[A-Za-z_$][\w$]*$`)
+
+// Property spells a name as the key of an object.
+func Property(name string) string {
+	switch {
+	case name == "__proto__": // bare or quoted, it would set the object's prototype
+		return "[" + Quote(name) + "]"
+	case identifier.MatchString(name):
+		return name
+	}
+	return Quote(name)
+}
+
+// Member spells a name as what follows an object: .name, or ["a name"].
+func Member(name string) string {
+	if identifier.MatchString(name) {
+		return "." + name
+	}
+	return "[" + Quote(name) + "]"
+}
+
+// Quote returns a string literal.
+func Quote(text string) string {
+	quoted, _ := json.Marshal(text) // cannot fail
+	return string(quoted)
+}
+
+func list(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = Quote(text)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}

@@ -1,0 +1,264 @@
+// Package group turns the results of a client group's views into patches and records.
+//
+// A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
+// row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
+// looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
+// needed, and a client of a shared list of 10,000 rows costs the node one pointer. A Directory of a few kilobytes says in
+// which sets to look.
+//
+// Everything here is a function of its arguments. One goroutine at a time may use a Maker.
+package group
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/resume"
+	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Maker makes patches and records, in memory that it reuses. The zero Maker is ready for use.
+type Maker struct {
+	// Pause, if set, is told now and then how many more rows and bytes have been looked at.
+	Pause func(rows, bytes int)
+
+	changes       table
+	unsure        []int32 // the changes whose row may also be in a set that has not been compared
+	looks         []look
+	directory     *Directory // during a Diff
+	place         int        // of the set that is being compared
+	came, went    []listing  // in the sets that the directory lists
+	puts, deletes protocol.Items
+	rows, bytes   int // not yet told to Pause
+}
+
+// listing is a row's entry in a Directory.
+type listing struct {
+	hash  uint32
+	place int32
+}
+
+// look is a set that may have the row of a change.
+type look struct {
+	set    *rows.Set
+	change *change
+}
+
+// Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
+// and the directory must be those of the first union, and become those of the second. Diff returns how many keys come or go.
+//
+// The sets of each side are all of one version. The patch is valid until the Maker's next call.
+func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Directory) (moved int) {
+	m.changes.reset()
+	m.directory, m.came, m.went = d, m.came[:0], m.went[:0]
+	resized := false
+	for _, r := range sets.Replaced {
+		m.place, resized = r.Place, resized || isLarge(r.Old) != isLarge(sets.After[r.Place])
+		rows.Diff(r.Old, sets.After[r.Place], m.note)
+	}
+	m.lookFor(sets, before)
+	if resized || !d.fits(len(m.came)-len(m.went)) {
+		m.List(d, sets.After)
+	} else {
+		for _, l := range m.went {
+			d.remove(l.hash, int(l.place))
+		}
+		for _, l := range m.came {
+			d.add(l.hash, int(l.place))
+		}
+	}
+	m.lookFor(sets, after)
+	m.directory = nil
+	return m.fill(p)
+}
+
+func (m *Maker) note(hash uint32, old, new *rows.Row) {
+	if m.count(1, 0); old != nil && new != nil && old.SameCells(new) {
+		return
+	}
+	c := m.changes.entry(hash, cmp.Or(old, new))
+	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); old != nil && new != nil {
+		return
+	}
+	m.directory.prefetch(hash)
+	mapped.Prefetch(cmp.Or(old, new), 1)
+	switch l := (listing{hash, int32(m.place)}); {
+	case !m.directory.lists(m.place):
+	case old == nil:
+		m.came = append(m.came, l)
+	default:
+		m.went = append(m.went, l)
+	}
+}
+
+// lookFor fills in one side of each change that lacks it, if any of that side's sets has the row.
+func (m *Maker) lookFor(sets *Sets, side side) {
+	m.unsure, m.looks = m.unsure[:0], m.looks[:0]
+	for i := range m.changes.list {
+		c := &m.changes.list[i]
+		if *c.on(side) != nil {
+			continue
+		}
+		m.unsure = append(m.unsure, int32(i))
+		for found := m.directory.find(c.hash); found != 0; found &= found - 1 {
+			for place := bits.TrailingZeros64(found); place < len(sets.After); place += columns {
+				if set := sets.toLookIn(place, side); set != nil {
+					mapped.Prefetch(set, 2)
+					m.looks = append(m.looks, look{set, c})
+				}
+			}
+		}
+		if len(m.looks) >= 32 {
+			m.takeLooks(side)
+		}
+	}
+	m.takeLooks(side)
+	for place := 0; place < len(sets.After) && m.directory.unlisted != 0 && len(m.unsure) > 0; place++ {
+		if set := sets.toLookIn(place, side); set != nil && !m.directory.lists(place) {
+			m.lookThrough(set, side)
+		}
+	}
+}
+
+// takeLooks goes over the looks twice. A node has far more sets than its caches hold, and so the waits for memory overlap.
+func (m *Maker) takeLooks(side side) {
+	for _, l := range m.looks {
+		l.set.Prefetch(l.change.hash)
+	}
+	for _, l := range m.looks {
+		if c := l.change; *c.on(side) == nil {
+			*c.on(side) = l.set.Find(c.hash, c.row().Table(), c.row().Key())
+		}
+	}
+	m.count(len(m.looks), 0)
+	clear(m.looks)
+	m.looks = m.looks[:0]
+}
+
+// lookThrough looks for all the unsure changes in one set, or for the set's rows among the changes if those are fewer.
+func (m *Maker) lookThrough(set *rows.Set, side side) {
+	if 2*set.Len() < len(m.unsure) {
+		m.count(set.Len(), 0)
+		for member := range set.All() {
+			if c := m.changes.find(member.Hash, member.Row); c != nil && *c.on(side) == nil {
+				*c.on(side) = member.Row
+			}
+		}
+		return
+	}
+	m.count(len(m.unsure), 0)
+	for _, place := range m.unsure {
+		if c := &m.changes.list[place]; *c.on(side) == nil && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
+			*c.on(side) = set.Find(c.hash, c.row().Table(), c.row().Key())
+		}
+	}
+}
+
+// fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
+func (m *Maker) fill(p *protocol.Patch) (moved int) {
+	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
+	for _, c := range m.changes.list {
+		if c.old != nil {
+			p.Digest -= c.old.Sum()
+		}
+		if c.new != nil {
+			p.Digest += c.new.Sum()
+		}
+		switch {
+		case c.new == nil:
+			m.deletes, p.DeleteCount, moved = m.deletes.Append(c.old.Table(), c.old.Key()), p.DeleteCount+1, moved+1
+		case c.old == nil:
+			m.put(p, c.new)
+			moved++
+		case !c.old.SameCells(c.new):
+			m.put(p, c.new)
+		}
+	}
+	p.Puts, p.Deletes = m.puts, m.deletes
+	return moved
+}
+
+func (m *Maker) put(p *protocol.Patch, r *rows.Row) {
+	m.puts, p.PutCount = m.puts.Append(r.Table(), r.Cells()), p.PutCount+1
+	m.count(0, len(r.Cells()))
+}
+
+// Migrate is Diff for a patch under another schema, for which the client empties all tables but those that are kept.
+func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) bool) (moved int) {
+	m.gather(sets.After)
+	p.Digest = 0
+	for place := range sets.After {
+		set, _ := sets.at(place)
+		for member := range set.All() {
+			if m.count(1, 0); kept(member.Row.Table()) {
+				m.changes.entry(member.Hash, member.Row).old = member.Row
+			}
+		}
+	}
+	for _, c := range m.changes.list {
+		if c.old != nil {
+			p.Digest += c.old.Sum()
+		}
+	}
+	return m.fill(p)
+}
+
+// Resume is Diff for a client that has just connected, and whose replica is described by held.
+func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []*rows.Set) (moved int) {
+	m.gather(sets)
+	m.puts, p.Digest = m.puts[:0], 0
+	for _, c := range m.changes.list {
+		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
+			m.put(p, c.new)
+		}
+		m.count(1, 0)
+	}
+	p.Puts = m.puts
+	return held.Finish(p)
+}
+
+// Keys fills in a record's Keys and Counts, for a replica that is the union of some sets.
+func (m *Maker) Keys(r *Record, sets []*rows.Set) {
+	m.gather(sets)
+	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
+	for _, c := range m.changes.list {
+		m.puts, r.Counts = m.puts.Append(c.new.Table(), c.new.Key()), append(r.Counts, c.count)
+	}
+	r.Keys = slices.Clone(m.puts)
+}
+
+// gather makes a change for each row in the union of some sets.
+func (m *Maker) gather(sets []*rows.Set) {
+	m.changes.reset()
+	for _, set := range sets {
+		for member := range set.All() {
+			c := m.changes.entry(member.Hash, member.Row)
+			c.new, c.count = member.Row, c.count+uint32(member.Count)
+			m.count(1, 0)
+		}
+	}
+}
+
+func (m *Maker) count(rows, bytes int) {
+	const rowsBetweenPauses, bytesBetweenPauses = 2048, 128 << 10
+	if m.rows, m.bytes = m.rows+rows, m.bytes+bytes; m.rows >= rowsBetweenPauses || m.bytes >= bytesBetweenPauses {
+		if m.Pause != nil {
+			m.Pause(m.rows, m.bytes)
+		}
+		m.rows, m.bytes = 0, 0
+	}
+}
+
+// Reset lets go of all rows, and of buffers that a rare large patch has left. It returns the work not yet told to Pause.
+func (m *Maker) Reset() (rows, bytes int) {
+	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
+	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
+	if m.changes.reset(); cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes) > mostKeptBytes {
+		*m = Maker{Pause: m.Pause}
+	}
+	return rows, bytes
+}

@@ -1,0 +1,115 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+)
+
+// check panics unless the invariants of the hub and of its registry hold. It runs after every tick, in builds with the tag
+// invariants.
+func (h *Hub) check() {
+	uses, userBytes := map[*registry.View]int{}, map[*user]int{}
+	var queries, waiting, weight int
+	for i, client := range h.all {
+		require(client.place == i && h.groups[client.client] == client, "a group is not where the hub looks for it")
+		for _, g := range []*Group{client, client.schema.rehearsal} {
+			if g == nil {
+				continue
+			}
+			g.check()
+			queries, waiting = queries+len(g.queries.all), waiting+g.queries.count.unready
+			userBytes[g.user] += g.usage.bytes
+			for _, s := range g.queries.all {
+				s.views(func(v *registry.View) { uses[v]++ })
+				if s.common != nil {
+					uses[s.common.watch.View]++
+				}
+				weight += s.weight
+				userBytes[g.user] += s.weight * int(bit(!g.usage.waived))
+			}
+		}
+	}
+	require(len(h.groups) == len(h.all) && int64(queries) == h.Stats.Queries && int64(waiting) == h.Stats.Waiting &&
+		weight == h.users.weight, "it has miscounted its groups or their queries")
+	for u, bytes := range userBytes {
+		require(u.bytes == bytes, "a user is charged for other bytes than its groups hold")
+	}
+	h.views.Check(uses)
+}
+
+func (g *Group) check() {
+	var counted counts
+	rowBytes := 0
+	for i, s := range g.queries.all {
+		require(i == 0 || g.queries.all[i-1].id < s.id, "a group's queries are out of order")
+		require((s.expires != 0) == slices.Contains(g.queries.closed, s), "a closed query would never be dropped")
+		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
+		rowBytes += s.bytes
+		counted.unready += int(bit(s.state.unready()))
+		counted.rebinding += int(bit(s.state.unready() && s.complete))
+		counted.unanswered += int(bit(s.state != dormant && !s.complete))
+	}
+	if counted != g.queries.count {
+		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.queries.count))
+	}
+	require(rowBytes == g.usage.counted, "a group has miscounted the bytes of its queries' rows")
+	g.patcher.slots.check(g)
+}
+
+func (ss *slots) check(g *Group) {
+	latest, _ := g.hub.views.Latest()
+	stale, listed := ss.stale(g.hub.views, nil), map[owner][]*registry.View{}
+	for i, of := range ss.owners {
+		if of == noOwner {
+			require(ss.ids[i] == 0, "a query that has ended still holds rows")
+			continue
+		}
+		s := g.queries.find(uint32(of - 1))
+		require(s != nil && s.complete, "a query that has ended still holds rows")
+		if v := g.hub.views.View(ss.ids[i]); ss.ids[i] != 0 && s.state == ready {
+			if listed[of] = append(listed[of], v); !g.unreviewed && !slices.Contains(stale, i) {
+				newest, _ := v.Rows(latest)
+				require(ss.sent[i] == newest, "a view has other rows, and its group does not know")
+			}
+		}
+	}
+	for _, s := range g.queries.all {
+		if s.complete && s.state == ready {
+			own := 0
+			s.views(func(v *registry.View) {
+				require(slices.Contains(listed[ownerOf(s)], v), "the client would not be sent the rows of one of its views")
+				own++
+			})
+			require(own == len(listed[ownerOf(s)]), "the client would be sent the rows of a view that it does not have")
+		}
+	}
+}
+
+// check recounts the replica that a patch leads to, from the sets of its views alone.
+func (p *patchStep) check() {
+	type key struct {
+		table uint32
+		cells string
+	}
+	union, digest := map[key]*rows.Row{}, uint32(0)
+	for _, set := range p.sets.After {
+		for m := range set.All() {
+			k := key{m.Row.Table(), string(m.Row.Key())}
+			if union[k] == nil {
+				union[k], digest = m.Row, digest+m.Row.Sum()
+			}
+			require(m.Count > 0, "a view has a row that it does not need")
+			require(union[k].SameCells(m.Row), "two views of one patch have a row at different versions")
+		}
+	}
+	require(digest == p.patch.Digest, "a patch does not lead to the union of its group's views")
+}
+
+func require(holds bool, otherwise string) {
+	if !holds {
+		panic("hub: " + otherwise)
+	}
+}

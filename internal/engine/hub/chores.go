@@ -1,0 +1,76 @@
+package hub
+
+import (
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
+)
+
+// loadingReview is how often a group that is loading is looked at, to see whether its own user is what holds it up.
+const loadingReview = 25 * time.Millisecond
+
+func (g *Group) planChores(at time.Duration) {
+	if g.state != left {
+		g.hub.choreAlarms.Set(&g.choreAlarm, at, g)
+	}
+}
+
+// doChores does whatever only time has made due. It is not a task, so that even a group whose tasks never have their turn
+// meets its deadlines.
+func (g *Group) doChores() {
+	h, now := g.hub, g.hub.now()
+	after := func(at time.Duration) bool { // reports whether a time has come, and otherwise comes back then
+		if at > now {
+			g.planChores(at)
+		}
+		return at != 0 && at <= now
+	}
+	for len(g.queries.closed) > 0 && after(g.queries.closed[0].expires) {
+		g.patcher.news.expired = true
+		g.queries.closed[0].drop()
+	}
+	if after(g.recorder.due) {
+		g.enqueue(sched.Bulk)
+	}
+	if after(g.schema.Ends) {
+		g.hub.migrator.moveSoon(g)
+	}
+	if last := g.patcher.last; last != nil && g.schema.mustMove && after(last.until) {
+		g.enqueue(sched.Bulk)
+	}
+	if g.arrival != nil && g.arrival.loaded != nil {
+		g.planChores(now + loadingReview)
+		g.reviewTurn()
+	}
+
+	var overdue []*subscription
+	for i := 0; g.queries.count.unready > 0 && i < len(g.queries.all); i++ {
+		// While the group waits for a migration's transaction to end, the node is not what it waits for.
+		if s := g.queries.all[i]; s.state.unready() && g.schema.mustMove && g.schema.Version == h.schemas.Latest {
+			s.waits = now
+			g.planChores(now + h.config.Limits.Wait)
+		} else if s.state.unready() && after(s.waits+s.ran()+h.config.Limits.Wait) {
+			overdue = append(overdue, s)
+		}
+	}
+	if held := g.patcher.timer.heldSince; held != 0 && after(held+h.config.Limits.Wait) {
+		g.patcher.timer.heldSince = now
+		g.planChores(now + h.config.Limits.Wait)
+		for _, s := range g.queries.all {
+			s.views(func(v *registry.View) {
+				if v.Lags() && !slices.Contains(overdue, s) {
+					overdue = append(overdue, s)
+					g.hub.waits.endWait(g, held, forRepair, true)
+				}
+			})
+		}
+	}
+	for _, s := range overdue {
+		if s.state.unready() {
+			g.hub.waits.endWait(g, s.waits, waitsFor[s.state], true)
+		}
+		s.refuse(g.waitedTooLong())
+	}
+}

@@ -1,0 +1,193 @@
+package hub
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/rollover"
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// replica is what the node knows of the client's replica, once that has applied every patch that was sent.
+type replica struct {
+	position  protocol.Position
+	digest    uint32
+	directory group.Directory // only the group's patchStep reads or changes it
+	rows      int             // about how many it has; one that several views need counts for each
+	churn     int             // keys gained and lost since the last record
+	// The ids of the replica's schema, and of the one that the client expects the next patch under.
+	schema, announced string
+	told              *rollover.ClientSchema // that of the last patch on this socket
+	// silentlyAt is the version of the last patch that was not sent, because rows had only moved from one view to another.
+	// The replica is right at both that version and its position's, but the slots divide its rows as of the later one.
+	silentlyAt uint64
+}
+
+// news is what the next patch has to say besides rows.
+type news struct {
+	endings []protocol.QueryState // queries that were refused or dropped
+	places  map[uint32]int        // of the endings, by id; one hello can have thousands refused
+	ledger  []ledgerEntry         // the oldest first
+	claims  bool
+	expired bool // one of the endings is that of a grace period
+}
+
+func (n *news) addEnding(state protocol.QueryState) {
+	if place, ok := n.places[state.ID]; ok {
+		n.endings[place] = state
+		return
+	}
+	if n.places == nil {
+		n.places = map[uint32]int{}
+	}
+	n.places[state.ID], n.endings = len(n.endings), append(n.endings, state)
+}
+
+// takeLedger returns the client's row of the ledger as of a tick, or nil if the client knows that.
+func (n *news) takeLedger(tick int64) (latest row.Row) {
+	for len(n.ledger) > 0 && n.ledger[0].tick <= tick {
+		latest, n.ledger = n.ledger[0].row, n.ledger[1:]
+	}
+	if len(n.ledger) == 0 {
+		n.ledger = nil
+	}
+	return latest
+}
+
+func (n *news) hasEnding(id uint32) bool {
+	_, ok := n.places[id]
+	return ok
+}
+
+// patchStep makes one patch and sends it, without the lock.
+type patchStep struct {
+	group    *Group
+	sets     group.Sets
+	*buffers // only while it runs
+
+	patch   protocol.Patch
+	replica replica // before the patch, and then after it
+	schema  *rollover.ClientSchema
+	arrival arrival
+	ledger  row.Row
+	burst   bool
+
+	sent    bool
+	bytes   int
+	failure *protocol.Error
+}
+
+func (p *patchStep) recycle() {
+	const mostSpare = 128
+	h := p.group.hub
+	clear(p.sets.Replaced)
+	*p = patchStep{sets: group.Sets{Replaced: p.sets.Replaced[:0]}}
+	if len(h.patchSteps) < mostSpare {
+		h.patchSteps = append(h.patchSteps, p)
+	}
+}
+
+// Run implements sched.Step.
+func (p *patchStep) Run(run *sched.Run) {
+	p.buffers = takeBuffers(run)
+	defer endIfAbandoned()
+	defer p.release()
+	run.Spent(sched.FramePrice)
+	if p.failure = p.settleWrites(); p.failure != nil {
+		return
+	}
+	patch, r, public := &p.patch, &p.replica, p.schema.Public
+	migrates := r.schema != "" && r.schema != public.ID
+	if p.addRows(migrates); invariants.Enabled {
+		p.check()
+	}
+	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil && len(patch.Queries)+patch.PutCount+patch.DeleteCount == 0 {
+		return // all that changed has changed back
+	}
+	if r.announced != "" && r.announced != public.ID {
+		announcement := public
+		p.group.patcher.socket.Send(&announcement)
+	}
+	p.frame = patch.Append(p.frame[:0])
+	p.sent, p.bytes = true, len(p.frame)
+	p.group.patcher.socket.SendPatch(p.frame, p.burst)
+	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
+	for _, replaced := range p.sets.Replaced {
+		r.rows += p.sets.After[replaced.Place].Len() - replaced.Old.Len()
+	}
+	r.digest, r.schema, r.announced, r.told = patch.Digest, public.ID, public.ID, p.schema
+}
+
+func (p *patchStep) addRows(migrates bool) {
+	var kept func(table uint32) bool
+	if migrates {
+		kept = p.schema.Left.Kept(p.replica.schema)
+	}
+	emptied := func(t *row.Table) bool { return !t.Hidden && !kept(t.ID) }
+	switch held := p.arrival.held; {
+	case held != nil:
+		if migrates {
+			held.Forget(kept)
+		}
+		p.replica.churn += p.maker.Resume(&p.patch, held, p.schema.Whole, p.sets.After)
+		p.maker.List(&p.replica.directory, p.sets.After)
+	case migrates && !p.patch.First && slices.ContainsFunc(p.replica.told.Left.Tables, emptied):
+		p.replica.churn += p.maker.Migrate(&p.patch, &p.sets, kept)
+		p.maker.List(&p.replica.directory, p.sets.After)
+	default:
+		p.replica.churn += p.maker.Diff(&p.patch, &p.sets, &p.replica.directory)
+		p.patch.Reset = p.patch.First
+	}
+}
+
+// settleWrites adds the ledger, if it has changed or the patch is the first.
+func (p *patchStep) settleWrites() *protocol.Error {
+	if p.ledger == nil && !p.patch.First {
+		return nil
+	}
+	ledger := new(protocol.Ledger)
+	if p.patch.Ledger = ledger; p.ledger != nil {
+		ledger.Last = uint64(p.ledger.Cell(row.LedgerLast).Int())
+		if list := p.ledger.Cell(row.LedgerRejected); len(list) > len("[]") && ledger.AddEntries(list) != nil {
+			return protocol.Errorf(protocol.Internal, "this client's row in levada.ledger is malformed")
+		}
+	}
+	if p.patch.First && ledger.Last < p.arrival.settled {
+		return protocol.Errorf(protocol.LedgerBehind,
+			"the database has this client's writes up to %d, but %d was settled; it was probably restored",
+			ledger.Last, p.arrival.settled)
+	}
+	return nil
+}
+
+// Finish implements sched.Step.
+func (p *patchStep) Finish(err error) {
+	g, h := p.group, p.group.hub
+	defer p.recycle()
+	switch {
+	case g.state == left:
+	case err != nil:
+		slog.Error("a patch could not be made, which is a bug; its client has to connect again", "error", err)
+		g.fail(protocol.Errorf(protocol.Internal, "the node failed to make a patch"))
+	case p.failure != nil:
+		g.fail(p.failure)
+	case p.sent:
+		g.patcher.replica, g.patcher.timer.sent, g.state = p.replica, h.now(), live
+		if len(p.patch.Queries) > 0 && len(g.patcher.news.endings) == 0 || p.patch.First {
+			g.drops.sentAllBut(g.queries.closed)
+		}
+		g.arrival.endLoading()
+		g.arrival = nil
+		h.Stats.countPatch(&p.patch, p.bytes)
+		g.recorder.plan(g)
+	default:
+		g.patcher.replica.silentlyAt, g.patcher.replica.directory = p.patch.Version, p.replica.directory
+	}
+	if g.recorder.isDue(h.now()) {
+		g.enqueue(sched.Bulk)
+	}
+}

@@ -1,0 +1,394 @@
+package hub
+
+import (
+	"errors"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// subscription is one query of one group. It goes through these states:
+//
+//	compiling ──▶ gating ──▶ choosing ──▶ watching ──▶ hydrating ──▶ ready
+//	    ▲                       ▲                                      │
+//	    │                       └── a fact or a mention has changed ───┤
+//	    └──────────────────────── other claims, or another schema ─────┘
+//
+// A query without gates skips gating and choosing, and one without a common view skips watching. From any state it can
+// end, or become dormant.
+// It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated again.
+type subscription struct {
+	group *Group
+	id    uint32
+	state subscriptionState
+	// complete says that the client has been told that the query is complete. Only such a subscription has slots.
+	// It is independent of the state: a complete query whose gate changes is unready again, and the client is not told.
+	complete bool
+	// bound says that its views were chosen for the group's present claims.
+	bound bool
+
+	text     *protocol.Query // until it has been parsed
+	request  query.Request
+	compiled *query.Compiled // only until its views are chosen: it is large, and can be made again
+
+	gates     []registry.Use
+	revisions uint32          // the sum of the gates' revisions when the parts were chosen
+	common    *commonUse      // if it may share a common view
+	parts     [2]registry.Use // the shared part and the personal part; either may have no view
+	overlap   *rows.Overlap   // of their rows when those were last counted, if they have a table in common
+
+	weight int // the bytes that it is charged for, apart from its views
+	bytes  int // for which its rows counted at the last audit
+	// passedOver is when a patch first left it unanswered although it was ready, or 0.
+	passedOver time.Duration
+	waits      time.Duration // since when it has not been ready
+	expires    time.Duration // when its grace period ends, or 0 if it is open
+}
+
+// commonUse is a subscription's hold on a common view, which it shares for as long as that does not mention its user.
+type commonUse struct {
+	watch    registry.Use
+	revision uint32 // of the watch, when the parts were chosen
+	// The two choices, only while the subscription is watching.
+	own    []query.Form
+	others *query.Common
+	// moves limits how often it may go between the two, since each time its own views are hydrated anew.
+	moves sched.Bucket
+}
+
+const moveEvery, moveBurst = 10 * time.Second, 6
+
+type subscriptionState uint8
+
+const (
+	// compiling: it waits to be parsed, and joined with the user's read rules.
+	compiling subscriptionState = iota + 1
+	// gating: it waits for its gates to be hydrated.
+	gating
+	// choosing: it waits for the compiler to work out which views follow from the facts of its gates.
+	choosing
+	// watching: it waits for a common view to be hydrated, to learn whether that mentions its user.
+	watching
+	// hydrating: it waits for those views.
+	hydrating
+	// ready: it has all its views, and they are the right ones for the latest facts of its gates.
+	ready
+	// dormant: it was refused because it does not fit the schema for now, and is tried again under the next.
+	dormant
+	// ended: it has been dropped or refused.
+	ended
+)
+
+func (s subscriptionState) unready() bool { return compiling <= s && s < ready }
+
+func (g *Group) subscribe(s *subscription) {
+	s.group = g
+	g.queries.add(s)
+	g.hub.Stats.Queries++
+	s.become(compiling)
+	if s.text != nil {
+		s.setWeight(textWeight(s.text))
+	}
+}
+
+func textWeight(q *protocol.Query) int {
+	const overhead = 256
+	weight := overhead + len(q.Query)
+	for name, value := range q.Params {
+		weight += len(name) + len(value)
+	}
+	return weight
+}
+
+// become makes every transition, and keeps the group's counts true.
+func (s *subscription) become(next subscriptionState) {
+	g := s.group
+	if next.unready() && !s.state.unready() {
+		s.waits = g.hub.now()
+		g.planChores(s.waits + g.hub.config.Limits.Wait)
+	} else if s.state.unready() && !next.unready() {
+		g.hub.waits.endWait(g, s.waits, waitsFor[s.state], false)
+	}
+	g.hub.Stats.Waiting += bit(next.unready()) - bit(s.state.unready())
+	g.queries.update(s, next, s.complete)
+	s.passedOver = 0
+	if next == compiling || next == choosing {
+		g.enqueue(g.bindingClass())
+	}
+}
+
+func (s *subscription) setComplete(complete bool) { s.group.queries.update(s, s.state, complete) }
+
+// review moves the subscription as far as the state of its views allows.
+func (s *subscription) review() {
+	if s.state != gating && (s.state < watching || s.state > ready) {
+		return
+	}
+	gatesReady, revisions, err := inspect(s.gates)
+	if err == nil && s.common != nil && s.state != gating {
+		err = s.common.watch.Err()
+	}
+	switch {
+	case err != nil || !gatesReady:
+	case s.state == gating || revisions != s.revisions:
+		s.become(choosing)
+	case s.state == watching && !s.common.watch.Ready():
+	case s.state == watching && !s.group.schema.Serves(s.request):
+		// Its parts may read what a migration has taken away. The group is about to move, and compile it again.
+	case s.state != watching && s.common != nil && s.common.watch.Revision() != s.common.revision:
+		s.become(choosing)
+	default:
+		if s.state == watching {
+			s.chooseCommon()
+		}
+		var partsReady bool
+		if partsReady, _, err = inspect(s.parts[:]); partsReady && s.state == hydrating {
+			s.becomeReady()
+		} else if errors.Is(err, ivm.ErrOverBudget) && s.awaitsChoice() {
+			return
+		}
+	}
+	if errors.Is(err, registry.ErrRetired) {
+		s.bound = false
+		s.become(compiling)
+		s.group.schema.mustMove = s.group.schema.mustMove || s.group.schema.Outdated()
+	} else if err != nil {
+		s.refuse(err)
+	}
+}
+
+// awaitsChoice reports whether a gate or a watch has yet to reach the tick at which a part failed, and if so waits for it.
+//
+// That tick may change which views the query needs. The part has then gone by a former fact, and counted rows that the user
+// may not read. A refusal would tell of those rows, and end a query whose real answer fits.
+func (s *subscription) awaitsChoice() bool {
+	g := s.group
+	span := g.hub.views.Span(0)
+	for _, gate := range s.gates {
+		span.Narrow(gate.View)
+	}
+	if s.common != nil {
+		span.Narrow(s.common.watch.View)
+	}
+	for _, part := range s.parts {
+		if part.View != nil && part.FailedAt() > span.To {
+			s.become(hydrating)
+			g.hub.views.Await(span.Slowest, reviewer{g})
+			return true
+		}
+	}
+	return false
+}
+
+// reviewer is a registry.Waiter that has a group look at its subscriptions again.
+type reviewer struct{ *Group }
+
+func (r reviewer) Wake() { r.StateChanged() }
+
+// inspect reports whether some views are all ready, and returns the sum of their revisions and the first of their errors.
+func inspect(uses []registry.Use) (allReady bool, revisions uint32, err error) {
+	allReady = true
+	for _, u := range uses {
+		if u.View == nil {
+			continue
+		}
+		if err := u.Err(); err != nil {
+			return false, 0, err
+		}
+		allReady, revisions = allReady && u.Ready(), revisions+u.Revision()
+	}
+	return allReady, revisions, nil
+}
+
+// gatherTime is how long a query that is ready waits for others of its group that are not, to share their patch.
+const gatherTime = 25 * time.Millisecond
+
+func (s *subscription) becomeReady() {
+	g := s.group
+	s.become(ready)
+	g.usage.uncounted = true
+	switch {
+	case s.complete:
+		g.patcher.rebind(s)
+	case g.queries.count.unready > 0:
+		g.patcher.sendAt(g.hub.now() + gatherTime)
+	default:
+		g.patcher.sendSoon()
+	}
+}
+
+// setGates gives the subscription the gates of a new compilation.
+func (s *subscription) setGates(c *query.Compiled) {
+	views, old := s.group.hub.views, s.gates
+	s.compiled, s.bound, s.gates = c, false, make([]registry.Use, len(c.Gates))
+	for i, form := range c.Gates {
+		views.Acquire(&s.gates[i], form, nil, s.group, s.group.bindingClass())
+	}
+	for i := range old {
+		views.Release(&old[i])
+	}
+	s.become(gating)
+}
+
+// setChoices gives the subscription the views that follow from its gates' facts at some revisions.
+func (s *subscription) setChoices(own []query.Form, others *query.Common, revisions uint32) {
+	g, old := s.group, s.common
+	s.compiled, s.revisions, s.common = nil, revisions, nil
+	if others != nil {
+		next := &commonUse{own: own, others: others}
+		if old != nil {
+			next.moves = old.moves
+		}
+		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) && g.hub.views.Watch(&next.watch, others, g, g.bindingClass()) {
+			s.common = next
+		}
+	}
+	if old != nil {
+		g.hub.views.Release(&old.watch)
+	}
+	if s.common == nil {
+		s.setParts(own)
+	} else {
+		s.become(watching)
+	}
+}
+
+// chooseCommon gives a subscription whose common view is ready either that, or views of its own.
+func (s *subscription) chooseCommon() {
+	g, c := s.group, s.common
+	mentioned, since := g.hub.views.Judge(&c.watch, c.others.User)
+	if c.revision = c.watch.Revision(); mentioned {
+		s.setParts(c.own)
+	} else {
+		s.setParts(c.others.Parts)
+		g.patcher.since = max(g.patcher.since, since) // an earlier result may have mentioned the user
+	}
+	if c.own, c.others = nil, nil; mentioned && !c.watch.Shared() {
+		s.unwatch() // keeping it current would cost as much as the user's own views do
+	}
+}
+
+func (s *subscription) unwatch() {
+	if s.common != nil {
+		s.group.hub.views.Release(&s.common.watch)
+		s.common = nil
+	}
+}
+
+func (s *subscription) setParts(forms []query.Form) {
+	views := s.group.hub.views
+	var old [2]registry.Use
+	views.Move(&old[0], &s.parts[0])
+	views.Move(&old[1], &s.parts[1])
+	for i, form := range forms {
+		views.Acquire(&s.parts[i], form, s.parts[0].View, s.group, s.group.bindingClass())
+	}
+	views.Release(&old[1])
+	views.Release(&old[0])
+	s.bound = true
+	s.become(hydrating)
+}
+
+// views calls f for each of the subscription's gates and parts.
+func (s *subscription) views(f func(*registry.View)) {
+	for _, uses := range [...][]registry.Use{s.gates, s.parts[:]} {
+		for _, u := range uses {
+			if u.View != nil {
+				f(u.View)
+			}
+		}
+	}
+}
+
+// ran returns for how long a view that the subscription waits for has had a core. That time is no wait. If it counted
+// towards the deadline, a query that takes longer than Limits.Wait would be refused and tried again for ever.
+func (s *subscription) ran() (longest time.Duration) {
+	note := func(v *registry.View) {
+		if v != nil && !v.Ready() {
+			longest = max(longest, v.Ran())
+		}
+	}
+	if s.views(note); s.common != nil {
+		note(s.common.watch.View)
+	}
+	return longest
+}
+
+// refuse ends the subscription for a reason, or makes it dormant if a later schema may cure that.
+func (s *subscription) refuse(err error) {
+	g := s.group
+	if errors.Is(err, row.ErrMigrating) && s.expires == 0 {
+		s.release()
+		s.become(dormant)
+	} else {
+		s.end()
+	}
+	if errors.Is(err, ivm.ErrTooManyRows) {
+		err = s.request.ExplainSize(err)
+	}
+	g.refuse(s.id, err)
+}
+
+// drop ends a subscription that the client has closed.
+func (s *subscription) drop() {
+	g := s.group
+	s.end()
+	g.patcher.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped}, g.hub.now()+g.hub.Hold)
+}
+
+func (s *subscription) end() {
+	g := s.group
+	s.release()
+	s.become(ended)
+	s.setWeight(0)
+	g.queries.remove(s)
+	g.hub.Stats.Queries--
+}
+
+// release lets go of all of the subscription's views. Its rows leave the replica with the next patch.
+func (s *subscription) release() {
+	views := s.group.hub.views
+	if s.complete && s.group.state != left {
+		s.group.patcher.slots.vacate(s)
+	}
+	s.setComplete(false)
+	s.setBytes(0)
+	s.unwatch()
+	views.Release(&s.parts[1])
+	views.Release(&s.parts[0])
+	for i := range s.gates {
+		views.Release(&s.gates[i])
+	}
+	s.gates, s.compiled, s.overlap, s.bound = nil, nil, nil, false
+}
+
+func (s *subscription) setWeight(weight int) {
+	g, more := s.group, weight-s.weight
+	s.weight = weight
+	g.user.Memory += more
+	g.hub.users.weight += more
+	if !g.usage.waived {
+		g.user.addWeight(g, more)
+	}
+}
+
+func (s *subscription) setBytes(bytes int) {
+	s.group.usage.counted += bytes - s.bytes
+	s.bytes = bytes
+}
+
+// answerable reports whether a subscription is ready but unanswered, and has all its results at a tick.
+func (s *subscription) answerable(tick int64) bool {
+	if s.state != ready || s.complete {
+		return false
+	}
+	span := registry.Span{From: tick, To: tick}
+	s.views(span.Narrow)
+	return span.From <= span.To
+}

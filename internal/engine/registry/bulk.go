@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// A commit that reaches very many views or clients is bulk work: a grant to everybody, an update of 5,000 rows, or one row
+// that everybody has. All the repairs and patches that it causes wait behind those of ordinary commits, even of commits
+// that come later or in the same tick. So it does not delay the clients whose views it misses. Each tick's bulk work has
+// a line of its own, so a commit that reaches 1,000 clients does not wait for the end of one that is a second's work.
+//
+// An ordinary commit can still get stuck behind a bulk repair: of the same view, or of another view of the same client. That
+// repair is then taken out of the line, as in priority inheritance. Often it changes nothing, and its client was a bystander.
+
+const (
+	// bulkReach is the number of repairs and patches from which a commit is bulk work. They take about 10 ms.
+	bulkReach = 512
+	// bulkHits is how many changes of one tick make the repair of a single view bulk work.
+	bulkHits = 32
+)
+
+// reach has, for each change of a tick, the number of repairs and patches that it may cause.
+type reach []int
+
+func (r *reach) reset(changes int) {
+	*r = slices.Grow((*r)[:0], changes)[:changes]
+	clear(*r)
+}
+
+// bulkChanges reports for each change whether its commit is bulk work, or returns nil if none is.
+func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
+	for from, to := 0, 0; from < len(changes); from = to {
+		sum := 0
+		for ; to < len(changes) && sameCause(&changes[from], &changes[to]); to++ {
+			sum += r[to]
+		}
+		if sum >= bulkReach && bulk == nil {
+			bulk = make([]bool, len(changes))
+		}
+		for i := from; i < to && sum >= bulkReach; i++ {
+			bulk[i] = true
+		}
+	}
+	return bulk
+}
+
+// sameCause reports whether two changes, with no others between them, are of one commit and one table. Judging each table
+// apart spares the clients of a commit's small side effects. A delete has no version, so all deletes count as one commit.
+func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Version == b.New.Version }
+
+// hasBulkWork reports whether the view's next repair is bulk work: it is large, or only bulk commits have caused it.
+func (v *View) hasBulkWork() bool {
+	t := v.hits[0].tick
+	if len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == t || v.hits[0].change == allChanges && !v.polled {
+		return true
+	}
+	return t.bulk != nil && !slices.ContainsFunc(v.hits[:min(len(v.hits), bulkHits)], func(h hit) bool {
+		return h.tick == t && (h.change < 0 || !t.bulk[h.change])
+	})
+}
+
+// Hurry says that ordinary news waits for the view's next repair.
+func (v *View) Hurry() {
+	if base := v.key.base; base != nil && base.through <= v.through {
+		base.Hurry()
+	}
+	v.goOn()
+}
+
+// goOn takes the view's next repair out of the line. That also follows each step, so a view that is several ticks behind
+// catches up while it is in the processor's cache, and its clients get one patch for all those ticks.
+func (v *View) goOn() {
+	if v.state == behind && v.waitsInBulk() {
+		v.registry.queue.Add(&v.task, v.account(sched.Upkeep), sched.Awaited, v.registry.queue.Now)
+	}
+}
+
+func (v *View) waitsInBulk() bool {
+	return v.task.Busy() && !v.task.Begun() && v.task.Class() == sched.Bulk
+}

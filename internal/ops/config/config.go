@@ -1,0 +1,295 @@
+// Package config reads the configuration file of docs/configuration.md.
+//
+// Every mistake is reported with its line and its fix, and nothing in the file is silently ignored.
+// A Config never changes once it is read, and any goroutine may use it.
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/session/gateway"
+	"github.com/levada-sync/levada/internal/write"
+)
+
+const (
+	defaultGraceS   = 30
+	longestGraceS   = 24 * 60 * 60
+	longestRecordsS = 365 * 24 * 60 * 60
+	shortestLedgerS = 10 * 60 // far longer than any write takes
+	leastRecordsMiB = 16
+	mostRecordsMiB  = 1 << 20
+)
+
+// Config is what all the processes of one installation share.
+type Config struct {
+	Auth       auth.Config                `json:"auth"`
+	Tables     map[string]Table           `json:"tables"`
+	TextOrder  string                     `json:"text_order"` // postgresOrder, which is the default, or levadaOrder
+	Rules      json.RawMessage            `json:"rules"`
+	Queries    map[string]json.RawMessage `json:"queries"` // the declared ones; nil if the file has no such setting
+	GraceS     float64                    `json:"grace_s"`
+	RecordsS   float64                    `json:"records_s"`   // how long a record outlives its last change; zero for the default
+	RecordsMiB int64                      `json:"records_mib"` // the most that their table takes; zero for the default
+	LedgerS    float64                    `json:"ledger_s"`    // how long a ledger row outlives its last write; zero for the default
+	Budget     engine.Budget              `json:"budget"`
+	Limits     gateway.Limits             `json:"limits"`
+	Mutators   Mutators                   `json:"mutators"`
+	Project    Project                    `json:"project"`
+
+	// FailoverMayLoseWrites chooses availability: commits are delivered without waiting for an asynchronous standby.
+	// Sync then goes on while a standby is away, and a commit is spared the standby's flush and a query, which are at
+	// least 2 ms apart; the gain under load was not measured. It is off because a failover can then take back a write
+	// that was reported saved. Turn it on if you would rather lose those writes than stall. See
+	// journal/bugs/U15-failover-took-back-a-saved-write.md and journal/bugs/P32-promoting-the-standby-that-is-behind.md.
+	FailoverMayLoseWrites bool `json:"failover_may_lose_writes"`
+
+	file *file
+}
+
+// The values of text_order, which decides about the columns whose order in Postgres Levada cannot reproduce.
+//
+// levadaOrder gains sorted lists on such columns, as on a database with the C library's en_US.UTF-8; it has no measured
+// gain in speed. It is off because the answer is then not Postgres's: 69 of 71 pages of song titles differed. Turn it
+// on if a list need not have the order of the same SQL, as levada init does. A table's byte_order is the same choice
+// for one column, and suits text that people do not read. See
+// journal/bugs/Q4-text-order-ignores-the-columns-collation.md.
+const (
+	postgresOrder = "postgres" // a query that depends on that order is refused
+	levadaOrder   = "levada"   // it is answered in Levada's order
+)
+
+// Table says how much of a table is synced.
+type Table struct {
+	Columns   []string     `json:"columns"`
+	Exclude   []string     `json:"exclude"`    // columns that are not synced
+	ByteOrder []string     `json:"byte_order"` // text columns that are ordered by their bytes, whatever their collation
+	Indexes   [][][]string `json:"indexes"`    // each a list of [column, direction]
+}
+
+// Mutators is the app's backend for named mutators.
+type Mutators struct {
+	URL    string `json:"url"`
+	Secret string `json:"secret"`
+}
+
+// Project says where an app keeps the files that levada dev reads and writes. Nodes ignore it.
+type Project struct {
+	Types   string   `json:"types"`   // the module that has the tables' TypeScript types
+	Modules []string `json:"modules"` // those that export rules and queries
+	SQL     string   `json:"sql"`     // a file, or a folder of migrations, from which to make a private database
+	Drizzle string   `json:"drizzle"` // a module with Drizzle tables, whose names and types the generated module follows
+}
+
+// Load reads a file.
+func Load(path string) (*Config, error) { return load(path, os.LookupEnv) }
+
+// LoadWithoutSecrets reads a file for its tables and rules. What the file takes from the environment is made up.
+func LoadWithoutSecrets(path string) (*Config, error) {
+	return load(path, func(string) (string, bool) { return "https://unset.invalid", true })
+}
+
+func load(path string, lookupEnv func(string) (string, bool)) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: give --config a file such as %s", err, example)
+	}
+	return Parse(path, text, lookupEnv)
+}
+
+const example = `{"auth": {"secret": "…"}, "tables": {"todo": {}}, "rules": {"todo": {"read": true}}}`
+
+// Parse reads the text of a file, and finds every mistake that shows without a database.
+func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Config, error) {
+	c := &Config{GraceS: defaultGraceS, file: &file{name: name, text: text}}
+	if err := c.file.decode(c); err != nil {
+		return nil, err
+	}
+	mistakes := []error{
+		c.expand("auth.secret", &c.Auth.Secret, lookupEnv),
+		c.expand("auth.jwks_url", &c.Auth.JWKSURL, lookupEnv),
+		c.expand("mutators.url", &c.Mutators.URL, lookupEnv),
+		c.expand("mutators.secret", &c.Mutators.Secret, lookupEnv),
+	}
+	if err := errors.Join(mistakes...); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkTextOrder(), c.checkQueries(), c.checkMutators(),
+		c.checkBounds()); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// expand replaces a value of the form ${NAME}, so that the file can be committed without its secrets.
+func (c *Config) expand(path string, value *string, lookupEnv func(string) (string, bool)) error {
+	name, opened := strings.CutPrefix(*value, "${")
+	name, closed := strings.CutSuffix(name, "}")
+	if !opened || !closed {
+		return nil
+	}
+	if *value, _ = lookupEnv(name); *value == "" {
+		return c.file.mistake(path, "set the environment variable %s", name)
+	}
+	return nil
+}
+
+func (c *Config) checkAuth() error {
+	if (c.Auth.Secret == "") == (c.Auth.JWKSURL == "") {
+		return c.file.mistake("auth", `give either "secret", for HS256 tokens, or "jwks_url"`)
+	}
+	return c.checkURL("auth.jwks_url", c.Auth.JWKSURL)
+}
+
+func (c *Config) checkTextOrder() error {
+	if c.TextOrder != "" && c.TextOrder != postgresOrder && c.TextOrder != levadaOrder {
+		return c.file.mistake("text_order", "give %q or %q", postgresOrder, levadaOrder)
+	}
+	return nil
+}
+
+func (c *Config) checkMutators() error {
+	if (c.Mutators.URL == "") != (c.Mutators.Secret == "") {
+		return c.file.mistake("mutators", `give both "url" and "secret"`)
+	}
+	return c.checkURL("mutators.url", c.Mutators.URL)
+}
+
+func (c *Config) checkURL(path, text string) error {
+	if text == "" {
+		return nil
+	}
+	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return c.file.mistake(path, "give a whole URL, starting with https:// or http://")
+	}
+	return nil
+}
+
+func (c *Config) checkBounds() error {
+	if c.RecordsS != 0 && (c.RecordsS < 1 || c.RecordsS > longestRecordsS) {
+		return c.file.mistake("records_s", "give from 1 to %d seconds", longestRecordsS)
+	}
+	if c.RecordsMiB != 0 && (c.RecordsMiB < leastRecordsMiB || c.RecordsMiB > mostRecordsMiB) {
+		return c.file.mistake("records_mib", "give from %d to %d", leastRecordsMiB, mostRecordsMiB)
+	}
+	if longest := write.LongestRetention.Seconds(); c.LedgerS != 0 && (c.LedgerS < shortestLedgerS || c.LedgerS > longest) {
+		return c.file.mistake("ledger_s", "give from %d to %.0f seconds", shortestLedgerS, longest)
+	}
+	if c.GraceS > longestGraceS {
+		return c.file.mistake("grace_s", "give at most %d seconds", longestGraceS)
+	}
+	return nil
+}
+
+func (c *Config) checkTables() error {
+	if len(c.Tables) == 0 {
+		return c.file.mistake("tables", `list the tables to sync, such as {"todo": {}}`)
+	}
+	var mistakes []error
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		path, t := "tables."+name, c.Tables[name]
+		if strings.HasPrefix(name, "levada.") {
+			mistakes = append(mistakes, c.file.mistake(path, "Levada's own tables cannot be synced: take it out"))
+		}
+		if t.Columns != nil && len(t.Columns) == 0 {
+			mistakes = append(mistakes, c.file.mistake(path+".columns", "list some, or leave this out to sync all"))
+		}
+		if t.Columns != nil && t.Exclude != nil {
+			mistakes = append(mistakes, c.file.mistake(path+".exclude", `give either this or "columns"`))
+		}
+		for i, index := range t.Indexes {
+			if len(index) == 0 || slices.ContainsFunc(index, badSort) {
+				mistakes = append(mistakes, c.file.mistake(fmt.Sprintf("%s.indexes.%d", path, i),
+					`write an index like [["project_id", "asc"], ["updated_at", "desc"]]`))
+			}
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+// checkQueries makes sure that each declaration has a table to be stored with.
+func (c *Config) checkQueries() error {
+	var mistakes []error
+	for _, name := range slices.Sorted(maps.Keys(c.Queries)) {
+		if _, synced := c.Tables[rootTable(c.Queries[name])]; !synced {
+			mistakes = append(mistakes, c.file.mistake("queries."+name+".from", "name one of the configuration's tables"))
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+func rootTable(declaration json.RawMessage) string {
+	var root struct{ From string }
+	_ = json.Unmarshal(declaration, &root) // a malformed declaration has no table
+	return root.From
+}
+
+// Declared returns the declared queries, and the mistakes in them that only the schema shows.
+func (c *Config) Declared(schema *row.Schema) (*declare.Set, error) {
+	text, _ := json.Marshal(c.Queries) // they came out of JSON
+	return declare.Parse(schema, text)
+}
+
+func badSort(sort []string) bool {
+	return len(sort) != 1 && (len(sort) != 2 || sort[1] != "asc" && sort[1] != "desc")
+}
+
+// CheckRules finds the mistakes in the rules and the declared queries that only the schema shows.
+func (c *Config) CheckRules(schema *row.Schema) error {
+	_, err := query.ParseRules(schema, c.Rules)
+	if err == nil {
+		_, err = c.Declared(schema)
+	}
+	if err == nil {
+		return nil
+	}
+	path, _, _ := strings.Cut(err.Error(), ":")
+	return fmt.Errorf("%s: %w", c.file.place(c.file.offset(path)), err)
+}
+
+// Digest tells whether two processes were given the same file and the same secrets. A URL that comes from the
+// environment is left out, since each node may have its own way to a service.
+func (c *Config) Digest() string {
+	return fmt.Sprintf("%.3x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", c.Auth.Secret, c.Mutators.Secret, c.file.text)))
+}
+
+// Grace is how long a closed query stays synced. It is never zero, which others take to mean their default.
+func (c *Config) Grace() time.Duration {
+	return max(time.Duration(c.GraceS*float64(time.Second)), time.Millisecond)
+}
+
+// UpstreamTables returns the tables to sync, with their rules and declared queries.
+func (c *Config) UpstreamTables() []upstream.Table {
+	var tables []upstream.Table
+	var rules map[string]json.RawMessage
+	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
+	for name, t := range c.Tables {
+		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
+		table.LevadaOrder = c.TextOrder == levadaOrder
+		table.Queries = maps.Clone(c.Queries)
+		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
+		for _, index := range t.Indexes {
+			var sorts []upstream.Sort
+			for _, sort := range index {
+				sorts = append(sorts, upstream.Sort{Column: sort[0], Desc: len(sort) == 2 && sort[1] == "desc"})
+			}
+			table.Indexes = append(table.Indexes, sorts)
+		}
+		tables = append(tables, table)
+	}
+	return tables
+}

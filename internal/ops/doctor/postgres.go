@@ -1,0 +1,134 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/session/record"
+)
+
+const (
+	otherConnections = 3 + 5 + 8 // of one node, at most: for records, its tailer, and a first copy
+	longTransaction  = time.Minute
+)
+
+func (d *doctor) checkPostgres(ctx context.Context) {
+	var tables []upstream.Table
+	if d.config != nil {
+		tables = d.config.UpstreamTables()
+	}
+	db, err := upstream.New(d.Upstream, tables, silent)
+	if err == nil {
+		d.postgres, err = db.Examine(ctx)
+	}
+	switch {
+	case errors.Is(err, upstream.ErrSetup):
+		problems := strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": ")
+		for problem := range strings.SplitSeq(problems, "\n  and: ") {
+			d.fail("%s", problem)
+		}
+	case err != nil:
+		d.fail("%s\nstart Postgres, or give --upstream its primary, with no pooler in between", admin.OneLine(err))
+	default:
+		d.judge(ctx, db, d.postgres)
+		d.checkSlots(ctx, db)
+		d.checkStandbys(ctx, db)
+	}
+	if d.Records == "" {
+		return
+	}
+	if err := record.Examine(ctx, d.Records); err != nil {
+		d.fail("--records: %s", admin.OneLine(err))
+	} else {
+		d.ok("the record database can be written")
+	}
+}
+
+func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examination) {
+	d.ok("version %s; its settings and this role's privileges will do", e.Version)
+	if d.config != nil {
+		if err := d.config.CheckRules(e.Schema); err != nil {
+			d.fail("%v", err)
+		} else {
+			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
+			d.checkProbes(e.Schema)
+			d.checkSelects(ctx, db, e.Schema)
+			d.checkWrites(e)
+		}
+	}
+	if len(e.RowSecurity) > 0 {
+		d.warn("Postgres's row-level security does not apply to what Levada syncs: "+
+			"make sure that the rules of %s hide and protect what their policies do", strings.Join(e.RowSecurity, ", "))
+	}
+	if e.PublicIsOpen {
+		d.warn("any role can put a function in the way of one that your triggers call, and so run it as whoever writes: " +
+			"run REVOKE CREATE ON SCHEMA public FROM PUBLIC")
+	}
+	if !e.Triggered {
+		d.warn("this role may not create an event trigger, so each commit waits for a look at the catalog: " +
+			"accept that (docs/postgres.md), or run the statement that a node logs at start as a superuser")
+	}
+	if !e.WALBounded {
+		d.warn("if every tailer stops, the slot keeps WAL until the disk is full: " +
+			"run ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare, and reload")
+	}
+	if need := d.WriteConnections + otherConnections; e.FreeConnections < need {
+		d.warn("one node may open %d connections, and %d are free: raise max_connections, or lower --write-connections",
+			need, e.FreeConnections)
+	}
+	if e.OldestWrite > longTransaction {
+		d.warn("a transaction has been open for %v, and a first copy waits for it: find it in pg_stat_activity",
+			e.OldestWrite.Round(time.Second))
+	}
+}
+
+func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
+	slots, err := db.Slots(ctx)
+	if err != nil {
+		d.fail("cannot read pg_replication_slots: %s", admin.OneLine(err))
+		return
+	}
+	need := 2
+	for _, slot := range slots {
+		if slot.Ours {
+			need--
+		}
+		switch kept := admin.Bytes(slot.Kept); {
+		case slot.Ours && slot.Lost:
+			d.warn("the slot has lost its WAL, so every client will resync: " +
+				"start a tailer, and raise max_slot_wal_keep_size")
+		case slot.Ours && slot.Holder == "":
+			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)
+		case slot.Ours:
+			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Holder, kept)
+		case slot.Holder == "":
+			d.warn("nobody reads the slot %s, which is not this database's Levada's, and keeps %s of WAL: "+
+				"if it is left over, run SELECT pg_drop_replication_slot('%[1]s')", slot.Name, kept)
+		}
+	}
+	if d.postgres.FreeSlots < need {
+		d.fail("%d more slots are needed, and %d are free: drop unused ones, or raise max_replication_slots",
+			need, d.postgres.FreeSlots)
+	}
+}
+
+func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
+	db.FailoverMayLoseWrites = d.config != nil && d.config.FailoverMayLoseWrites
+	switch standbys, err := db.Standbys(ctx); {
+	case err != nil:
+		d.fail("cannot read pg_stat_replication: %s", admin.OneLine(err))
+	case standbys.Obstacle() != "":
+		d.fail("%s", standbys.Obstacle())
+	case standbys.MayLose && !standbys.Synchronous:
+		d.warn("%v\na failover can take back writes that were reported saved: accept that, or remove the setting", standbys)
+	case standbys.Blind && !standbys.Synchronous:
+		d.warn("%v\nthis role cannot tell a standby from pg_basebackup or pg_receivewal under another name, so commits would "+
+			"wait for those too: GRANT pg_read_all_stats to it", standbys)
+	default:
+		d.ok("%v", standbys)
+	}
+}

@@ -1,0 +1,61 @@
+package upstream
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// The ICU of the Postgres 17 that scripts/postgres.sh installs is older than Unicode 11, which gave Georgian its capitals.
+func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
+	t.Parallel()
+	for name, server := range map[string]func(*testing.T) string{
+		"the usual Postgres": func(t *testing.T) string { return pgtest.Server(t, localpg.Options{}).URL("postgres") },
+		"an old ICU":         func(t *testing.T) string { return onPostgres(t, "17") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			url := server(t)
+			pgtest.Exec(t, url, "create database app template template0 locale_provider icu icu_locale 'en-US'")
+			f := followAs(t, strings.Replace(url, "/postgres?", "/app?", 1), true,
+				"create extension citext; create table tag (name citext primary key)", tables("tag"))
+			fold := f.schema.Table("tag").Columns[0].Type.Fold
+			compare := func(texts []string, mayKeepSigma bool) {
+				t.Helper()
+				lowered := ask[[]string](f, "select array(select lower(t) from unnest($1::text[]) t)", texts)
+				for i, text := range texts {
+					got := string(fold.Apply(row.Cell(text)))
+					if got != lowered[i] && !(mayKeepSigma && strings.Contains(got, "Σ")) {
+						t.Fatalf("%+q is folded to %+q, and by Postgres to %+q", text, got, lowered[i])
+					}
+				}
+			}
+
+			var capitals, contexts, mixed []string
+			for r := rune(1); r < 0x20000; r++ {
+				if unicode.ToLower(r) != r {
+					capitals = append(capitals, string(r))
+				}
+				if !unicode.Is(unicode.Cs, r) {
+					contexts = append(contexts, string(r)+"Σ", "A"+string(r)+"Σ")
+				}
+			}
+			random, alphabet := rand.New(rand.NewPCG(1, 2)), []rune("ΣΣΣσςİIAaΟя ʰ'.’-1\u0301\u0345\u00ad😀漢")
+			for range 20_000 {
+				text := make([]rune, 1+random.IntN(6))
+				for i := range text {
+					text[i] = alphabet[random.IntN(len(alphabet))]
+				}
+				mixed = append(mixed, string(text))
+			}
+			compare(capitals, false)
+			compare(mixed, false)
+			compare(contexts, true)
+		})
+	}
+}

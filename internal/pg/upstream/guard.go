@@ -1,0 +1,263 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/pghosts"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	watchInterval     = 250 * time.Millisecond
+	barrierGap        = 2 * time.Millisecond   // at least, so that barriers add at most 500 commits a second
+	slowestLook       = 100 * time.Millisecond // between two looks at standbys that are keeping a commit waiting
+	tellOfWaitAfter   = 5 * time.Second
+	tellOfWaitEvery   = time.Minute
+	addressInterval   = 2 * time.Second
+)
+
+// guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and holds
+// commits back until the standbys have them. Its connections are never renewed, so they cannot end up on
+// another server than the stream's.
+type guard struct {
+	db       *DB
+	epoch    *epochRow
+	second   bool                     // so it records nothing
+	standbys atomic.Pointer[Standbys] // as watch last found them
+
+	beats      *committer // only beat uses it
+	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
+	reconciler *pgx.Conn  // only the reconciler uses it; nil in a second Tail
+
+	// Only the stream's reader uses these.
+	barriers    *committer
+	safe        uint64
+	lastBarrier time.Time
+	checked     snapshot // the latest in which the event triggers were still on
+	lastCheck   time.Time
+
+	conns []*pgx.Conn // all of the above
+}
+
+func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *guard, err error) {
+	g := &guard{db: db, epoch: epoch, second: second}
+	if g.watcher, err = db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
+		return nil, err
+	}
+	g.conns = append(g.conns, g.watcher)
+	if err := g.followStandbys(ctx); err != nil {
+		g.close()
+		return nil, err
+	}
+	if !second {
+		if g.reconciler, err = db.connect(ctx, "control", reconcilerSettings); err != nil {
+			g.close()
+			return nil, err
+		}
+		g.conns = append(g.conns, g.reconciler)
+	}
+	committers := []**committer{&g.barriers}
+	if !second {
+		committers = append(committers, &g.beats)
+	}
+	for _, c := range committers {
+		if *c, err = db.connectCommitter(ctx, "control"); err != nil {
+			g.close()
+			return nil, err
+		}
+		g.conns = append(g.conns, (*c).conn)
+	}
+	return g, nil
+}
+
+func (g *guard) close() {
+	for _, conn := range g.conns {
+		hangUp(conn)
+	}
+}
+
+// repeat calls step at once and then at each interval, until it fails or the context ends.
+func repeat(ctx context.Context, interval time.Duration, step func() error) error {
+	for tick := time.Tick(interval); ; {
+		if err := step(); err != nil {
+			return err
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// beat commits heartbeats however busy the app is. They give the caller something to confirm while only other tables
+// are written, which is what bounds the slot's WAL.
+func (g *guard) beat(ctx context.Context) error {
+	return repeat(ctx, heartbeatInterval, func() error {
+		_, err := g.beats.commit(ctx, heartbeatPrefix)
+		return err
+	})
+}
+
+// watch follows the standbys, and the epoch's footing. It lends its connection to also.
+func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
+	recorded := g.epoch.synchronous
+	return repeat(ctx, watchInterval, func() error {
+		synchronous, err := hasStandbys(ctx, g.watcher)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(g.followStandbys(ctx), also(ctx, g.watcher)); err != nil {
+			return err
+		}
+		if synchronous != recorded && !g.second {
+			recorded = synchronous
+			_, err = g.watcher.Exec(ctx,
+				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
+		}
+		if err != nil {
+			return err
+		}
+		var reason string
+		err = g.watcher.QueryRow(ctx, `select coalesce((select coalesce(levada.drift(e), '') from levada.epoch e
+			where id = $1), $2)`, g.epoch.ID, replaced).Scan(&reason)
+		if err == nil && reason != "" {
+			return ended("%s", reason)
+		}
+		return err
+	})
+}
+
+func (g *guard) followStandbys(ctx context.Context) error {
+	if !g.second {
+		if err := recordStandbys(ctx, g.watcher); err != nil {
+			return err
+		}
+	}
+	standbys, err := g.db.readStandbys(ctx, g.watcher, standbysSQL)
+	if err == nil {
+		g.standbys.Store(standbys)
+	}
+	return err
+}
+
+// errMoved ends a Tail, so that the next one reads the server that new connections reach.
+var errMoved = errors.New("the upstream's address now leads to another Postgres server")
+
+// watchAddress notices that the database's name has moved to a new primary while the old one runs on.
+//
+// Of several hosts, a new connection may reach a former primary that has come back by mistake. That one is not followed.
+func (g *guard) watchAddress(ctx context.Context) error {
+	several := pghosts.Several(&g.db.config.Config)
+	return repeat(ctx, addressInterval, func() error {
+		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+		defer cancel()
+		conn, err := g.db.connect(ctx, "control", nil)
+		if err != nil {
+			return nil // which shows no other server
+		}
+		defer hangUp(conn)
+		var history uint64
+		var timeline int32
+		err = conn.QueryRow(ctx, "select "+HistorySQL+", "+timelineSQL).Scan(&history, &timeline)
+		if err != nil || history == g.epoch.history || several && timeline < g.epoch.nowTimeline {
+			return nil
+		}
+		return errMoved
+	})
+}
+
+// awaitStandbys returns once a failover could not take the version back.
+func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
+	gap := barrierGap
+	if g.second {
+		gap = secondPause
+	}
+	began := time.Now()
+	for tellAt := tellOfWaitAfter; version > g.safe && g.standbys.Load().awaited() && err == nil; {
+		waited := time.Since(began)
+		if s := g.standbys.Load(); waited > tellAt && !g.second {
+			tellAt += tellOfWaitEvery
+			g.db.log.Warn(cmp.Or(s.Obstacle(), s.String()), "waited", waited.Round(time.Second))
+		}
+		time.Sleep(time.Until(g.lastBarrier.Add(max(gap, min(waited/4, slowestLook)))))
+		g.lastBarrier = time.Now()
+		g.safe, err = g.replicated(ctx)
+	}
+	return err
+}
+
+// replicated returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
+func (g *guard) replicated(ctx context.Context) (uint64, error) {
+	if g.standbys.Load().Synchronous {
+		safe, err := g.barriers.commit(ctx, barrierPrefix)
+		if err != nil {
+			return 0, err
+		}
+		// The barrier also returns when a cluster manager gives up on the standby, and empties the setting.
+		if still, err := hasStandbys(ctx, g.barriers.conn); still || err != nil {
+			return safe, err
+		}
+	}
+	standbys, err := g.db.readStandbys(ctx, g.barriers.conn, standbysSQL)
+	if err != nil || standbys.Synchronous {
+		return 0, err
+	}
+	return standbys.flushed(), nil
+}
+
+// snapshot says which transactions a query saw as ended. Its ids lack their high bits, and the zero value shows none.
+type snapshot struct {
+	next uint32
+	open []uint32
+}
+
+func (s snapshot) shows(xid uint32) bool {
+	return s.next != 0 && int32(xid-s.next) < 0 && !slices.Contains(s.open, xid)
+}
+
+// checkTriggers fails if the event triggers have been disabled in or before a transaction of the stream, since a migration
+// may then have no note. One check covers every commit made before it.
+func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
+	for !g.checked.shows(xid) {
+		time.Sleep(time.Until(g.lastCheck.Add(barrierGap)))
+		g.lastCheck = time.Now()
+		var unchanged bool
+		err := g.barriers.conn.QueryRow(ctx, `select pg_snapshot_xmax(now)::xid,
+				array(select pg_snapshot_xip(now)::xid),
+				coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
+					from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
+			from pg_current_snapshot() now`, g.epoch.ID).Scan(&g.checked.next, &g.checked.open, &unchanged)
+		if err != nil {
+			return err
+		} else if !unchanged {
+			return ended("the event trigger changed, or %s", replaced)
+		}
+	}
+	return nil
+}
+
+// awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.
+func (g *guard) awaitVisible(ctx context.Context, xid uint32) error {
+	for {
+		if shown, err := visible(ctx, g.barriers.conn, xid); shown || err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// visible takes ids without their high bits.
+func visible(ctx context.Context, conn *pgx.Conn, xids ...uint32) (shown bool, _ error) {
+	err := conn.QueryRow(ctx, `select bool_and(pg_visible_in_snapshot((next + ((xid - next) << 32 >> 32))::text::xid8, now))
+		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest($1::int8[]) xid`, xids).
+		Scan(&shown)
+	return shown, err
+}

@@ -1,0 +1,334 @@
+package upstream
+
+import (
+	"context"
+	"crypto/rand"
+	"embed"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+//go:embed sql/*.sql
+var sqlFiles embed.FS
+
+// installSQL is the files of sql/, in the order of their names.
+var installSQL = func() string {
+	var script []byte
+	files, _ := sqlFiles.ReadDir("sql") // embedded files cannot fail to be read
+	for _, file := range files {
+		text, _ := sqlFiles.ReadFile("sql/" + file.Name())
+		script = append(script, text...)
+	}
+	return string(script)
+}()
+
+// installVersion rises with each change of installSQL, or of the ledger's functions.
+const installVersion = 26
+
+// lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
+// uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.
+//
+// So the upgrade first watches, holding up nobody, whether the transactions that use those tables end within 3 s, as
+// mutators do and a dump does not. Only then does it queue, for at most as long. Any further lock should then be free.
+const lockForUpgradeSQL = `
+	do $$
+	declare
+		deadline timestamptz := clock_timestamp() + '3 s';
+		names text[] := '{%s}';
+		users text[];
+		name text;
+	begin
+		loop
+			users := array(select virtualtransaction from pg_locks
+				where relation in (select to_regclass(unnest(names)))
+					and database = (select oid from pg_database where datname = current_database())
+					and pid is distinct from pg_backend_pid() and (users is null or virtualtransaction = any (users)));
+			exit when users = '{}';
+			if clock_timestamp() > deadline then
+				raise lock_not_available;
+			end if;
+			perform pg_sleep(0.02);
+		end loop;
+		deadline := clock_timestamp() + '3 s';
+		foreach name in array names loop
+			continue when to_regclass(name) is null;
+			perform set_config('lock_timeout', greatest(1, extract(epoch from deadline - clock_timestamp()) * 1000)::int::text, true);
+			execute 'lock ' || name;
+		end loop;
+	end $$;
+	set local lock_timeout = '200ms';`
+
+// Identity is made once for a database, and outlives epochs, failovers and restores.
+type Identity struct {
+	Database string // a log or a data folder made under another name belongs to another database
+	Secret   []byte // 32 random bytes, which sign client ids
+	Ledger   uint32 // as LedgerSQL, so a dump's restore does change this
+
+	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
+	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
+	// Restarted says that NoteStart was last called with this process's configuration.
+	Schema             *row.Schema
+	Differs, Restarted bool
+}
+
+// Install makes the schema levada if it is missing. Any number of processes may run it at once. It publishes nothing and
+// replaces no configuration, so a process with another one cannot disturb a running tailer.
+func (db *DB) Install(ctx context.Context) (Identity, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return Identity{}, explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := db.checkServer(ctx, conn); err != nil {
+		return Identity{}, err
+	}
+	if err := db.install(ctx, conn, nil); err != nil {
+		return Identity{}, err
+	}
+	identity, err := readIdentity(ctx, conn)
+	if err != nil {
+		return Identity{}, err
+	}
+	var stored, triggered bool
+	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
+		err = conn.QueryRow(ctx, "select (levada.footing()->'triggered')::bool, "+restartedSQL, db.sources, db.LastStart).
+			Scan(&triggered, &identity.Restarted)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	if !triggered {
+		db.log.Warn("this role may not create event triggers, so every commit waits for a look at the catalog; " +
+			"to spare that, run as a superuser: " + createTriggerSQL)
+	}
+	if stored { // whatever migrations have done to its tables since must not keep a node from starting
+		return identity, nil
+	}
+	described, err := db.describe(ctx, conn)
+	if err != nil {
+		return Identity{}, err
+	}
+	identity.Schema = described.schema
+	return identity, nil
+}
+
+// compareStored says whether Postgres has a configuration, and whether that is another than this process's.
+func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, err error) {
+	err = conn.QueryRow(ctx, `select count(*) > 0,
+		count(*) > 0 and jsonb_object_agg(name, note->'wanted') <>
+			(select jsonb_object_agg(t->>'name', t) from jsonb_array_elements($1) t)
+		from levada.synced where note->'wanted' <> 'null'`, db.sources).Scan(&stored, &differs)
+	return stored, differs, err
+}
+
+// CheckBeforeUpgrade fails if Apply would refuse this process's tables and rules, unless they are the stored ones, which
+// need no Apply. It changes nothing.
+func (db *DB) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) error) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := installForNow(ctx, conn); err != nil {
+		return err
+	}
+	if stored, differs, err := db.compareStored(ctx, conn); err != nil || stored && !differs {
+		return err
+	}
+	described, err := db.describe(ctx, conn)
+	if err != nil {
+		return err
+	}
+	return check(described.schema)
+}
+
+// Apply stores this process's tables and rules in Postgres, if they fit the catalog and check accepts their schema.
+// Every node takes them up at that commit. It returns the names of the tables for which anything changed.
+func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed []string, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, explainConnect(err)
+	}
+	defer hangUp(conn)
+	described, err := db.describeUninstalled(ctx, conn) // so that a mistake installs and upgrades nothing
+	if err == nil {
+		err = check(described.schema)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "rollback")
+	}
+	if err == nil {
+		err = db.install(ctx, conn, nil)
+	}
+	if err == nil {
+		err = setIdentities(ctx, conn, described.notes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = conn.QueryRow(ctx, "select array(select name from levada.want($1) name where name <> $2)",
+		db.sources, row.Ledger().Name).Scan(&changed)
+	return changed, err
+}
+
+const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_rewrite ON table_rewrite EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_rewrite ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_start ON ddl_command_start " +
+	"EXECUTE FUNCTION levada.after_ddl(); ALTER EVENT TRIGGER levada_start ENABLE ALWAYS"
+
+func explainConnect(err error) error {
+	const badAuthorization, unknownDatabase = "28", "3D000"
+	if state := sqlState(err); strings.HasPrefix(state, badAuthorization) || state == unknownDatabase {
+		return setupError(fmt.Sprintf("%v: correct the upstream URL, or pg_hba.conf", err))
+	}
+	return err
+}
+
+// install also stores the configuration of a former state, if there is one, before any other process can store its own.
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error {
+	if err := checkRestored(ctx, conn); err != nil {
+		return err
+	}
+	if err := db.checkRowsRestored(ctx, conn); err != nil {
+		return err
+	}
+	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
+		return err
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "select pg_advisory_xact_lock($1)", installLock); err != nil {
+			return err
+		}
+		version, err := installedVersion(ctx, conn)
+		database := db.databaseID()
+		if err == nil && version == 0 {
+			err = checkSchemaIsFree(ctx, conn)
+		}
+		if err == nil && version == 0 && db.MayInstall != nil {
+			err = db.MayInstall(database)
+		}
+		if err != nil || version >= installVersion {
+			return err
+		}
+		if err := runInstallSQL(ctx, conn); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, KeepOwnerSQL); err != nil {
+			return err
+		}
+		secret := make([]byte, 32)
+		rand.Read(secret)
+		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
+			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
+		if err == nil && former != nil {
+			err = former.storeAgain(ctx, tx)
+		} else if err == nil && version == 0 && db.Had != nil {
+			err = db.closeUnfamiliar(ctx, conn)
+		}
+		return err
+	})
+}
+
+var addedColumn = regexp.MustCompile(`(?m)^alter table (levada\.\w+) add if not exists (\w+) .*;$`)
+
+// runInstallSQL needs a transaction. It leaves out each statement that adds a column which is there, since Postgres would
+// lock the table all the same. So an upgrade that alters neither levada.meta nor the ledger waits for no mutator.
+func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
+	var present []string
+	err := conn.QueryRow(ctx, `select array(select format('levada.%s %s', relname, attname)
+		from pg_class c join pg_attribute on attrelid = c.oid where relnamespace = to_regnamespace('levada'))`).Scan(&present)
+	if err != nil {
+		return err
+	}
+	var locked []string // in the script's order, which is that in which a write takes levada.meta and the ledger
+	script := addedColumn.ReplaceAllStringFunc(installSQL, func(statement string) string {
+		names := addedColumn.FindStringSubmatch(statement)
+		if slices.Contains(present, names[1]+" "+names[2]) {
+			return ""
+		}
+		locked = append(locked, names[1])
+		return statement
+	})
+	_, err = conn.Exec(ctx, fmt.Sprintf(lockForUpgradeSQL, strings.Join(append(locked, "levada.epoch"), ","))+script)
+	if sqlState(err) == lockNotAvailable {
+		return fmt.Errorf("the schema levada cannot be upgraded while a transaction uses it for over 3 s, "+
+			"as pg_dump's or a slow mutator's does: %w", err)
+	}
+	return explainOwnership(err)
+}
+
+// Outdated returns the Identity.Database of an installation that an earlier release made, and otherwise "". Install
+// and Apply would upgrade it, after which that release's processes can sync nothing.
+func (db *DB) Outdated(ctx context.Context) (database string, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return "", explainConnect(err)
+	}
+	defer hangUp(conn)
+	version, err := installedVersion(ctx, conn)
+	if err == nil && version > 0 && version < installVersion {
+		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&database)
+	}
+	return database, err
+}
+
+func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err error) {
+	var installed bool
+	err = conn.QueryRow(ctx, "select count(*) > 0 from pg_tables where (schemaname, tablename) = ('levada', 'meta')").
+		Scan(&installed)
+	if installed {
+		err = conn.QueryRow(ctx, "select coalesce(max(version), 0) from levada.meta").Scan(&version)
+	}
+	return version, explainOwnership(err)
+}
+
+// Superseded reports whether a later release has upgraded the schema levada.
+func Superseded(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	version, err := installedVersion(ctx, conn)
+	return version > installVersion, err
+}
+
+func explainOwnership(err error) error {
+	if sqlState(err) == insufficientPrivilege {
+		return setupError(err.Error() + ": connect as the role that owns the schema levada, or GRANT it to this one")
+	}
+	return err
+}
+
+func newID() string { return strings.ToLower(rand.Text()[:20]) }
+
+// Identity returns what Install did, without checking or installing anything.
+func (db *DB) Identity(ctx context.Context) (Identity, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer hangUp(conn)
+	return readIdentity(ctx, conn)
+}
+
+func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {
+	err = conn.QueryRow(ctx, "select database, secret, "+LedgerSQL+" from levada.meta").
+		Scan(&id.Database, &id.Secret, &id.Ledger)
+	return id, explainMissing(err)
+}
+
+var errNotInstalled = setupError("the schema levada is missing: the tailer that last had the slot installs it once every " +
+	"synced table is there, and so does a node that starts")
+
+func explainMissing(err error) error {
+	if sqlState(err) == undefinedTable {
+		return errNotInstalled
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package upstream
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// lostStream says whether a Tail failed because one end took the other for silent: the tailer, or Postgres, which hangs up.
+func lostStream(err error) bool {
+	causes := []error{errSilent, os.ErrDeadlineExceeded, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	return !errors.Is(err, ErrEpochEnded) && slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// The commit is read once as text and once in binary, as two tailers might, and must be the same version for both.
+// The test is not parallel: under the race detector, so long a row can pause the whole process for longer than Postgres
+// waits for the other tests' tailers.
+func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
+	ddl, long := "create table other (id int primary key); create table broad (id int primary key", "9"
+	for i := range 3 {
+		ddl += fmt.Sprintf(", t%d text, j%[1]d jsonb, b%[1]d bytea", i)
+		long += ", x, to_jsonb(x), x::bytea"
+	}
+	f := follow(t, pgtest.Database(t, ddl+"); insert into broad values (1)"), tables("broad", "other"))
+	f.tail.Close()
+	f.exec("insert into broad select " + long + " from repeat('x', 29 << 20) x; insert into other values (1)")
+	// On a busy machine such a row can cost a tailer its stream, after which it opens another.
+	firstCommit := func(next func() (row.Transaction, error)) string {
+		for {
+			tx, err := next()
+			if lostStream(err) && f.ctx.Err() == nil {
+				t.Log(err)
+				f.retail(TailOptions{})
+			} else if f.must(err); len(tx.Ops) > 0 {
+				return fmt.Sprint(tx.Version, tx.Ops)
+			}
+		}
+	}
+	f.db.metText.Store(true)
+	f.retail(TailOptions{})
+	asText := firstCommit(func() (row.Transaction, error) { return f.tail.Next(f.ctx) })
+	f.db.metText.Store(false)
+	f.retail(TailOptions{})
+	if firstCommit(f.step) != asText {
+		t.Fatal("the two tailers differ")
+	}
+	f.await("the backfill has met the row", func() bool {
+		f.catchUp()
+		obstacles, err := f.db.Obstacles(f.ctx)
+		f.must(err)
+		return len(obstacles) > 0
+	})
+	if f.schema.Table("broad") != nil || f.schema.Table("other") == nil {
+		t.Fatalf("the schema is %s", f.schema.Text())
+	}
+	f.exec("delete from broad where id = 9")
+	f.verify()
+	if len(f.copy) != 2 {
+		t.Fatalf("%d rows are served", len(f.copy))
+	}
+}

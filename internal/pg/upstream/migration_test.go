@@ -1,0 +1,302 @@
+package upstream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func columnsOf(t *row.Table) string {
+	if t == nil {
+		return ""
+	}
+	var names []string
+	for _, c := range t.Columns {
+		names = append(names, c.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+// migrations run one after another. Each has the table's columns as they are served at its very commit if there is an
+// event trigger, and as they are in the end if those are others.
+var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
+	{"alter table m add a int default 7", "m", "id n v mood a", ""},
+	{"alter table m add b text default '', add c text[] default '{é,NULL}', add d mood",
+		"m", "id n v mood a b c d", ""},
+	{"update m set a = 8; alter table m drop b, drop c; update m set a = a + 1; alter table m drop d",
+		"m", "id n v mood a", ""},
+	{`alter table m add b interval default '1 day', add c box default '(1,1),(0,0)', add d bytea default '\x00',
+		add e timestamptz default '2026-01-01 12:00+01', add f text default 'NULL', add g jsonb default '{"a": "\""}'`,
+		"m", "id n v mood a b c d e f g", ""},
+	{"alter table m drop c, drop d, drop e, drop f, drop g, alter b drop default, alter b type inet using '10.0.0.1'",
+		"m", "id n v mood a", "id n v mood a b"},
+	{"create type pair as (x int); alter table m drop b, add b pair default row(1)", "m", "id n v mood a b", ""},
+	{"alter type pair add attribute y int", "m", "id n v mood a", "id n v mood a b"},
+	{"alter table m drop b", "m", "id n v mood a", ""},
+	{"alter table m add g text generated always as (v || id) stored", "m", "id n v mood a", "id n v mood a g"},
+	{"alter table m rename g to h", "m", "id n v mood a", "id n v mood a h"},
+	{"alter table m disable trigger levada_generated; update m set v = 'quiet'", "m", "id n v mood a", "id n v mood a h"},
+	{"alter table m drop h", "m", "id n v mood a", ""},
+	{"vacuum full m", "m", "id n v mood a", ""},
+	{"alter table m add r float8 default random()", "m", "id n v mood a", "id n v mood a r"},
+	{"alter table m alter n type int using n + 1", "m", "id v mood a r", "id n v mood a r"},
+	{"alter table m alter a type int using a + 1", "m", "id n v mood r", "id n v mood a r"},
+	{"alter table m add s int default 1; alter table m alter s type int using id",
+		"m", "id n v mood a r", "id n v mood a r s"},
+	{"alter table m alter v type text, drop r, drop s", "m", "id n v mood a", ""},
+	{"alter table m drop a, add a int", "m", "id n v mood a", ""},
+	{"alter table m rename a to z; alter table m rename n to a; alter table m rename z to n", "m", "id a v mood n", ""},
+	{"alter table m alter a set not null, add relation regclass", "m", "id a v mood n", ""},
+	{"create index concurrently on m (mood, v)", "m", "id a v mood n", ""},
+	{"alter type mood add value 'calm' before 'glad'", "m", "id a v mood n", ""},
+	{"alter type mood rename value 'sad' to 'blue'", "m", "id a v n", "id a v mood n"},
+	{"alter table m alter id type bigint", "m", "", "id a v mood n"},
+	{"alter table m drop constraint m_pkey, add primary key (a, id)", "m", "", "id a v mood n"},
+	{"alter table m rename to old; create table m (like old including all); insert into m table old",
+		"m", "", "id a v mood n"},
+	{"alter publication levada drop table m; update m set v = 'q'; alter publication levada add table m",
+		"m", "", "id a v mood n"},
+	{"create table t4 partition of t for values in (4); insert into t values (1, 4)", "t", "id part v", ""},
+	{"alter table t alter v type text using v || '!'", "t", "id part", "id part v"},
+	{"truncate t2a", "t", "", "id part v"},
+	{"create table t3 (like t); insert into t3 values (99, 3); alter table t attach partition t3 for values in (3)",
+		"t", "", "id part v"},
+	{"alter table t detach partition t1", "t", "", "id part v"},
+	{"drop table t3", "t", "", "id part v"},
+	{"drop table m", "m", "", ""},
+}
+
+func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, triggered bool) {
+		f.exec("insert into m select i, i, i, 'glad' from generate_series(2, 40) i")
+		for _, m := range migrations {
+			f.Log(m.sql)
+			before := f.schema
+			f.exec(m.sql, "update t set v = v || 'x' where id % 3 = 0")
+			if m.sql != "drop table m" {
+				f.exec("update m set v = 'x' where id % 3 = 0")
+			}
+			for triggered && m.sql != "vacuum full m" && !strings.HasPrefix(m.sql, "create table t4") && f.schema == before {
+				_, err := f.step()
+				f.must(err)
+			}
+			if got := columnsOf(f.schema.Table(m.table)); triggered && got != m.atOnce {
+				f.Fatalf("at once, %q are served; want %q", got, m.atOnce)
+			}
+			f.verify()
+			if got := columnsOf(f.schema.Table(m.table)); got != cmp.Or(m.inTheEnd, m.atOnce) {
+				f.Fatalf("in the end, %q are served", got)
+			}
+		}
+		f.wantSameEpoch() // which replays it all, since nothing was confirmed
+	})
+}
+
+func TestNoChangeOfAMigratedTableComesBeforeItsSchema(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		for _, migration := range [][]string{
+			{"alter table m alter n type int using n + 1", "update m set v = 'x'"},
+			{"alter table m add added int default 1; update m set v = 'y'"},
+			{"alter type mood add value 'calm'", "update m set mood = 'calm'"},
+		} {
+			f.exec("update m set n = n + 1")
+			f.verify()
+			f.exec(migration...)
+			for before := f.schema; f.schema == before; {
+				tx, err := f.step()
+				f.must(err)
+				for _, op := range tx.Ops {
+					if op.Kind == row.Migrate {
+						break
+					} else if op.Table == before.Table("m").ID {
+						f.Fatalf("after %q, %+v came under the former schema", migration, op)
+					}
+				}
+			}
+			f.verify()
+		}
+	})
+}
+
+func TestChangesBesideAMigrationInItsTransactionAreKept(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		for _, migration := range []string{
+			"create table t3 partition of t for values in (3); insert into t values (1, 3)",
+			"alter table m rename v to w; update m set w = 'z'; alter table m rename w to v",
+		} {
+			f.exec(migration)
+			f.verify()
+		}
+		if got := columnsOf(f.schema.Table("m")); got != "id n v mood" {
+			f.Fatalf("%q are served", got)
+		}
+	})
+}
+
+func TestAbsencesAreExplained(t *testing.T) {
+	f := follow(t, pgtest.Database(t, migrated), migratedTables)
+	f.exec("alter table m drop n; alter table m rename v to w;" +
+		"alter table m alter mood type regclass using null; drop table t")
+	f.verify()
+	got := fmt.Sprint(f.schema.Table("m").Lacks, f.schema.Lacks)
+	want := `map[mood:{it was changed to a type that cannot be synced false false} n:{it was dropped false false} ` +
+		`v:{it was renamed to "w" false false}] map[t:{it was dropped or renamed false false}]`
+	if got != want {
+		t.Fatal(got)
+	}
+}
+
+func TestAColumnThatIsNoLongerListedIsWithdrawn(t *testing.T) {
+	f := follow(t, pgtest.Database(t, migrated), migratedTables)
+	narrower := newFixture(f.TB, f.url, []Table{{Name: "m", Columns: []string{"id", "n"}}}).db
+	_, err := narrower.Apply(f.ctx, func(*row.Schema) error { return nil })
+	f.must(err)
+	if f.verify(); !f.schema.Table("m").Lacks["v"].Withdrawn {
+		t.Fatal("it may still be sent under the old schema:", f.schema.Table("m").Lacks)
+	}
+}
+
+func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		f.exec("alter table other add primary key (id); insert into other values (1)")
+		wider := newFixture(f.TB, f.url, []Table{
+			{Name: "other", Rules: []byte(`{"read": true}`)}, {Name: "t", Columns: []string{"id", "part"}},
+		}).db
+		identity, err := wider.Install(f.ctx)
+		f.must(err)
+		f.db = wider
+		f.wantSameEpoch()
+		if !identity.Differs || f.schema.Number != 0 {
+			f.Fatal("starting with another configuration should only be noticed")
+		}
+		changed, err := wider.Apply(f.ctx, func(*row.Schema) error { return nil })
+		f.must(err)
+		f.verify()
+		got := fmt.Sprint(changed, columnsOf(f.schema.Table("t")), string(f.schema.Rules), len(f.copy), f.schema.Lacks)
+		if got != `[m other t]id part{"other":{"read":true}}21 map[m:{it was taken out of the configuration false false}]` {
+			f.Fatal(got)
+		}
+		f.awaitSQL("not exists (select from pg_publication_rel where prrelid = 'm'::regclass)")
+		if identity, err = wider.Install(f.ctx); err != nil || identity.Differs {
+			f.Fatal("it still differs", err)
+		}
+	})
+}
+
+func TestCopyWaitsForTheTailerToFollowAMigration(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		f.tail.Close()
+		f.exec("alter table m alter n type int using n + 1")
+		_, _, _, err := f.snapshot()
+		f.wantError(err, errMigrating)
+		f.wantSameEpoch()
+	})
+}
+
+// A copy's slot waits for every transaction that is open anywhere in the server, which can take minutes. VACUUM FULL
+// fires no event trigger, so its note comes at any later time, such as during that wait.
+func TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{}) // of its own, since the open transaction would hold up other tests
+	url, err := server.CreateDatabase(t.Context(), "app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, url, migrated)
+	f := follow(t, url, migratedTables)
+	open := pgtest.Connect(t, server.URL("postgres"))
+	_, err = open.Exec(f.ctx, "begin; select pg_current_xact_id()")
+	f.must(err)
+	copied := make(chan error)
+	go func() { _, _, _, err := f.snapshot(); copied <- err }()
+	f.awaitSQL("exists (select from pg_replication_slots where slot_name like 'levada_copy_%')")
+
+	f.exec("vacuum full m", "select levada.note()")
+	f.catchUp()
+	_, err = open.Exec(f.ctx, "commit")
+	f.must(errors.Join(err, <-copied))
+}
+
+// Rows with large values move to keys behind the fill, which is the one change that the stream does not carry whole.
+func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Database(t, `create extension citext; create type size as enum ('s', 'l'); create domain sized as size;
+		create table t (id int, name citext, size sized, n int, large text, primary key (name, size, id));
+		alter table t alter large set storage external;
+		insert into t select i, (array['a', 'B', 'c'])[1 + i % 3], 'l', 0, repeat('x', 3000 * (i % 2))
+		from generate_series(1, 1500) i; create index on t (id)`)
+	f := newFixture(t, url, tables("t"))
+	f.db.BackfillRate = 600
+	f.install()
+	f.recopy()
+	var stop atomic.Bool
+	var writer sync.WaitGroup
+	conn := pgtest.Connect(t, url)
+	f.exec("alter table t add r float8 default random()")
+	writer.Go(func() {
+		for i := 1500; i > 0 && !stop.Load(); i-- {
+			sql := []string{"update t set name = 'A', id = -id", "update t set n = n + 1", "delete from t"}[i%3]
+			if _, err := conn.Exec(f.ctx, sql+" where id = $1 and pg_sleep(0.002) is not null", i); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for _, rows := range []int{200, 400} {
+		f.await("the fill has moved on", func() bool {
+			f.catchUp()
+			return ask[int](f, "select coalesce(max(rows), 0) from levada.fill") > rows
+		})
+		f.tail.Confirm(f.version)
+		f.retail(TailOptions{})
+	}
+	forged := fmt.Sprintf("levada.fill %s %d", f.tail.Epoch().ID, f.schema.Tables[2].Birth)
+	f.exec(fmt.Sprintf("select pg_logical_emit_message(true, '%s', 'junk')", forged))
+	f.await("most of the fill is done", func() bool {
+		f.catchUp() // a fill goes no faster than the stream is read
+		return ask[bool](f, "select count(*) = 0 from levada.fill where not ended and rows < 900")
+	})
+	stop.Store(true)
+	writer.Wait()
+	f.verify()
+	if !slices.ContainsFunc(f.schema.Table("t").Columns, func(c row.Column) bool { return c.Name == "r" }) {
+		t.Fatal("the column never came")
+	}
+}
+
+// To other sessions, a commit that only the stream shows so far is a transaction that is still open.
+func TestATransactionIsVisibleOnlyOnceItHasEnded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, pgtest.Database(t, simpleTable), nil)
+	mover, err := pgtest.Connect(t, f.url).Begin(f.ctx)
+	f.must(err)
+	var xid uint32
+	f.must(mover.QueryRow(f.ctx, "update t set id = 0 where id = 2 returning xmin::text::oid").Scan(&xid))
+	conn := pgtest.Connect(t, f.url)
+	want := func(want bool) {
+		t.Helper()
+		shown, err := visible(f.ctx, conn, xid)
+		f.must(err)
+		if shown != want {
+			t.Fatalf("visible is %v", shown)
+		}
+	}
+	want(false)
+	f.exec("update t set v = 'later' where id = 1")
+	want(false)
+	f.must(mover.Commit(f.ctx))
+	want(true)
+}

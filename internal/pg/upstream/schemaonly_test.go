@@ -1,0 +1,42 @@
+package upstream
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+// That is how a dump of only the definitions leaves the schema, and so does a test cleaner.
+func TestLevadasOwnSchemaWithoutRowsIsInstalledAgain(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	f.exec(ask[string](f, "select 'truncate ' || string_agg('levada.' || tablename, ', ') from pg_tables where schemaname = 'levada'"))
+	_, err := f.db.Examine(f.ctx)
+	f.must(err)
+	_, err = f.db.Install(f.ctx)
+	f.must(err)
+	f.wantNewEpoch(TailOptions{})
+}
+
+func TestExamineRefusesASchemaOfTheAppsAsInstallDoes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, pgtest.Database(t, simpleTable, "create schema levada; create table levada.invoice ()"), tables("t"))
+	_, err := f.db.Examine(f.ctx)
+	f.wantError(err, ErrSetup, "RENAME TO")
+}
+
+// The rows of a backup can follow its definitions in a file of their own, and would collide with an installation's.
+func TestNothingIsInstalledBetweenABackupsDefinitionsAndItsRows(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, restoreDDL), tables("item"))
+	f.tail.Close()
+	f.db.Remember(ask[string](f, "select database from levada.meta"))
+	f.exec(ask[string](f, "select 'truncate ' || string_agg('levada.' || tablename, ', ') from pg_tables where schemaname = 'levada'"))
+	_, err := f.db.Reinstall(f.ctx, true)
+	f.wantError(err, errRestoring)
+	_, err = f.db.Install(f.ctx)
+	f.wantError(err, errRestoring, "DROP SCHEMA levada CASCADE")
+	f.exec("drop schema levada cascade")
+	f.install()
+}

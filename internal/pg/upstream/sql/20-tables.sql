@@ -1,0 +1,109 @@
+-- Only its epoch shows that a dump was made elsewhere, and the next mint will not find that. The test is elsewhereSQL.
+do $$
+begin
+  if exists (select from pg_attribute where attrelid = to_regclass('levada.epoch') and attname = 'system_id') then -- ours
+    update levada.applied set copied_at = extract(epoch from clock_timestamp()) * 1e6
+    from levada.epoch, pg_control_system(), pg_database d
+    where datname = current_database() and (system_id, slot) <> (system_identifier::text, 'levada_' || d.oid);
+  end if;
+end $$;
+
+-- An epoch was made by the functions that this file replaces.
+drop table if exists levada.epoch cascade;
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note,
+  levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen;
+
+create table levada.epoch (
+  one         boolean primary key default true check (one),
+  id          text, -- null while its slot is being made
+  system_id   text not null,
+  timeline    int not null,
+  slot        text not null,
+  began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its slot was made after this
+  synchronous boolean not null default false, -- commits are held back until a standby has them
+  footing     jsonb not null -- levada.footing()
+);
+
+-- For each table, what the configuration wants of it and what the catalog says. It is published, so every tailer
+-- learns of a change at exactly its commit. A note is one value, since the stream leaves out large ones that stay.
+create table if not exists levada.synced (
+  name text primary key,
+  note jsonb not null
+);
+-- A row's next version should fit on its page. A new entry in the index would conflict with every SERIALIZABLE migration.
+alter table levada.synced set (fillfactor = 10, toast_tuple_target = 128);
+
+-- The relations of each note's shape, as levada.depended_on has them. The event triggers and levada.vouch look here.
+create table if not exists levada.watched (
+  relation oid,
+  name     text references levada.synced on delete cascade,
+  primary key (relation, name)
+);
+
+-- Where levada.polled: no commit past this position has been delivered, and every migration before it is noted.
+-- A sequence leaves no dead rows, and an unlogged one needs no flush. A crash puts it back to 0.
+create unlogged sequence if not exists levada.vouched minvalue 0;
+
+-- No tailer has confirmed the slot past this position. If the slot is further on, somebody else has moved it.
+create sequence if not exists levada.confirmed minvalue 0;
+
+-- Where levada.polled: the notes that came after their migrations, each of which was made after since.
+create table if not exists levada.late (
+  noted bigint not null, -- a position in the note's transaction
+  since bigint not null,
+  name  text not null,
+  note  jsonb not null,
+  primary key (noted, name)
+);
+
+-- What a tailer has made of the notes up to each version, for the next tailer and for first copies.
+create table if not exists levada.revision (
+  version bigint primary key,
+  state   text not null
+);
+
+-- How far each hidden table has been filled. It is published: a chunk counts only in a transaction that changes it.
+create table if not exists levada.fill (
+  epoch text,
+  birth bigint,
+  name  text not null,
+  rows  bigint not null default 0,
+  after text[], -- the last key
+  ended boolean not null default false,
+  primary key (epoch, birth)
+);
+-- The row that the fill waits at, because a value in it is too long: its table, column, key and xmin.
+alter table levada.fill add if not exists obstacle jsonb;
+
+-- Keys to which a row has moved without all its values, perhaps behind a fill's back.
+create table if not exists levada.missed (
+  id    uuid primary key default gen_random_uuid(),
+  birth bigint not null,
+  key   text[] not null
+);
+
+-- A row here ends the epoch. The table is published, so the stream stops at exactly the commit that adds one.
+create table if not exists levada.ended (
+  id     uuid primary key default gen_random_uuid(),
+  reason text not null
+);
+
+-- A row here says that a table's migration could not be noted, so the table is hidden. It is published, and is deleted
+-- by the first note that takes in that migration. Another migration's note may commit later, and yet be older.
+create table if not exists levada.unnoted (
+  id   uuid primary key default gen_random_uuid(),
+  name text not null
+);
+-- The table's shape after that migration, or null if a migration that no trigger saw may have come before it.
+alter table levada.unnoted add if not exists shape jsonb;
+
+-- What a command has touched, if its trigger may not have seen the latest notes. The table is published, and each row is
+-- deleted at once: it is a message to the tailers that no other role can forge.
+create table if not exists levada.touched (
+  id      uuid primary key default gen_random_uuid(),
+  command jsonb not null
+);
+
+-- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
+-- caller's snapshot. They take no locks on the app's tables.
+

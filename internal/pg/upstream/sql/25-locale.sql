@@ -1,0 +1,62 @@
+-- Which capitals a collation knows, for capitals in types.go. The catalog does not say which version of Unicode a library
+-- has, so this asks it. That is no matter of a snapshot: a collation's library stays the same while the server runs.
+-- The ranges are where Unicode has put capitals since version 15, and the first of those is U+A7CB.
+create or replace function levada.capitals(collation_oid oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  newer text;
+  later text;
+begin
+  execute format($sql$
+      select lower($1 collate %1$s), case when ascii(lower($2 collate %1$s)) <> ascii($2) then (
+        select string_agg(chr(n) || lower(chr(n) collate %1$s), '' order by n)
+        from (values (x'1c89', x'1c8f'), (x'a7cb', x'a7cf'), (x'a7d2', x'a7d2'), (x'a7d4', x'a7d4'), (x'a7da', x'a7f1'),
+          (x'10d50', x'10d65'), (x'16ea0', x'16eb8')) r(low, high), generate_series(low::int, high::int) n
+        where ascii(lower(chr(n) collate %1$s)) <> n) end$sql$, collation_oid::regcollation)
+    into newer, later
+    using convert_from(decode('cdb0d4a4d4a6e18387cdbfea9eb4ea9eaee1b290ea9ebaea9f87e2b0af', 'hex'), 'UTF8'), chr(x'a7cb'::int);
+  return jsonb_strip_nulls(jsonb_build_object('newer', newer, 'later', later));
+exception when syntax_error or undefined_object or insufficient_privilege or invalid_parameter_value then
+  return '{}'; -- it has been dropped since, or cannot be used
+end $$;
+
+-- Whether this server's ICU takes a curly quote for a letter of its own, and not for a straight quote with an accent.
+create or replace function levada.quotes_apart() returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return convert_from(decode('e2809961', 'hex'), 'UTF8') collate "und-x-icu" > '''b';
+exception when undefined_object or untranslatable_character then
+  return false; -- it has no ICU, or the encoding has no such quote
+end $$;
+
+-- What decides how a collation orders and lowercases text; locale.go judges it. The catalog's columns for that differ
+-- between versions of Postgres, so its rows are read as JSON.
+create or replace function levada.locale(collation_oid oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  c jsonb := (select to_jsonb(l) from pg_collation l where oid = collation_oid);
+  prefix text := 'coll';
+  name text;
+  provider text;
+  letters text;
+begin
+  if c is null then
+    return null;
+  elsif c->>'collprovider' = 'd' then
+    select to_jsonb(d), 'dat' into c, prefix from pg_database d where datname = current_database();
+  end if;
+  name := coalesce(c->>(prefix || 'locale'), c->>(prefix || 'iculocale'));
+  provider := coalesce(c->>'collprovider', c->>'datlocprovider');
+  letters := coalesce(name, c->>(prefix || 'ctype'));
+  return jsonb_build_object('provider', provider, 'order', coalesce(name, c->>(prefix || 'collate')), 'letters', letters,
+      'rules', c->>(prefix || 'icurules'), 'encoding', getdatabaseencoding(),
+      'quotesApart', levada.quotes_apart())
+    || case when getdatabaseencoding() <> 'UTF8' or letters in ('C', 'POSIX') then '{}'
+       when prefix = 'dat' or c->>'collnamespace' = '11' then levada.capitals(collation_oid)
+       -- Any role may use a collation of pg_catalog, and all those of one library know the same capitals.
+       else levada.capitals(coalesce(case provider
+         when 'i' then to_regcollation('"und-x-icu"')::oid
+         when 'b' then to_regcollation('pg_c_utf8')::oid
+         else (select min(oid) from pg_collation where collnamespace = 11 and collctype = letters) end, collation_oid)) end;
+end $$;
+

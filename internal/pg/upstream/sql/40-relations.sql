@@ -1,0 +1,216 @@
+-- The relations that hold a table's rows: itself, or its partitions.
+--
+-- A partition can be written unseen while it is detached or unlogged, and that can be undone before anybody looks. But
+-- it leaves a trace: a new row in pg_inherits, or a new file. An event trigger that fires notes SET UNLOGGED by itself.
+create or replace function levada.leaves(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    with recursive tree(oid, links) as (
+      select root, null::text
+      union select inhrelid, concat(links, i.xmin, ' ') from pg_inherits i join tree on inhparent = tree.oid
+      where not inhdetachpending)
+    select coalesce(jsonb_agg(jsonb_build_object(
+      'oid', c.oid::bigint,
+      'name', format('%I.%I', n.nspname, c.relname),
+      'logged', c.relkind = 'r' and c.relpersistence = 'p',
+      'file', c.relfilenode::bigint,
+      'trace', links,
+      'unwatched', links is not null and (levada.avoidable() or not levada.triggered()),
+      'cells', levada.cells(c.oid),
+      'full', c.relreplident = 'f',
+      'default', c.relreplident = 'd' or c.relreplident = 'i' and not exists (
+        select from pg_index where indrelid = c.oid and indisreplident),
+      'barred', c.relreplident in ('f', 'i') and levada.bars_identity(c.oid, case when c.relreplident = 'i' then coalesce(
+        (select indkey::int2[] from pg_index where indrelid = c.oid and indisreplident), '{}') end),
+      'emitted', (
+        select jsonb_build_object('arguments', encode(levada.in_utf8(tgargs), 'base64'), 'prefix', levada.generated_prefix(),
+          'trace', xmin::text)
+        from pg_trigger where tgrelid = c.oid and tgname = 'levada_generated' and tgenabled = 'A'),
+      'identity', (
+        select jsonb_agg(attname order by attname) from pg_index
+        join pg_attribute on attrelid = indrelid and attnum = any (indkey[0:indnkeyatts - 1])
+        where indrelid = c.oid and indimmediate
+          and case c.relreplident when 'd' then indisprimary when 'i' then indisreplident end)
+    ) || case when c.relreplident <> 'd' and levada.outdone(c.oid)
+      then '{"full": false, "default": true, "barred": false, "identity": null}'::jsonb else '{}' end order by c.oid), '[]')
+    from tree join pg_class c using (oid) join pg_namespace n on n.oid = c.relnamespace
+    where c.relkind <> 'p');
+end $$;
+
+-- A table, its partitions at any depth, and the indexes of all those.
+create or replace function levada.relations(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    with recursive tree(oid) as (select root union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
+    select jsonb_agg(oid::bigint order by oid) from (
+      select oid from tree
+      union all select indexrelid from pg_index where indrelid = any (array(select oid from tree)) and indisvalid) r);
+end $$;
+
+-- The only trace of a partition that has come and gone is a dead row in pg_inherits, which the slot keeps until a tailer
+-- is past it. No query can read that row, but Postgres counts the entries of an index that a scan passes. This returns a
+-- text for each such row under these tables. An open ATTACH has one too, and may yet commit and be undone without
+-- adding another, so the texts also change with the transactions that may be attaching: those that have locked the table
+-- for a migration, and another relation exclusively.
+create or replace function levada.ghosts(relations oid[]) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set enable_bitmapscan = off as $$
+declare
+  parent oid;
+  unseen bigint;
+  ghosts jsonb := '[]';
+begin
+  for parent in select oid from pg_class where oid = any (relations) and relkind = 'p' and not levada.triggered() order by 1 loop
+    for scan in 1..2 loop -- the first strikes out the entries that no slot keeps, which a crash can bring back
+      unseen := -pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
+      unseen := unseen - (select count(*) from pg_inherits where inhparent = parent);
+      unseen := unseen + pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
+      exit when unseen <= 0;
+    end loop;
+    continue when unseen <= 0;
+    ghosts := ghosts || (
+      select jsonb_agg(concat_ws(' ', parent, n, lockers) order by n) from generate_series(1, unseen) n, (
+        select string_agg(virtualtransaction, ' ' order by virtualtransaction) from (
+          select virtualtransaction from pg_locks
+          where database = (select oid from pg_database where datname = current_database())
+            and granted and pid is distinct from pg_backend_pid() and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
+          group by 1 having bool_or(relation = parent) and bool_or(relation <> parent and mode = 'AccessExclusiveLock')) attaching
+      ) l(lockers));
+  end loop;
+  return ghosts;
+end $$;
+
+-- Stands for the predicate of a partial index, which cannot be printed without locking the table.
+create or replace function levada.predicate_hash(predicate text) returns text
+language sql immutable set search_path = pg_catalog, pg_temp
+return encode(sha256(convert_to(regexp_replace(predicate, ' :location -?[0-9]+', '', 'g'), 'UTF8')), 'hex');
+
+-- A table's distinct b-tree and hash indexes, each cut before its first expression.
+create or replace function levada.indexes(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select jsonb_agg(distinct jsonb_build_object('order', sorts, 'predicate', levada.predicate_hash(indpred::text)))
+    from pg_index
+    join pg_class c on c.oid = indexrelid
+    join pg_am on pg_am.oid = c.relam and amname in ('btree', 'hash')
+    cross join lateral (
+      select jsonb_agg(jsonb_build_object('column', attname, 'desc', indoption[i] & 1 = 1) order by i) as sorts
+      from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]
+      where 0 <> all (indkey[0:i])) s
+    where indrelid = root and indisvalid and sorts is not null);
+end $$;
+
+-- Whether a column is in a foreign key, or in a unique index other than the primary key, perhaps inside an expression.
+create or replace function levada.keyed(root oid, number smallint) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from pg_constraint where conrelid = root and contype = 'f' and number = any (conkey))
+    or exists (select from pg_index where indrelid = root and indisunique and not indisprimary
+               and (number = any (indkey[0:indnkeyatts - 1]) or indexprs::text like '%:varattno ' || number || ' %'));
+end $$;
+
+-- Whether a column's default takes the next value of a sequence.
+create or replace function levada.serial(root oid, number smallint) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from pg_attrdef where (adrelid, adnum) = (root, number)
+                 and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
+end $$;
+
+-- The keys that a table had before its next shape, oldest first, each as its columns' names in that shape. A column is
+-- followed through a rename by its number; if it has gone, alone or with its table, its name waits for another column.
+-- The keys are forgotten once the app has chosen one.
+create or replace function levada.earlier_keys(note jsonb, shape jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  known jsonb := coalesce(nullif(note->'shape', '{}'), note->'known');
+  earlier jsonb := coalesce(note->'earlier_keys', '[]');
+begin
+  if exists (select from levada.keys((shape->>'oid')::oid) where indisprimary or indisreplident) then
+    return '[]';
+  end if;
+  if known->'key' <> 'null' and known->'key' not in (select jsonb_array_elements(earlier)) then
+    earlier := earlier || jsonb_build_array(known->'key');
+  end if;
+  return (
+    select coalesce(jsonb_agg(names order by place), '[]') from jsonb_array_elements(earlier) with ordinality e(key, place), lateral (
+      select jsonb_agg(coalesce(later->'name', name) order by i) as names from jsonb_array_elements(key) with ordinality k(name, i)
+      left join jsonb_path_query(known, '$.columns[*]') c on c->'name' = name and known->'oid' = shape->'oid'
+      left join jsonb_path_query(shape, '$.columns[*]') later on later->'number' = c->'number') columns);
+end $$;
+
+-- The names of a table's key columns. Among mere unique indexes, the one that was the key earliest comes first, so that
+-- neither a further index nor a rebuilt index or table changes the key.
+create or replace function levada.key_of(root oid, of_name text) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  earlier jsonb := levada.earlier_keys((select note from levada.synced where name = of_name), (
+    select jsonb_build_object('oid', root::bigint, 'columns', jsonb_agg(jsonb_build_object('name', attname, 'number', attnum)))
+    from pg_attribute where attrelid = root and attnum > 0 and not attisdropped));
+begin
+  return (
+    select names from levada.keys(root), lateral (
+      select jsonb_agg(attname order by i) as names
+      from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]) columns
+    order by indisprimary desc, indisreplident desc,
+      (select min(place) from jsonb_array_elements(earlier) with ordinality e(key, place) where key = names),
+      indnkeyatts, indkey::int2[] limit 1);
+end $$;
+
+-- All that syncing a table assumes about the catalog.
+create or replace function levada.table_shape(wanted jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return coalesce((
+    select jsonb_build_object(
+      'oid', c.oid::bigint,
+      'kind', c.relkind,
+      'catalog', pg_relation_filenode('pg_attribute')::bigint,
+      'published', (
+        select r.oid::bigint from pg_publication_rel r join pg_publication p on p.oid = prpubid
+        where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
+      'columns', (
+        select jsonb_agg(jsonb_build_object(
+          'name', attname, 'number', attnum, 'oid', atttypid::bigint,
+          'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
+          'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
+          'always', attidentity = 'a', 'nullable', levada.nullable(attrelid, attnum, attnotnull),
+          'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
+          'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
+        from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
+      'key', levada.key_of(c.oid, wanted->>'name'),
+      'indexes', levada.indexes(c.oid),
+      'relations', levada.relations(c.oid),
+      'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
+        select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,
+      'leaves', levada.leaves(c.oid))
+    from pg_namespace n join pg_class c on c.relnamespace = n.oid
+    where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
+end $$;
+
+-- The relations that a shape was read from: those of levada.relations, and the composite types and enums inside its columns.
+create or replace function levada.depended_on(shape jsonb) returns oid[]
+language sql immutable set search_path = pg_catalog, pg_temp
+return array(
+  select r::text::oid from jsonb_path_query(shape, '$.relations[*]') r
+  union select r::text::oid from jsonb_path_query(shape, '$.columns.**.relation ? (@ != null)') r order by 1);
+
+-- By hash. Unlike the functions above, this locks the table.
+create or replace function levada.predicates(root oid) returns jsonb
+language sql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
+  set standard_conforming_strings = on set extra_float_digits = 1
+return (select jsonb_object_agg(levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
+        from pg_index where indrelid = root and indpred is not null);
+
+-- Null if the table is locked, as it is by the next migration of a run.
+create or replace function levada.predicates_at_once(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set lock_timeout = '20ms' as $$
+begin
+  return coalesce(levada.predicates(root), '{}');
+exception when lock_not_available then
+  return null;
+end $$;
+

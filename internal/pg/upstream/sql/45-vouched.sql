@@ -1,0 +1,19 @@
+-- Keeps levada.vouched still until the commit, and returns it. Every delivery waits meanwhile.
+create or replace function levada.lock_vouched() returns bigint
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform pg_advisory_xact_lock(x'6c65766164610004'::bigint);
+  return coalesce((select last_value from levada.vouched), 0);
+end $$;
+
+-- Needs that lock. On a promoted standby an unlogged sequence can be a page of zeros, which Postgres will not set.
+create or replace function levada.set_vouched(upto bigint) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if not exists (select from levada.vouched) then
+    drop sequence levada.vouched;
+    create unlogged sequence levada.vouched minvalue 0;
+  end if;
+  perform setval('levada.vouched', upto);
+end $$;
+

@@ -1,0 +1,20 @@
+-- What every note rests on: an epoch ends when this changes.
+create or replace function levada.footing() returns jsonb
+language sql stable set search_path = pg_catalog, pg_temp
+return jsonb_build_object(
+  'triggered', levada.triggered(),
+  'enabled', ( -- by which transactions, since a trigger can be turned off for a migration and on again
+    select jsonb_agg(xmin::text order by evtname) from pg_event_trigger
+    where evtname in ('levada_ddl', 'levada_start') and levada.triggered()),
+  'publication', (
+    select jsonb_build_array(p.oid, p.xmin::text, (
+      select jsonb_agg(r.oid order by r.oid) from pg_publication_rel r
+      join pg_class c on c.oid = prrelid join pg_namespace n on n.oid = relnamespace
+      where prpubid = p.oid and nspname = 'levada'))
+    from pg_publication p where pubname = 'levada'));
+
+-- Why the epoch is over, or null.
+create or replace function levada.drift(e levada.epoch) returns text
+language sql stable set search_path = pg_catalog, pg_temp
+return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
+

@@ -1,0 +1,53 @@
+package upstream
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+// The app's queries of a table wait for as long as a statement queues for it.
+func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
+	t.Parallel()
+	for name, ddl := range map[string]string{
+		"with a trigger":   "create table t (id int primary key, twice int generated always as (id * 2) stored)",
+		"with an identity": "create table t (id int not null unique)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, ddl), tables("t"))
+			f.tail.Close()
+			reader := pgtest.Connect(t, f.url)
+			_, err := reader.Exec(f.ctx, "begin; table t")
+			f.must(err)
+			err = f.db.Uninstall(f.ctx, func(string) error { t.Error("the log was removed"); return nil })
+			if err == nil || !strings.Contains(err.Error(), "try again once it has ended") {
+				t.Fatalf("beside a reader, got %v", err)
+			}
+			f.wantSameEpoch()
+			f.tail.Close()
+			_, err = reader.Exec(f.ctx, "commit")
+			f.must(err)
+			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+		})
+	}
+}
+
+func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	for _, name := range []string{"before_insert(regclass)", "family(text[])"} {
+		f.exec("create function levada." + name + " returns int return 1")
+	}
+	ledger, err := os.ReadFile("../../write/ledger.sql")
+	f.must(err)
+	f.awaitSQL(`not exists (select from pg_stat_activity
+		where datname = current_database() and application_name like 'levada-%')`)
+	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }, string(ledger)))
+	if ask[bool](f, "select to_regnamespace('levada') is not null") {
+		t.Error("the schema is left")
+	}
+}

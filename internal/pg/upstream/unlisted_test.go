@@ -1,0 +1,45 @@
+package upstream
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestOnlyAColumnThatWasUnlistedAndDroppedIsWithheldFromAnotherTable(t *testing.T) {
+	t.Parallel()
+	const (
+		create = "create table t (id int primary key, pin text)"
+		remake = "drop table t; " + create
+		drop   = "alter table t drop pin"
+	)
+	for name, c := range map[string]struct {
+		before  string   // while only id is listed
+		columns []string // the next list
+		after   string
+		synced  bool
+	}{
+		"a backup brings it back":        {drop, nil, remake, false},
+		"it went with its table":         {"drop table t; create table t (id int primary key)", nil, remake, false},
+		"a migration adds that name":     {drop, nil, "alter table t add pin text", true},
+		"it was only renamed":            {"alter table t rename pin to code", nil, remake, true},
+		"it was never dropped":           {remake, nil, remake, true},
+		"it is listed once it is back":   {drop + "; " + remake, []string{"id", "pin"}, "select", true},
+		"the list goes after its return": {drop + "; " + remake, nil, remake, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, pgtest.Database(t, create), []Table{{Name: "t", Columns: []string{"id"}}})
+			f.tail.Close() // or it could deadlock with the migrations
+			f.exec(c.before)
+			_, err := newFixture(t, f.url, []Table{{Name: "t", Columns: c.columns}}).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+			f.must(err)
+			f.exec(c.after)
+			f.wantSameEpoch()
+			if synced := f.schema.Table("t").Column("pin") >= 0; synced != c.synced {
+				t.Errorf("the column is synced: %t", synced)
+			}
+		})
+	}
+}

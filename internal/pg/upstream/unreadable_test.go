@@ -1,0 +1,95 @@
+package upstream
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	for encoding, value := range map[string]string{"SQL_ASCII": "left('é', 1)", "WIN1252": "chr(129)"} {
+		t.Run(encoding, func(t *testing.T) {
+			t.Parallel()
+			server := pgtest.Server(t, localpg.Options{})
+			pgtest.Exec(t, server.URL("postgres"),
+				"create database app template template0 locale_provider libc locale 'C' encoding "+encoding)
+			f := followAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", tables("t"))
+			f.exec("insert into t values (7, 1, " + value + ")")
+			_, err := f.untilFailure()
+			f.wantError(err, ErrEpochEnded, "UTF-8")
+			f.retail(TailOptions{})
+			f.await("a copy succeeds", func() bool {
+				f.copy, f.schema, f.version, err = f.snapshot()
+				return err == nil
+			})
+			var obstacles []Obstacle
+			f.await("the backfill has met the row", func() bool {
+				f.catchUp()
+				obstacles, err = f.db.Obstacles(f.ctx)
+				f.must(err)
+				return len(obstacles) > 0
+			})
+			if said, served := obstacles[0].String(), columnsOf(f.schema.Table("t")); served != "id n" ||
+				!strings.Contains(said, "t.v") || !strings.Contains(said, "(7)") || !strings.Contains(said, "UTF-8") {
+				t.Fatalf("%q are served, and the status says: %s", served, said)
+			}
+			f.exec("update t set v = 'mended'")
+			f.verify()
+		})
+	}
+}
+
+// Each stream begins with the commits that were never confirmed. They are no sign that the silence after them has ended.
+func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, simpleTable, tables("t"))
+	f.catchUp()
+	f.tail.Close()
+	f.awaitSQL("not exists (select from pg_stat_activity where application_name like 'levada-%')")
+	last := f.heartbeat()
+	f.db.silence = time.Second
+	for silences := range 6 {
+		tail := &Tail{db: f.db, running: f.ctx}
+		f.await("the slot is free", func() bool {
+			var err error
+			tail.stream, err = f.db.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), false, false)
+			return err == nil
+		})
+		if want := time.Second << silences; tail.stream.silence != want {
+			t.Fatalf("after %d silences the patience is %v; want %v", silences, tail.stream.silence, want)
+		}
+		// No tailer commits anything, so after the first stream there is nothing new.
+		var err error
+		tail.stream.silence = patience
+		for message := []byte{0}; err == nil && (message[0] != 'C' || f.db.furthest.Load() < last); {
+			message, err = tail.receive(false)
+		}
+		for tail.stream.silence = -time.Second; err == nil; {
+			_, err = tail.receive(false)
+		}
+		_ = tail.stream.conn.Close()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAGeneratedColumnMayHaveAnyNameInAnyEncoding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"),
+		"create database app template template0 locale_provider libc locale 'C' encoding WIN1252")
+	f := followAs(t, server.URL("app"), true,
+		`create table t (id int primary key, U&"\20AC0p" int generated always as (2 * id) stored)`, tables("t"))
+	if served := columnsOf(f.schema.Table("t")); served != "id €0p" {
+		t.Fatalf("%q are served", served)
+	}
+	f.exec("insert into t values (1)")
+	f.verify()
+}

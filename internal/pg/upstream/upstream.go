@@ -1,0 +1,295 @@
+// Package upstream owns Levada's reading of Postgres: what is installed there, epochs, the slot, the first copy,
+// and migrations.
+//
+// It promises that within an epoch, a Copy and the commits after its version, as any Tail gives them, add up to exactly
+// the rows that Postgres has, under the schema of each version. Whatever would break that ends the epoch, and the next
+// Tail mints another.
+//
+// Any goroutine may use a DB. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var (
+	// ErrSetup marks an error that trying again will not cure. Its text says what the operator should change.
+	ErrSetup = errors.New("cannot sync from this Postgres")
+	// ErrNoEpoch says that the last epoch has ended, or none has begun, and that a tailer has yet to mint the next.
+	ErrNoEpoch = errors.New("no current epoch: waiting for a tailer to mint one")
+	// ErrEpochEnded says that the caller's epoch is over.
+	ErrEpochEnded = errors.New("the epoch has ended")
+	// ErrSlotBusy says that another tailer holds the slot.
+	ErrSlotBusy = errors.New("another tailer holds the slot")
+	// ErrCopyBusy says that another node is copying from Postgres.
+	ErrCopyBusy = errors.New("another node is copying from Postgres")
+)
+
+// Table is a table to sync.
+type Table struct {
+	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
+	Columns []string `json:"columns,omitempty"` // all, if empty
+	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
+	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
+	ByteOrder []string `json:"byte_order,omitempty"`
+	// LevadaOrder asks for Levada's order of text in the columns whose own order it cannot reproduce.
+	LevadaOrder bool     `json:"levada_order,omitempty"`
+	Indexes     [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+
+	Rules json.RawMessage `json:"rules,omitempty"`
+	// Queries are the declared queries that select from this table, by name.
+	Queries map[string]json.RawMessage `json:"queries,omitempty"`
+}
+
+// Sort is one column of an index.
+type Sort struct {
+	Column string `json:"column"`
+	Desc   bool   `json:"desc"`
+}
+
+// wantedTable is a Table as it is stored.
+type wantedTable struct {
+	Table
+	Namespace string `json:"namespace"`
+	Relation  string `json:"relation"`
+	// Closed is as in row.Table. No file has it, so any apply takes it away.
+	Closed bool `json:"closed,omitempty"`
+}
+
+func newWantedTable(t Table) wantedTable {
+	namespace, relation, qualified := strings.Cut(t.Name, ".")
+	if !qualified {
+		namespace, relation = "public", t.Name
+	}
+	t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
+	return wantedTable{Table: t, Namespace: namespace, Relation: relation}
+}
+
+func (s wantedTable) lists(column string) bool {
+	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
+}
+
+// typeOf returns the type that a column is synced as. The receiver may be nil.
+func (s *wantedTable) typeOf(c columnShape) typeShape {
+	switch {
+	case s == nil:
+	case s.Name == row.Ledger().Name: // it is the same table on every node, whatever the database's default collation
+		c.Type.Collated, c.Type.Locale = false, locale{}
+	case slices.Contains(s.ByteOrder, c.Name):
+		c.Type.Collated, c.Type.OwnOrder = false, true
+	default:
+		c.Type.OwnOrder = s.LevadaOrder
+	}
+	return c.Type
+}
+
+func (s wantedTable) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
+
+// DB is the app's database.
+type DB struct {
+	// BackfillRate is the most rows a second that a Tail backfills hidden tables with. It is set only before any use.
+	BackfillRate int
+	// FailoverMayLoseWrites has a Tail wait for no standby but a synchronous one. It too is set only before any use.
+	FailoverMayLoseWrites bool
+	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
+	MayInstall func(database string) error
+	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.
+	LastStart json.RawMessage
+	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
+	Had *row.Schema
+	// CheckRules judges the schema of a configuration that Install is about to store. It is set with Had.
+	CheckRules func(*row.Schema) error
+
+	config  *pgx.ConnConfig
+	sources []wantedTable // in the order of the schema's tables
+	log     *slog.Logger
+	silence time.Duration
+	// patience is how long a connection waits for Postgres before watchConn asks about it.
+	patience time.Duration
+	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
+	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
+	silences   atomic.Uint32
+	furthest   atomic.Uint64
+	remembered atomic.Pointer[string]   // see Remember
+	lastState  atomic.Pointer[state]    // of the last Tail that held the slot, when it was closed
+	backends   atomic.Pointer[[]string] // see rememberBackends
+	// metText is set once a binary stream has ended with errNeedsText.
+	metText atomic.Bool
+}
+
+// The SQLSTATEs of a statement that did not get a lock.
+const (
+	lockNotAvailable = "55P03"
+	deadlockDetected = "40P01"
+)
+
+// Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
+const (
+	installLock int64 = 0x6c6576616461_0001 + iota
+	slotLock
+	copyLock
+)
+
+// splitsPassword reports whether a part of a URL's password seems to have been taken for something that errors show, such as the
+// host or the database's name. The result of parsing the URL is nil if that failed.
+func splitsPassword(url string, parsed *pgxpool.Config) bool {
+	before, after, found := strings.Cut(url, "@")
+	if !found || !strings.Contains(before, "://") {
+		return false
+	}
+	slashFirst := strings.Count(before, "/") > 2
+	if parsed == nil {
+		return slashFirst || strings.Contains(after, "@")
+	}
+	host, database := parsed.ConnConfig.Host, parsed.ConnConfig.Database
+	_, rest, inName := strings.Cut(database, "@")
+	return inName && (slashFirst && !strings.Contains(before, "?") || strings.Contains(rest, "/")) ||
+		strings.Index(host, "@") > 0 && !strings.HasPrefix(host, "/")
+}
+
+// New checks its arguments and does not connect. Of several hosts in the URL, the primary is used.
+func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
+	pool, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
+	if splitsPassword(url, pool) {
+		return nil, fmt.Errorf(`%w: the URL has a "/" or an "@" too many; in a password or a name, write %%2F and %%40 for them`, ErrSetup)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
+	}
+	config := pool.ConnConfig
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
+	pghosts.ChoosePrimary(&config.Config)
+	config.DialFunc, config.BuildFrontend = watching(config.DialFunc), watchedFrontend
+	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
+
+	ledger := Table{Name: row.Ledger().Name}
+	for _, column := range row.Ledger().Columns {
+		ledger.Columns = append(ledger.Columns, column.Name)
+	}
+	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, patience: silenceTimeout,
+		BackfillRate: DefaultBackfillRate}
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		go db.watchConn(watched(conn.Conn()), conn.PID(), db.patience)
+		return liftTransactionTimeout(ctx, conn)
+	}
+	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
+		db.sources = append(db.sources, newWantedTable(t))
+	}
+	return db, nil
+}
+
+type settings = map[string]string
+
+// sessionSettings override whatever the role or the database sets for the app's own sessions.
+var sessionSettings = settings{
+	"client_encoding":                     "UTF8",
+	"datestyle":                           "ISO",
+	"intervalstyle":                       "postgres",
+	"extra_float_digits":                  "1",
+	"standard_conforming_strings":         "on",
+	"array_nulls":                         "on",
+	"bytea_output":                        "hex",
+	"timezone":                            "UTC",
+	"search_path":                         "pg_catalog, pg_temp",
+	"default_transaction_isolation":       "read committed",
+	"synchronous_commit":                  "on",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_session_timeout":                "0",
+	"idle_in_transaction_session_timeout": "10s", // a frozen process must not keep locks
+	"row_security":                        "off", // fail instead of leaving rows out
+	"quote_all_identifiers":               "off",
+	"jit":                                 "off",
+}
+
+// liftTransactionTimeout does for one more setting what sessionSettings does. Postgres before 17 would refuse its name at
+// the start of a session. It would also end a stream, since each commit is decoded in a transaction.
+func liftTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	if majorVersionOf(conn) < 17 {
+		return nil
+	}
+	return conn.Exec(ctx, "set transaction_timeout = 0").Close()
+}
+
+func (db *DB) configure(purpose string, extra settings) *pgx.ConnConfig {
+	config := db.config.Copy()
+	pghosts.KeepAlive(&config.Config, purpose != "control")
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	maps.Copy(config.RuntimeParams, extra)
+	config.RuntimeParams["application_name"] = "levada-" + purpose
+	return config
+}
+
+func (db *DB) connect(ctx context.Context, purpose string, extra settings) (*pgx.Conn, error) {
+	return pgx.ConnectConfig(ctx, db.configure(purpose, extra))
+}
+
+func (db *DB) configureReplication(purpose string, extra settings) *pgconn.Config {
+	config := db.configure(purpose, extra)
+	config.RuntimeParams["replication"] = "database"
+	return &config.Config
+}
+
+func (db *DB) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
+	return pgconn.ConnectConfig(ctx, db.configureReplication(purpose, extra))
+}
+
+func majorVersion(conn *pgx.Conn) int { return majorVersionOf(conn.PgConn()) }
+
+func majorVersionOf(conn *pgconn.PgConn) (major int) {
+	_, _ = fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major)
+	return major
+}
+
+func hangUp(conn interface{ Close(context.Context) error }) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = conn.Close(ctx) // the socket is closed either way
+}
+
+// SQLSTATEs that we act on.
+const (
+	insufficientPrivilege = "42501"
+	undefinedTable        = "42P01"
+	undefinedColumn       = "42703"
+	undefinedFunction     = "42883"
+	duplicateObject       = "42710"
+	objectInUse           = "55006"
+	limitExceeded         = "53400"
+)
+
+func sqlState(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func ended(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrEpochEnded, fmt.Sprintf(format, args...))
+}
+
+// setupError joins problems, each of which says how to fix it. It is nil if there are none.
+func setupError(problems ...string) error {
+	if len(problems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrSetup, strings.Join(problems, "\n  and: "))
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var errTokenExpired = protocol.Errorf(protocol.TokenExpired, "the token has expired")
+
+// credentials is who is at the other end of a socket. It belongs to the session's goroutine, but any may call expired.
+//
+// Invariant: from the first good token on, the user never changes.
+type credentials struct {
+	server  *Server
+	source  netip.Addr // of the client, as far as the node can tell
+	who     auth.Identity
+	expires atomic.Int64 // when the token does, or the last that extends it, in Unix milliseconds
+	own     atomic.Int64 // the same without extensions
+
+	client string
+	issued time.Time // when that id was
+}
+
+// expired disregards extensions if the rules have come to tell the tokens apart since.
+func (c *credentials) expired(now time.Time) bool {
+	at := now.UnixMilli()
+	return at >= c.expires.Load() || at >= c.own.Load() && c.server.claims.readsOwn(c.server.schema())
+}
+
+// accept takes a socket's first token.
+func (c *credentials) accept(ctx context.Context, token string) (err error) {
+	if c.who, err = c.verify(ctx, token); err == nil {
+		c.own.Store(c.who.Expires.UnixMilli())
+		c.expires.Store(c.who.Expires.UnixMilli())
+	}
+	return err
+}
+
+// renew takes a further token, and calls apply with its claims.
+func (c *credentials) renew(ctx context.Context, token string, apply func(query.Values)) error {
+	who, err := c.verify(ctx, token)
+	if err != nil {
+		return err
+	}
+	if who.User != c.who.User {
+		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
+	}
+	c.who = who
+	// The engine may keep us waiting, and serves the old claims meanwhile. They must not outlive their own token.
+	c.expires.Store(min(c.expires.Load(), who.Expires.UnixMilli()))
+	apply(who.Claims)
+	c.own.Store(who.Expires.UnixMilli())
+	c.expires.Store(who.Expires.UnixMilli())
+	return nil
+}
+
+// extend lets the claims in force last as long as a token that has the same, and returns that token's identity. It passes
+// over any other token, which the client will offer in earnest later. It may run while the session waits for the engine.
+func (c *credentials) extend(ctx context.Context, token string) (_ auth.Identity, ok bool) {
+	who, err := c.verify(ctx, token)
+	if err != nil || !maps.EqualFunc(lasting(who.Claims), lasting(c.who.Claims), slices.Equal) {
+		return who, false
+	}
+	if c.server.claims.readsOwn(c.server.schema()) {
+		return who, false
+	}
+	c.expires.Store(max(c.expires.Load(), who.Expires.UnixMilli()))
+	return who, true
+}
+
+// ownClaims describe a token, and not its user. A configuration that reads one can tell any two tokens apart.
+var (
+	ownClaims     = []string{"exp", "iat", "nbf", "jti"}
+	readsOwnClaim = regexp.MustCompile(`"auth"\s*:\s*"(` + strings.Join(ownClaims, "|") + `)[".]`)
+)
+
+func lasting(claims query.Values) query.Values {
+	claims = maps.Clone(claims)
+	for _, name := range ownClaims {
+		delete(claims, name)
+	}
+	return claims
+}
+
+func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, error) {
+	if token == protocol.SignedOut {
+		return c.server.signedOut()
+	}
+	who, err := c.server.cfg.Verifier.Verify(ctx, token)
+	switch {
+	case errors.Is(err, auth.ErrExpired):
+		return who, errTokenExpired
+	case errors.Is(err, auth.ErrNoKeys):
+		return who, unavailable("%v", auth.ErrNoKeys)
+	case err != nil:
+		return who, protocol.Errorf(protocol.Unauthorized, "%.200s", err)
+	}
+	c.server.claims.check(c.server.schema(), who, c.server.cfg.Log)
+	return who, nil
+}
+
+// identify checks that a hello's client id is the user's, or issues one if the hello has none.
+func (c *credentials) identify(client string) (err error) {
+	secret := c.server.cfg.Secret()
+	if secret == nil {
+		return errNotReady
+	}
+	if c.client = client; c.client == "" {
+		c.client = auth.IssueClient(secret, c.who.User, time.Now())
+	}
+	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
+	case errors.Is(err, auth.ErrForeignClient):
+		return protocol.Errorf(protocol.ClientExpired, "%v", err)
+	case err != nil:
+		return protocol.Errorf(protocol.WrongUser, "%v", err)
+	}
+	return nil
+}

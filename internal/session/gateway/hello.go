@@ -1,0 +1,299 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var errTooManyQueries = protocol.Errorf(protocol.TooLarge, "a message may have %d queries", maxQueries)
+
+// arrival takes a client from its hello into the engine, and is then of no more use. Whatever waits on the client, the log
+// or a database comes before the client's turn to load, so that a turn is spent on the engine alone.
+type arrival struct {
+	*credentials
+	socket *socket
+	reader *reader
+	serial uint64
+
+	prepared     *preparation  // nil unless the socket began with a prepare message
+	announced    string        // the id of the welcome's schema
+	verification *verification // nil unless the client has given a brief content
+	group        Group         // once it has joined
+}
+
+// run also returns the messages that came too early to be handled.
+func (c *arrival) run(h *handshake) (early []message, err error) {
+	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
+		return nil, c.server.refuseOverloaded()
+	}
+	if reason := c.server.Unfit(); reason != "" {
+		return nil, c.server.redirect(unavailable("this node is not ready: %s", reason))
+	}
+	hello, preparing, err := h.readHello()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.server.steer(hello); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if c.prepared != nil && c.group == nil {
+			c.prepared.release()
+		}
+	}()
+	if preparing {
+		if err := c.prepare(hello); err != nil {
+			return nil, err
+		}
+		c.reader.share.release()
+		if hello, _, err = h.readHello(); err != nil {
+			return nil, err
+		}
+	}
+	r, err := c.load(hello)
+	return r.early, err
+}
+
+// load welcomes a client and joins it to the engine: in its turn, unless it has had that for a prepare message.
+func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
+	prepared := c.prepared.covers(hello)
+	if !prepared {
+		if err := c.server.admission.enter(); err != nil {
+			return resumption{}, err
+		}
+		defer c.server.admission.leave()
+	}
+	stay := func() {}
+	if c.prepared == nil { // or the client has just left another node for this one, and counts as connected
+		stay = c.server.waitingList.add(c.socket, hello.Movable)
+	}
+	defer stay()
+	node, err := c.reach(hello.Position)
+	if err != nil {
+		return resumption{}, err
+	}
+	if err := c.identify(hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
+		return resumption{}, err
+	}
+	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {
+		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
+			return resumption{}, err
+		}
+	}
+	c.welcome(hello, node)
+	if prepared {
+		r, err := c.resume(hello, node, func() {})
+		if err != nil {
+			return r, err
+		}
+		return r, c.join(hello, node, r, func() {})
+	}
+	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
+	defer cancel()
+	stepAside, refusal := c.approach(line)
+	if refusal != nil {
+		return resumption{}, refusal
+	}
+	defer func() { <-c.reader.meter.user.joining }()
+	defer stepAside()
+	defer func() {
+		// Or a user could have its record read without end, by never getting as far as the engine.
+		if c.group == nil && (hello.Held != nil || len(hello.Content) > 0) {
+			c.server.sessions.countJoin(c.account())
+		}
+	}()
+	r, err := c.resume(hello, node, func() { stepAside(); stay() }) // a slow upload is not to be begun again
+	if err != nil {
+		return r, err
+	}
+	stopReadAhead := c.startReadAhead()
+	loaded, refusal := c.server.admission.takeTurn(line, c.reader.meter.user)
+	stay()
+	stopReadAhead()
+	stepAside()
+	if refusal != nil {
+		return r, refusal
+	}
+	return r, c.join(hello, node, r, loaded)
+}
+
+// approach takes one of the user's places for joining, and then a place near the front of the admission queue, which
+// stepAside gives back.
+func (c *arrival) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
+	defer c.startReadAhead()()
+	a := c.server.admission
+	a.behindOwn.Add(1)
+	select {
+	case c.reader.meter.user.joining <- struct{}{}:
+		a.behindOwn.Add(-1)
+	case <-line.Done():
+		a.behindOwn.Add(-1)
+		return nil, a.refusal()
+	}
+	if a.front.Acquire(line, 1) != nil {
+		<-c.reader.meter.user.joining
+		return nil, a.refusal()
+	}
+	return sync.OnceFunc(func() { a.front.Release(1) }), nil
+}
+
+var errNotReady = unavailable("this node is not ready")
+
+// awaitCopy keeps a client waiting while the other nodes lack a copy too. It would only go from one to another, and
+// cost each a handshake and a hello. One client looks for all, since thousands would take the cores from the copy.
+func (c *arrival) awaitCopy(at protocol.Position) error {
+	cfg, looking := &c.server.cfg, c.server.admission.looking
+	mustWait := func() bool {
+		node := cfg.Engine.State()
+		return node.Renewing || !node.Ready && at.Epoch != "" && cfg.Outage != nil && cfg.Outage()
+	}
+	if !mustWait() {
+		return nil
+	}
+	line, cancel := context.WithTimeout(c.socket.ctx, cfg.patience.line)
+	defer cancel()
+	if looking.Acquire(line, 1) == nil {
+		defer looking.Release(1)
+		for mustWait() && pause(line, copyReview) {
+		}
+	}
+	if c.socket.isClosed() {
+		return errGone
+	}
+	return nil
+}
+
+// reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
+// the position is in another epoch, or was lost.
+func (c *arrival) reach(at protocol.Position) (*standing, error) {
+	cfg := &c.server.cfg
+	if err := c.awaitCopy(at); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(cfg.patience.version)
+	var rewinds uint64
+	at.Epoch, rewinds = cutRewinds(at.Epoch)
+	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
+		node := &standing{State: cfg.Engine.State(), history: cfg.History()}
+		if at.Epoch == node.Epoch.ID {
+			node.rewinds = rewinds
+		}
+		switch {
+		case !node.Ready:
+			return nil, errNotReady
+		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version:
+			return node, nil
+		case at.Epoch != node.Epoch.ID:
+			if _, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID); err != nil {
+				cfg.Log.Debug("cannot confirm the epoch", "error", err)
+				return nil, unavailable("the client is from another epoch, and this node's may be the older")
+			}
+			return node, nil
+		case time.Now().After(deadline):
+			// A version beyond the end of the WAL was lost in a restore that Levada's own disks went back with.
+			end, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
+			if node.rewound = err == nil && node.Version <= end && end < at.Version; node.rewound {
+				node.rewinds++
+				return node, nil
+			}
+			return nil, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
+		}
+		if !pause(c.socket.ctx, gap) {
+			return nil, errGone
+		}
+	}
+}
+
+func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
+	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
+	w := &protocol.Welcome{
+		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
+		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
+		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(),
+	}
+	if hello.Schema != state.SchemaID {
+		w.Schema = state.Schema
+	}
+	c.announced = state.SchemaID
+	c.socket.Send(w)
+}
+
+// join calls endTurn when the client has been loaded, or will not be.
+func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
+	loaded, succeeds := endTurn, ""
+	if p := c.prepared; p != nil {
+		succeeds = c.placeholderID()
+		loaded = func() { endTurn(); go p.release() } // the real group holds the views from then on
+	}
+	defer func() {
+		if c.group == nil {
+			loaded()
+		}
+	}()
+	if c.socket.isClosed() || c.reader.input.hungUp() {
+		return errGone
+	}
+	defer c.startReadAhead()()
+	if c.server.cfg.Retire != nil && hello.Settled > 0 && !c.who.SignedOut {
+		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials, hello.Settled)
+	}
+	if c.server.cfg.History() != node.history {
+		return unavailable("this node's copy or its Postgres has changed since the welcome")
+	}
+	c.socket.deflate = hello.Deflate && !c.server.cfg.NoCompression
+	if c.reader.share.charged() > 0 {
+		// The engine keeps what the client has said of its replica until the first patch, which may be half a minute away.
+		c.socket.releaseHello = c.reader.share.handOver()
+	}
+	at := hello.Position
+	if at.Epoch, _ = cutRewinds(at.Epoch); node.rewound {
+		at.Epoch = "" // so that the group does not wait for a version that may never come
+	}
+	c.socket.unsent.ofUser, c.socket.unsent.ofNode = &c.reader.meter.user.unsent, &c.server.unsent
+	var socket group.Socket = c.socket
+	if c.verification != nil {
+		socket = c.verification
+	}
+	joined, refusal := c.server.cfg.Engine.Join(Arrival{
+		Epoch: node.Epoch.ID, Client: c.client, User: c.account(), Claims: c.who.Claims,
+		Position: at, Held: r.held, Churn: r.churn,
+		Settled: hello.Settled, Queries: hello.Queries,
+		Schema: hello.Schema, Announced: c.announced,
+		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
+		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: c.socket.unsent.ofUser, Lag: &c.socket.heartbeat.lag,
+	})
+	if refusal != nil {
+		return refusal
+	}
+	c.group = joined
+	if c.prepared == nil {
+		c.server.sessions.countJoin(c.account())
+	}
+	return nil
+}
+
+// confirmLedgerBehind leaves it to Postgres whether the ledger is behind a client, which would then send its pending
+// writes again. The copy may be stale, and cannot tell a restore from a ledger row that was collected.
+func confirmLedgerBehind(s *socket, c *credentials, settled uint64) func() {
+	retire, w := c.server.cfg.Retire, Writer{Client: c.client, User: c.who.User, Issued: c.issued}
+	return func() { s.close(retire(s.ctx, w, settled)) }
+}
+
+func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
+	records, socket := c.records(), c.socket
+	if records == nil {
+		return func(*group.Record) {}
+	}
+	return func(r *group.Record) {
+		records.Put(r, fence, func() {
+			if !socket.isUnserved() { // any frame counts as a heartbeat
+				socket.Send(&protocol.Stored{Step: r.Position.Step})
+			}
+		})
+	}
+}

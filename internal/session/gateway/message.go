@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// messageUnit is the length up to which a message is cheap to read and to decode.
+const messageUnit = 8 << 10
+
+// steadyBytes is how much of a long message earns its sender more time.
+const steadyBytes = 32 << 10
+
+// errGone ends a session whose client needs no reason, or cannot be given one.
+var errGone = errors.New("the socket has closed")
+
+// reader makes messages of a socket's frames, answers its pings, and charges for the time and the memory that they take.
+// It belongs to the session's goroutine.
+type reader struct {
+	input    input
+	meter    meter
+	share    share
+	counters *counters
+	// handshake sees each frame, and the start of the hello, for as long as the socket has shown no token.
+	handshake *handshake
+	// renewal is the time that each steadyBytes earn, and renewedAt is input.taken when they last did.
+	renewal   time.Duration
+	renewedAt int
+}
+
+func (r *reader) init(s *Server, socket *socket) {
+	r.input.socket, r.counters, r.renewal = socket, &s.counters, s.cfg.patience.hello
+	r.meter, r.share = meter{pools: &s.pools, input: &r.input}, share{budget: &s.unauthenticatedBytes}
+}
+
+// readText returns the next message, which counts against the reader's share until that is released. It returns nil
+// after a control frame that stood alone.
+func (r *reader) readText(limit int) ([]byte, error) {
+	text := []byte{}
+	for state := ws.StateServerSide; ; {
+		header, err := ws.ReadHeader(&r.input)
+		if err == nil {
+			err = ws.CheckHeader(header, state)
+		}
+		switch {
+		case err != nil:
+			return nil, r.explain(err)
+		case header.OpCode == ws.OpBinary:
+			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
+		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
+			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+		case r.handshake != nil && !r.handshake.allows(header):
+			return nil, protocol.Errorf(protocol.BadMessage, "too many short frames came before the token")
+		case !r.meter.payToRead(sched.ReceivePrice):
+			return nil, errGone
+		case header.OpCode.IsControl():
+			if err := r.answerControl(header); err != nil || !state.Fragmented() {
+				return nil, err
+			}
+			continue
+		}
+		if text, err = r.readPayload(text, header); err != nil {
+			return nil, err
+		}
+		if header.Fin {
+			return text, r.countText(text)
+		}
+		state = state.Set(ws.StateFragmented)
+	}
+}
+
+func (r *reader) countText(text []byte) error {
+	r.counters.receivedMessages.Add(1)
+	r.counters.receivedBytes.Add(int64(len(text)))
+	if !utf8.Valid(text) {
+		return protocol.Errorf(protocol.BadMessage, "a message must be UTF-8")
+	}
+	return nil
+}
+
+// readPayload takes memory as the bytes come, not as the header promises them.
+func (r *reader) readPayload(text []byte, header ws.Header) ([]byte, error) {
+	const mostAtOnce = 1 << 20 // so that one turn at the pool is short
+	start := len(text)
+	for end := start + int(header.Length); len(text) < end; {
+		n := min(end-len(text), max(len(text), messageUnit), mostAtOnce)
+		if !r.share.grow(n) {
+			return nil, errNoMemory()
+		}
+		text = slices.Grow(text, n)[:len(text)+n]
+		if err := r.readSteadily(text[len(text)-n:]); err != nil {
+			return nil, r.explain(err)
+		}
+		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
+		if !r.meter.payToRead(time.Duration(n) * sched.DecodePrice) {
+			return nil, errGone
+		}
+		if len(text) >= messageUnit && r.handshake != nil && !r.handshake.looked {
+			if err := r.handshake.lookForToken(text, false); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return text, nil
+}
+
+// readSteadily fills p. A client that has shown a good token is not cut off for as long as its bytes keep coming, or one
+// with a slow uplink could never send a long message, however often it tried.
+func (r *reader) readSteadily(p []byte) error {
+	in := &r.input
+	for part := range slices.Chunk(p, messageUnit) {
+		if _, err := io.ReadFull(in, part); err != nil {
+			return err
+		}
+		if len(part) < messageUnit || r.handshake != nil || in.taken-r.renewedAt < steadyBytes {
+			continue
+		}
+		r.renewedAt = in.taken
+		if later := time.Now().Add(r.renewal); later.After(in.deadline) {
+			in.deadline = later
+		}
+	}
+	return nil
+}
+
+func (r *reader) answerControl(header ws.Header) error {
+	payload := make([]byte, header.Length)
+	if _, err := io.ReadFull(&r.input, payload); err != nil {
+		return r.explain(err)
+	}
+	switch header.OpCode {
+	case ws.OpClose:
+		return errGone
+	case ws.OpPing:
+		ws.Cipher(payload, header.Mask, 0)
+		r.input.socket.send(ws.OpPong, payload, prompt)
+	}
+	return nil
+}
+
+// explain turns a failure to read into what the client is told.
+func (r *reader) explain(err error) error {
+	switch {
+	case errors.Is(r.input.err, os.ErrDeadlineExceeded):
+		return protocol.Errorf(protocol.Slow, "the client took too long to send a message")
+	case r.input.err != nil:
+		return errGone
+	}
+	return protocol.Errorf(protocol.BadMessage, "not a WebSocket frame: %v", err)
+}
+
+// nextText waits for the next message, past any control frames.
+func (r *reader) nextText(limit int) (text []byte, err error) {
+	for text == nil && err == nil {
+		text, err = r.readText(limit)
+	}
+	return text, err
+}
+
+// decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
+// thousands of hellos at once would leave the engine a thousandth. It passes over one whose client has given up
+// meanwhile, or a node that fell behind would spend all its time on those.
+func (s *Server) decode(from *input, text []byte, into any) error {
+	turn := &s.smallHello
+	if len(text) > smallMessageBytes {
+		turn = &s.largeHello
+	}
+	turn.Lock()
+	defer turn.Unlock()
+	if from.hungUp() {
+		return errGone
+	}
+	return protocol.Decode(text, into)
+}
+
+// parse takes large messages one at a time, for the reason that decode does.
+func (s *Server) parse(text []byte) (protocol.Message, error) {
+	if len(text) > messageUnit {
+		s.largeMessage.Lock()
+		defer s.largeMessage.Unlock()
+	}
+	m, err := protocol.Unmarshal(text)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
+	}
+	return m, nil
+}
+
+// outline is as much of a message as its price depends on.
+type outline struct {
+	Type         string
+	Queries, Ops protocol.Count
+}
+
+// outlineOf is empty for a message that costs only its bytes.
+func outlineOf(m protocol.Message) outline {
+	switch m := m.(type) {
+	case *protocol.Open:
+		return outline{Type: "open", Queries: protocol.Count(len(m.Queries))}
+	case *protocol.Write:
+		return outline{Type: "write", Ops: protocol.Count(len(m.Ops))}
+	}
+	return outline{}
+}
+
+// skim reads the outline of a large message, and keeps nothing else of it.
+func (s *Server) skim(text []byte) (head outline, err error) {
+	s.largeMessage.Lock()
+	defer s.largeMessage.Unlock()
+	if err := protocol.Decode(text, &head); err != nil {
+		return head, protocol.Errorf(protocol.BadMessage, "%.200s", err)
+	}
+	return head, nil
+}

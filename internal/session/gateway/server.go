@@ -1,0 +1,228 @@
+// Package gateway is the part of a node that talks to clients. It accepts their sockets, checks their tokens, admits
+// them at the pace at which the engine opens views, and carries frames both ways.
+//
+// A connection passes through it in this order:
+//
+//   - The connection limiter counts it, and may close it while it has shown no token (connlimit.go).
+//   - With TLS, it waits for a turn to have its keys computed (tls.go, tlsline.go).
+//   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
+//   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, admission.go, resume.go).
+//     Until its turn, it may be sent on to a node with a shorter queue (sendon.go).
+//   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
+//     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
+//   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
+//   - The heartbeat loop visits it five times a second (heartbeat.go).
+//
+// The package promises that nothing a client does or fails to do blocks the engine, or holds memory or files without
+// bound. Any goroutine may call a Server, or queue a frame on a socket. One goroutine at a time runs a session.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Server serves /sync, /ready and /live.
+type Server struct {
+	unsent atomic.Int64 // bytes of all patches that wait for their sockets
+
+	cfg         Config
+	http        *http.Server
+	connLimiter *connLimiter
+	tlsLine     *tlsLine
+	sessions    *sessionTable
+	admission   *admission
+	waitingList waitingList
+	epochs      *epochCheck
+	outbox      *outbox
+	poller      *poller // nil where there is none
+	counters    counters
+	claims      claimMonitor
+	accepted    atomic.Uint64
+	toSteer     atomic.Int64
+	toShed      atomic.Int64
+	elsewhere   atomic.Pointer[func() string]
+
+	punctuality    punctuality
+	unfit          atomic.Pointer[string]
+	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit; nil unless clients are being handed over
+
+	pools                                pools
+	unauthenticatedBytes, clientBytes    budget
+	smallHello, largeHello, largeMessage sync.Mutex
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	mu      sync.Mutex     // orders the start of a session against Close
+	running sync.WaitGroup // the sessions
+}
+
+// New returns a Server, which must be closed.
+func New(cfg Config) *Server {
+	paceLoopback := cfg.Limits.FramesPerSecond != 0
+	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Beat = cmp.Or(cfg.Beat, 3*time.Second)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
+	if cfg.timeUsed == nil {
+		cfg.timeUsed = cores.TimeUsed
+	}
+	s := &Server{
+		cfg:         cfg,
+		connLimiter: newConnLimiter(cfg.Limits.Connections, cfg.patience.unauthenticated),
+		tlsLine:     newTLSLine(cores.Most(), cfg.patience.signature),
+		sessions:    newSessionTable(cfg.Limits),
+		epochs:      newEpochCheck(cfg),
+	}
+	writes := float64(cfg.Limits.WritesPerSecond)
+	s.pools.reading.rate, s.pools.writing.rate, s.pools.skimming.rate = pooledReading, rate{writes, writes}, skimming
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.unfit.Store(new(string))
+	s.punctuality.notedAt.Store(int64(uptime()))
+	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
+	s.admission = newAdmission(cfg, s.outbox.backlogged)
+	if !cfg.portable {
+		var err error
+		if s.poller, err = newPoller(); err != nil {
+			cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
+		}
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /sync", s.upgrade)
+	mux.HandleFunc("GET /ready", s.answerReady)
+	mux.HandleFunc("GET /live", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("live\n")) })
+	s.http = &http.Server{
+		Handler: mux, MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout: cfg.patience.hello, WriteTimeout: cfg.patience.hello,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	s.http.SetKeepAlivesEnabled(false)
+	go s.shedSlowly()
+	go s.runHeartbeats()
+	if cfg.AdmitEvery > 0 {
+		go s.readmit()
+	}
+	return s
+}
+
+// readmit does for the clients that stay connected what a hello does. That keeps a client's ledger row, or has the client
+// take a new id while it is idle. It would otherwise hear that its id had expired only from a write, and lose that write.
+func (s *Server) readmit() {
+	for pause(s.ctx, s.cfg.AdmitEvery) {
+		for _, c := range s.sessions.appendAll(nil) {
+			if !c.joined.Load() || c.signedOut {
+				continue
+			}
+			refusal := s.cfg.Admit(s.ctx, c.credentials.client, c.credentials.issued)
+			if refusal != nil && refusal.Code == protocol.ClientExpired {
+				c.socket.close(refusal)
+			}
+		}
+	}
+}
+
+// Serve takes connections from a TCP listener until Close, after which it returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, limiter: s.connLimiter, closed: s.ctx.Done()}
+	if s.cfg.TLS != nil {
+		l = newTLSListener(l, s.cfg.TLS, s.tlsLine, &s.counters)
+	}
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Close ends every socket at once, and returns when each group has left the engine.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	_ = s.http.Close()
+	s.connLimiter.closeAll()
+	for _, c := range s.sessions.startDraining() {
+		c.socket.close(nil)
+	}
+	s.running.Wait()
+	s.outbox.stop()
+	if s.poller != nil {
+		s.poller.close()
+	}
+}
+
+// upgrade checks no origin: a socket gets only public rows without a token, which no browser sends by itself.
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has(protocol.SpareQuery) && !s.takesSpares() {
+		s.counters.sparesRefused.Add(1)
+		http.Error(w, "this node would serve the client no better", http.StatusServiceUnavailable)
+		return
+	}
+	upgrader := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}
+	early := protocol.FindEarlyHello(r.Header.Values("Sec-WebSocket-Protocol"))
+	if early != "" {
+		upgrader.Protocol = func(offered string) bool { return offered == protocol.Subprotocol }
+	}
+	conn, buffered, agreed, err := upgrader.Upgrade(r, w)
+	if conn == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A WebSocket client must not send before it has the answer to its upgrade.
+	if err != nil || buffered.Reader.Buffered() > 0 || s.ctx.Err() != nil {
+		_ = tcpOf(conn).Close()
+		return
+	}
+	s.running.Add(1)
+	c := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies))
+	if agreed.Protocol == "" {
+		early = ""
+	}
+	go c.start(s.accepted.Add(1), early)
+}
+
+// takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.
+func (s *Server) takesSpares() bool {
+	state := s.cfg.Engine.State()
+	return !state.Overloaded && s.whyNotReady(state) == "" && !s.punctuality.late(uptime())
+}
+
+// whyNotReady returns "" if the node should be sent clients.
+func (s *Server) whyNotReady(state State) string {
+	switch {
+	case !state.Ready || s.cfg.Secret() == nil:
+		return "it has no current copy"
+	case !s.sessions.hasRoom():
+		return "it is draining, or has as many clients as it may"
+	}
+	return s.Unfit()
+}
+
+func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {
+	state := s.cfg.Engine.State()
+	answer := protocol.Readiness{
+		Reason: s.whyNotReady(state),
+		Epoch:  state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.sessions.size(),
+	}
+	answer.Ready = answer.Reason == ""
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "application/json")
+	if !answer.Ready {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}

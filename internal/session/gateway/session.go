@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// session is one socket from its upgrade to its end. It reads the client's messages, and passes them on to the engine or
+// the queue of writes. One goroutine at a time runs it; others touch only its socket and its atomic fields.
+type session struct {
+	server      *Server
+	socket      socket
+	reader      reader
+	credentials credentials
+	polled      bool
+	index       int // in the session table, counted from 1; guarded by that table's lock
+
+	group        Group
+	joined       atomic.Bool // from then on any goroutine may read group
+	signedOut    bool        // a copy, which any goroutine may read from then on too
+	writes       WriteQueue
+	verification *verification // as in the arrival
+	askedAt      atomic.Int64  // when it was last asked to move, since processStart; 0 if never
+	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
+}
+
+func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
+	c := &session{server: s, credentials: credentials{server: s, source: source}}
+	c.socket.init(conn, s.outbox, !s.cfg.portable)
+	c.socket.isUnserved = c.isUnserved
+	c.reader.init(s, &c.socket)
+	return c
+}
+
+// arrive takes the client as far as the engine. The serial rises with each socket that the node accepts.
+func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
+	c.reader.handshake = &handshake{
+		credentials: &c.credentials, reader: &c.reader, earlyHello: hello,
+		register: func() *protocol.Error { return c.server.sessions.add(c, c.credentials.account()) },
+	}
+	a := &arrival{credentials: &c.credentials, socket: &c.socket, reader: &c.reader, serial: serial}
+	early, err := a.run(c.reader.handshake)
+	if err != nil {
+		return err
+	}
+	c.group, c.verification, c.signedOut = a.group, a.verification, c.credentials.who.SignedOut
+	c.joined.Store(true)
+	for _, m := range early {
+		if err := c.handle(m.text, m.heard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *session) start(serial uint64, hello protocol.EarlyHello) {
+	if err := c.guard(func() error { return c.arrive(serial, hello) }); err != nil {
+		c.end(err)
+		return
+	}
+	c.reader.share.release()
+	c.polled = c.socket.raw != nil && c.server.poller != nil && c.server.poller.add(&c.socket)
+	go c.run() // on a new stack, since the hello has grown this one
+}
+
+// run handles messages until the socket closes, or until it has to wait and the poller can do that instead.
+func (c *session) run() {
+	c.reader.input.doing.Store(handling)
+	err := c.guard(c.serve)
+	c.reader.input.doing.Store(listening)
+	switch {
+	case err != nil:
+		c.end(err)
+	case c.socket.park(c.run):
+		c.server.poller.watch(&c.socket)
+	default:
+		c.end(errGone)
+	}
+}
+
+// guard keeps a bug that one client's input reaches from taking all the other clients with it.
+func (c *session) guard(step func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.cfg.Log.Error("a bug closed a socket; please report it",
+				"panic", cause, "stack", string(debug.Stack()))
+			err = protocol.Errorf(protocol.Internal, "the node failed on a message")
+		}
+	}()
+	return step()
+}
+
+// serve returns nil when the session is to be parked.
+func (c *session) serve() error {
+	for !c.polled || c.reader.input.poll() {
+		c.reader.input.deadline = (time.Time{})
+		if !c.reader.input.wait() {
+			return errGone
+		}
+		if err := c.receive(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive handles the message or control frame whose first byte has come.
+func (c *session) receive() error {
+	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.message)
+	text, err := c.reader.readText(protocol.MaxMessageBytes)
+	if err != nil || text == nil {
+		return err
+	}
+	c.socket.heard()
+	defer c.reader.share.release()
+	return c.handle(text, c.reader.input.heardAt())
+}
+
+// pay charges for a message's queries or operations, and refuses one that has too many.
+func (c *session) pay(m outline) error {
+	paid := true
+	switch {
+	case m.Type == "open" && m.Queries > maxQueries:
+		return errTooManyQueries
+	case m.Type == "open":
+		paid = c.reader.meter.payToRead(time.Duration(m.Queries) * sched.OpenPrice)
+	case m.Type != "write":
+	case c.credentials.who.SignedOut: // a rejection would be a row in the ledger, which nobody unknown must be able to fill
+		return errSignedOutWrite
+	case m.Ops > maxOps:
+		return protocol.Errorf(protocol.TooLarge, "a write may have %d operations", maxOps)
+	default:
+		paid = c.reader.meter.payToWrite(1 + int(m.Ops)/opsPerWrite)
+	}
+	if !paid {
+		return errGone
+	}
+	return nil
+}
+
+// decodePaid returns a message once it has been paid for. Decoded, it can take many times its text, so a large one waits
+// for its user's rate as a text, which counts against the user's memory.
+func (c *session) decodePaid(text []byte) (protocol.Message, error) {
+	if len(text) <= messageUnit {
+		m, err := c.server.parse(text)
+		if err != nil {
+			return nil, err
+		}
+		return m, c.pay(outlineOf(m))
+	}
+	head, err := c.server.skim(text)
+	if err == nil {
+		err = c.pay(head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m, err := c.server.parse(text)
+	if err == nil && outlineOf(m).Type != "" && outlineOf(m).Type != head.Type {
+		return nil, protocol.Errorf(protocol.BadMessage, "a message has one type")
+	}
+	return m, err
+}
+
+func (c *session) handle(text []byte, heard time.Time) error {
+	m, err := c.decodePaid(text)
+	if err != nil {
+		return err
+	}
+	switch m := m.(type) {
+	case *protocol.Open:
+		c.group.Open(m.Queries)
+	case *protocol.Close:
+		c.group.Close(m.IDs, heard)
+	case *protocol.Write:
+		c.write(m)
+	case *protocol.Token:
+		return c.takeToken(m)
+	case *protocol.Verified:
+		return c.verification.takeAnswer()
+	default:
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write and token")
+	}
+	return nil
+}
+
+func (c *session) takeToken(m *protocol.Token) error {
+	if !c.reader.meter.payToRead(sched.TokenPrice) {
+		return nil
+	}
+	if !m.Extend {
+		return c.credentials.renew(c.socket.ctx, m.Token, c.group.Refresh)
+	}
+	if who, ok := c.credentials.extend(c.socket.ctx, m.Token); ok {
+		c.credentials.who = who // a write takes its token to the mutator backend
+	}
+	return nil
+}
+
+func (c *session) write(w *protocol.Write) {
+	if c.writes == nil {
+		c.writes = c.server.cfg.Writes(Writer{
+			Client: c.credentials.client, User: c.credentials.who.User, Issued: c.credentials.issued,
+			Schema: c.server.schema, Fail: c.socket.close,
+		})
+	}
+	c.writes.Submit(w, c.credentials.who)
+}
+
+// schema returns the node's latest, whose rules hold for every write whatever its client has heard; or nil.
+func (s *Server) schema() *row.Schema { return s.cfg.Engine.State().Epoch.Schema }
+
+func unavailable(format string, args ...any) *protocol.Error {
+	err := protocol.Errorf(protocol.Unavailable, format, args...)
+	err.RetryMS = leastRetry.Milliseconds()
+	return err
+}
+
+// end is the last thing that a session does. A cause that is a *protocol.Error goes to the client.
+func (c *session) end(cause error) {
+	reason, _ := errors.AsType[*protocol.Error](cause)
+	c.socket.close(reason)
+	c.reader.share.release()
+	if c.writes != nil {
+		c.writes.Close()
+	}
+	if c.group != nil {
+		c.group.Leave()
+	}
+	if c.socket.releaseHello != nil {
+		c.socket.releaseHello()
+	}
+	if c.polled {
+		c.server.poller.remove(&c.socket)
+	}
+	c.socket.hangUp(c.server.cfg.patience.linger)
+	c.server.sessions.remove(c, c.credentials.account())
+	c.server.running.Done()
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"net/url"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// corked keeps what TLS writes, once it is corked, so that a test decides how records meet the node.
+type corked struct {
+	net.Conn
+	corked bool
+	kept   []byte
+}
+
+func (c *corked) Write(record []byte) (int, error) {
+	if !c.corked {
+		return c.Conn.Write(record)
+	}
+	c.kept = append(c.kept, record...)
+	return len(record), nil
+}
+
+// The poller sees only the kernel's bytes, so a session that parked while TLS had read ahead would miss messages.
+func TestRecordsThatComeTogetherOrInPartsAreAllHeard(t *testing.T) {
+	r := newRig(t, withTLS)
+	tcp, err := net.Dial("tcp", r.address)
+	must(t, err)
+	defer tcp.Close()
+	must(t, tcp.SetDeadline(time.Now().Add(longWait)))
+	wire := &corked{Conn: tcp}
+	p := &peer{t: t, Conn: tls.Client(wire, &tls.Config{RootCAs: r.cfg.TLS.RootCAs, ServerName: "127.0.0.1"})}
+	_, _, err = ws.Dialer{}.Upgrade(p, &url.URL{Host: r.address, Path: "/sync"})
+	must(t, err)
+	p.send(helloOf(1))
+	g := receive(t, r.joins)
+
+	wire.corked = true
+	for round := range uint32(3) {
+		for id := range uint32(10) {
+			p.send(&protocol.Close{IDs: []uint32{10*round + id}})
+		}
+		cut := len(wire.kept) - 5
+		_, err := tcp.Write(wire.kept[:cut])
+		must(t, err)
+		wire.kept = wire.kept[cut:]
+		for id, call := range g.awaitCalls(t, int(10*round+9)) {
+			if call.([]uint32)[0] != uint32(id) {
+				t.Fatalf("message %d became %v", id, call)
+			}
+		}
+	}
+}
+
+func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
+	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
+		t.Fatal("crypto/tls has changed its private fields: see whether it now frees them, or else mend tlsbuffers.go")
+	}
+	r := newRig(t, withTLS)
+	_, g := r.connect(helloWithQueries(1, 0, 300))
+	s := g.Socket.(*socket)
+	if runtime.GOOS != "linux" && s.tls == nil {
+		t.Skip("on this system a session always waits in a read")
+	}
+	conn, kept := s.tls.conn, -1
+	eventually(t, func() bool {
+		s.mu.Lock() // which keeps a parked session from reading
+		defer s.mu.Unlock()
+		if s.parked != nil {
+			kept = tlsRecords(conn).Cap() + tlsHandshake(conn).Cap() + int(tlsPlaintext(conn).Size())
+		}
+		return kept >= 0
+	}, func() any { return "not parked" })
+	if kept > 0 {
+		t.Errorf("it keeps %d bytes", kept)
+	}
+}
+
+func TestTheFootprintOfATLSSocketReachesItsCipher(t *testing.T) {
+	r := newRig(t, withTLS)
+	_, g := r.connect(helloOf(1))
+	s := g.Socket.(*socket)
+	if runtime.GOOS != "linux" && s.tls == nil {
+		t.Skip("on this system a sender does not write by itself")
+	}
+	if slices.Contains(s.footprint[:], 0) {
+		t.Errorf("net or crypto/tls has changed its private fields, so mend footprint.go: %x", s.footprint)
+	}
+}
+
+// The certificate is chosen in the midst of a handshake's work, so a test can hold the handshakes up there.
+func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
+	const staying, leaving = 40, 10
+	var computed atomic.Int64
+	goOn := make(chan struct{})
+	r := newRig(t, withTLS, func(c *Config) {
+		certificate := c.TLS.Certificates[0]
+		c.TLS.Certificates, c.TLS.GetCertificate = nil, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			computed.Add(1)
+			<-goOn
+			return &certificate, nil
+		}
+	})
+	release := sync.OnceFunc(func() { close(goOn) })
+	defer release()
+	turns, results := int64(max(cores.Most()/2, 1)), make(chan error, 1000)
+	dial := func(n, waiting int64) (conns []net.Conn) {
+		for range n {
+			tcp, err := net.Dial("tcp", r.address)
+			must(t, err)
+			t.Cleanup(func() { tcp.Close() })
+			conns = append(conns, tcp)
+			go func() {
+				results <- tls.Client(tcp, &tls.Config{RootCAs: r.cfg.TLS.RootCAs, ServerName: "127.0.0.1"}).Handshake()
+			}()
+		}
+		eventually(t, func() bool { return r.Stats()["handshakes_waiting"] == waiting && computed.Load() == turns },
+			func() any { return r.Stats() })
+		return conns
+	}
+	dial(turns+staying, staying)
+	for _, conn := range dial(leaving, staying+leaving) {
+		must(t, conn.Close())
+		<-results
+	}
+	release()
+	for range turns + staying {
+		must(t, <-results)
+	}
+	if runtime.GOOS == "linux" {
+		eventually(t, func() bool { return r.Stats()["handshakes_skipped"] == leaving }, func() any { return r.Stats() })
+	}
+}
+
+func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
+	c, reply := &tlsTransport{detached: true}, make([]byte, 27)
+	for range 2 * maxReplyBytes / len(reply) {
+		if _, err := c.Write(reply); err != nil {
+			return
+		}
+	}
+	t.Errorf("%d bytes wait for a write that may never come", len(c.sealed.bytes))
+}

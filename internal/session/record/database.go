@@ -1,0 +1,65 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/internal/pg/pghosts"
+)
+
+func parseURL(url string) (*pgxpool.Config, error) {
+	settings, err := pgxpool.ParseConfig(url)
+	if err != nil {
+		return nil, fmt.Errorf("the URL of the record database: %w", err)
+	}
+	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
+	settings.ConnConfig.RuntimeParams["search_path"] = "pg_catalog, pg_temp"              // others may put functions in public
+	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
+	// At a higher level, a write of a record that another node has just written would fail, and not be fenced off.
+	settings.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
+	pghosts.SkipSilent(&settings.ConnConfig.Config)
+	pghosts.KeepAliveUnlessPooled(&settings.ConnConfig.Config)
+	return settings, nil
+}
+
+func execOnce(ctx context.Context, url, sql string) error {
+	settings, err := parseURL(url)
+	if err != nil {
+		return err
+	}
+	conn, err := pgx.ConnectConfig(ctx, settings.ConnConfig)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, sql)
+	return err
+}
+
+// Examine reports whether a Store could work in a database, and changes nothing there.
+func Examine(ctx context.Context, url string) error {
+	err := execOnce(ctx, url, "BEGIN;"+installSQL+"; DELETE FROM levada.record WHERE false; ROLLBACK")
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == insufficientPrivilege {
+		return fmt.Errorf("%w: grant this role CREATE on the database, or use the owner of the schema levada", err)
+	}
+	return err
+}
+
+// Script returns the SQL that makes the table of records.
+func Script() string { return installSQL }
+
+// Uninstall drops the table of records, and its schema unless that holds something else.
+func Uninstall(ctx context.Context, url string) error {
+	return execOnce(ctx, url, `DO $$ BEGIN
+		DROP TABLE IF EXISTS levada.record;
+		BEGIN
+			DROP SCHEMA IF EXISTS levada;
+		EXCEPTION WHEN dependent_objects_still_exist THEN NULL;
+		END;
+	END $$`)
+}

@@ -1,0 +1,110 @@
+package record
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/engine/group"
+)
+
+const (
+	// readPatience is short because the other way, asking the client for its keys, takes one round trip.
+	readPatience    = 500 * time.Millisecond
+	maxWaitingReads = 8192 // beyond which a read finds nothing
+	maxReadBatch    = 512
+)
+
+const readSQL = `SELECT client, fence, value FROM levada.record WHERE client = ANY($1)`
+
+type read struct {
+	client string
+	answer chan storedValue // has room for it
+}
+
+type storedValue struct {
+	fence Fence
+	value []byte // nil if there is none
+}
+
+// Get returns a client's record, which the caller must not change, or nil if it cannot be had quickly.
+// The fence is set whenever a stored value was seen.
+func (s *Store) Get(ctx context.Context, client string) (*group.Record, Fence) {
+	if e := s.queue.find(client); e != nil {
+		s.found.Add(1)
+		return e.record, e.fence
+	}
+	stored := s.fetch(ctx, client)
+	if stored.value == nil {
+		s.missing.Add(1)
+		return nil, 0
+	}
+	r, err := Decode(client, stored.value)
+	if err != nil {
+		s.damaged.Add(1)
+		return nil, stored.fence
+	}
+	s.found.Add(1)
+	return r, stored.fence
+}
+
+func (s *Store) fetch(ctx context.Context, client string) storedValue {
+	r := &read{client: client, answer: make(chan storedValue, 1)}
+	select {
+	case s.reads <- r:
+	default:
+		return storedValue{}
+	}
+	// Nobody waits for a database that is failing. The read is still made, and so finds out when it works again.
+	if s.failing.Load() {
+		return storedValue{}
+	}
+	select {
+	case stored := <-r.answer:
+		return stored
+	case <-time.After(readPatience):
+	case <-ctx.Done():
+	}
+	return storedValue{}
+}
+
+// answerReads makes one statement of all the reads that came during the one before.
+func (s *Store) answerReads(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-s.reads:
+			batch := []*read{first}
+			for len(batch) < maxReadBatch && len(s.reads) > 0 {
+				batch = append(batch, <-s.reads)
+			}
+			s.answer(ctx, batch)
+		}
+	}
+}
+
+func (s *Store) answer(ctx context.Context, batch []*read) {
+	clients := make([]string, len(batch))
+	for i, r := range batch {
+		clients[i] = r.client
+	}
+	values := make(map[string]storedValue, len(batch))
+	_ = s.attempt(ctx, statementTimeout, func(ctx context.Context) error { // after a failure, the records are missing
+		rows, err := s.pool.Query(ctx, readSQL, clients)
+		if err != nil {
+			return err
+		}
+		var client string
+		var stored storedValue
+		_, err = pgx.ForEachRow(rows, []any{&client, &stored.fence, &stored.value}, func() error {
+			values[client] = stored
+			return nil
+		})
+		return err
+	})
+	for _, r := range batch {
+		r.answer <- values[r.client]
+	}
+}

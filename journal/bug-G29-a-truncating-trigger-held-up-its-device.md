@@ -1,13 +1,0 @@
-# G29. A write whose trigger truncates a table of its rule held up its device
-
-**How it showed.** An ordinary `AFTER INSERT` trigger truncated a table that the write's rule reads. The write was retried for 30 s, or for 10 minutes if no other write went through, and then rejected as `gave_up`. Its device's later writes waited meanwhile.
-
-**Found by.** A tester of the fix of [W100](bug-W100-a-trigger-lifted-the-ban.md). That fix did not cause it.
-
-**Cause.** The rule's subquery is in the same statement as the change, so Postgres refuses the `TRUNCATE` with 55006, "object in use". Levada retried that code, since another session is usually the user of the object.
-
-**Fix** (internal/write/outcome.go, and packages/server/src/failure.ts for mutators). An error from Postgres's routine `CheckTableNotInUse` concerns only the write's own session, so it rejects the write at once. Such a write still cannot be saved, and docs/limits.md says what to do.
-
-**Test.** `TestAWriteWhoseTriggerTruncatesWhatItsRuleIsReadingIsRejectedAtOnce`, and packages/server/test/keyless.test.ts.
-
-**Cost.** None.

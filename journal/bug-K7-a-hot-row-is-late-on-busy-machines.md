@@ -1,15 +1,0 @@
-# K7. A hot row reached the last of 150,000 clients late (open)
-
-**How it shows.** A change of a row that 150,000 clients watch is promised to reach all of them within 1 s. In [ten minutes on five busy machines](../docs/target.md#steady-load), at `1d4d339`, the longest try took 3.4 s and the median one just over 1 s.
-No answer was wrong, and no change was lost.
-
-**Found by.** The lab's run of the full target.
-
-**Cause.** Such a row is 30,000 frames for each machine, and each frame takes [about 13 µs in the kernel](../docs/performance.md) on a quiet one. Those machines were already busy for 71% of the time, so the burst took a second and made a queue.
-[Earlier runs](750-earlier-runs-of-the-target.md) kept the bound on quiet hosts, and missed it on busy ones or with one slow machine.
-
-**What has been done.** Nodes [pace their frames](210-a-pace-that-listens-for-the-queue.md), [hold other changes meanwhile](211-holding-changes-and-three-lanes.md), and [send fewer clients to a slow machine](341-steering-arrivals.md). The miss was measured with all of that.
-
-**Why it is open.** No fix has been tried since. Only a run at full size on separate machines shows the miss, or could show that it is gone, and none has been made since `1d4d339`.
-
-**Test.** `lab/known/k7.sh` runs 5,000 clients for a core on one machine. It has never shown the bug: the row reached 15,002 clients of four cores in 221 ms. So its passing does not close the bug.

@@ -1,32 +1,0 @@
-# P51. A node withheld heartbeats for a moment's lateness
-
-**Narrowed, and still open.** The node's part is mended. Clients whose own process lags can still leave.
-
-**How it showed.** In `migrate-no-trigger` on Quaydesk, three clients heard nothing for 2 s and left their nodes. The nodes had withheld four heartbeats, and the load processes lagged by 470 ms.
-
-**Found by.** [The soak](820-the-soak-on-the-present-core.md).
-
-**What we did.** We built a node that logs each silence of over 1.6 s on an active socket, with what had become of its heartbeats, and repeated the run on few cores of a busy machine.
-
-| cores | the load's lag at p99 | silences that the node logged | clients that left |
-|--:|--:|---|--:|
-| 4 | 0.3 s | none | 0 |
-| 3 | 1.0 s | 2, of up to 1.8 s, both with withheld heartbeats | 0 |
-| 3 | 1.8 s | 6, of up to 1.9 s, all with withheld heartbeats | 19 |
-| 2 | 2.4 s | 251; all 28 of over 2 s had withheld heartbeats | not counted |
-| 3, with the fix | 1.0 s | 1, of 1.63 s, with none withheld | 1 |
-
-The table leaves out three sockets that were blocked, most likely the lab's slow readers. Only the runs with a lag of 1.0 s also timed the silence after an idle client's message.
-
-**Cause.** A node that uses under a third of a core [sends no heartbeat to a socket that it owes a drop or has yet to hear](300-a-beat-must-mean-something.md), however briefly. That rule was made when a client waited 4.8 s.
-An active client now waits 2 s for a heartbeat that is due after 1.4, and each round that is withheld takes 200 ms of the difference. A small node is always under a third of a core, and on busy cores a message can wait for hundreds of milliseconds.
-One withheld round and the load's 470 ms add up to the 2.07 s that the soak saw.
-
-**Fix.** The node withholds a heartbeat only if it has not found the socket served in the last 1.2 s. It looks 0.8 s before a heartbeat is due, so that it knows. A node that wakes from a freeze has no such look, and withholds at once, as before.
-
-**Test.** `TestAMomentsLatenessCostsAnActiveClientNoHeartbeat`. Without the fix, its heartbeat comes after 2.2 s. The tests of a starved node are as they were.
-
-**Cost.** A node that is really starved may send one more heartbeat, and so keeps a client up to 1.4 s longer. A node under a third of a core makes one more system call for each heartbeat.
-
-**What is left.** In two runs, clients left although no node had logged a silence of 2 s. The load lagged by 1.0 and 1.8 s in those, so the frames had most likely arrived and not been read, or the clients' own messages had not yet left.
-We did not prove that, and changed nothing in the clients. `lab/known/p51.sh` stays, and shows this only by chance.

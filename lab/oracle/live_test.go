@@ -1,0 +1,326 @@
+package oracle
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// liveRun is one case on a real node.
+type liveRun struct {
+	t       *testing.T
+	ctx     context.Context
+	conn    *pgx.Conn
+	clients []*liveClient
+
+	mu sync.Mutex // guards the history and the clients' fields; never held while a client is called
+	*history
+}
+
+// liveClient is a real client, and what its observer has seen.
+type liveClient struct {
+	salt protocol.Salt // of its latest content
+	*liveRun
+	*witness
+	options client.Options
+	client  *client.Client
+	queries []*client.Query // the clock's first
+
+	checked  chan struct{}
+	token    string
+	conn     net.Conn
+	rows     map[replica.Item]row.Row
+	tableIDs map[uint32]*row.Table // the node's numbers for this case's tables
+	commits  int
+}
+
+// guard turns a failure into the test's, on whichever goroutine it happens.
+func (r *liveRun) guard(f func()) {
+	defer func() {
+		if p := recover(); p != nil {
+			r.t.Errorf("seed %d: %v", r.Seed, p)
+		}
+	}()
+	f()
+}
+
+func (r *liveRun) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.guard(f)
+}
+
+func (r *liveRun) clock() *Table { return r.Tables[len(r.Tables)-1] }
+
+func (r *liveRun) run(addr string) {
+	var cancel context.CancelFunc
+	r.ctx, cancel = context.WithTimeout(r.t.Context(), time.Minute)
+	defer cancel()
+	r.guard(func() {
+		defer func() {
+			for _, c := range r.clients {
+				c.client.Close()
+			}
+		}()
+		for _, claims := range r.Users {
+			r.addClient(addr, claims)
+		}
+		for _, step := range r.Steps {
+			r.do(step)
+			if step.Noise == 0 {
+				r.calm()
+			}
+		}
+		r.calm()
+	})
+}
+
+func (r *liveRun) do(step Step) {
+	switch c := r.clients[step.Client]; step.Do {
+	case doCommit:
+		r.commit(step.Ops, nil)
+	case doWrite:
+		r.commit(step.Ops, c)
+	case doOpen:
+		c.open(newOpening(r.Queries[step.N], step.Values))
+	case doClose:
+		if n := 1 + step.N; n < len(c.queries) {
+			c.queries[n].Close()
+			c.queries = slices.Delete(c.queries, n, n+1)
+		}
+	case doClaims:
+		c.sign(step.Values)
+		c.client.RefreshToken()
+	case doReconnect, doCrash:
+		r.locked(func() { c.conn.Close() })
+	case doReload:
+		c.client.Close()
+		c.start()
+	}
+}
+
+// commit runs a transaction, as the client's write if there is one and row operations can say the same.
+func (r *liveRun) commit(ops []Op, by *liveClient) {
+	var v *version
+	r.locked(func() {
+		v = r.add(append(slices.Clone(ops), Op{Table: r.clock().Name, Put: object{"commits": number(len(r.versions))}}))
+	})
+	var statements []string
+	var write []client.Op
+	for _, c := range v.changes {
+		statements = append(statements, changeSQL(c))
+		switch {
+		case by == nil:
+		case c.new == nil:
+			write = append(write, client.Delete(c.table.Name, keyOf(c.table, c.old.values)))
+		case c.old == nil || maps.Equal(keyOf(c.table, c.old.values), keyOf(c.table, c.new.values)):
+			write = append(write, client.Upsert(c.table.Name, c.new.values))
+		}
+		if r.Rules[c.table.Name] == nil {
+			by = nil
+		}
+	}
+	if by == nil || len(write) < len(statements) {
+		_, err := r.conn.Exec(r.t.Context(), strings.Join(statements, ";"))
+		must(err)
+		return
+	}
+	w, err := by.client.Write(write...)
+	must(err)
+	must(w.Wait(r.ctx))
+	// Postgres streams a commit a moment before its queries see it, and the next commit may change these rows.
+	const sql = "SELECT coalesce(max(last), 0) >= $2 FROM levada.ledger WHERE client = $1"
+	for s, visible := by.client.Snapshot(), false; !visible; {
+		must(r.conn.QueryRow(r.ctx, sql, s.Client, s.LastWrite).Scan(&visible))
+	}
+	r.locked(func() { r.counts["writes"]++ })
+}
+
+// calm waits until every client has every commit, every query and its claims.
+func (r *liveRun) calm() {
+	for _, c := range r.clients {
+		for !c.current() {
+			select {
+			case <-c.checked:
+			case <-r.ctx.Done():
+				fail("stuck", "%+v", c.client.Snapshot().Status)
+			}
+		}
+		if stats := c.client.Stats(); stats.BadPatches+stats.Resets > 0 {
+			fail("resync", "%+v", stats)
+		}
+	}
+}
+
+func (c *liveClient) current() (is bool) {
+	c.locked(func() {
+		partial := func(q *client.Query) bool { return c.results[q.ID()].State == client.Partial }
+		is = c.commits == c.latest().commits && c.who.text == identify(c.token).text &&
+			!slices.ContainsFunc(c.queries, partial)
+	})
+	return is
+}
+
+func (r *liveRun) addClient(addr string, claims object) {
+	c := &liveClient{
+		liveRun: r, checked: make(chan struct{}, 1),
+		rows: map[replica.Item]row.Row{}, tableIDs: map[uint32]*row.Table{},
+	}
+	c.options = client.Options{
+		Addrs: []string{addr}, Storage: client.File(filepath.Join(r.t.TempDir(), "state")),
+		Token: func(context.Context) (token string, _ error) {
+			r.locked(func() { token = c.token })
+			return token, nil
+		},
+		Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err == nil {
+				r.locked(func() { c.conn = conn })
+			}
+			return conn, err
+		},
+		Observer: c.observer(),
+	}
+	c.sign(claims)
+	c.start()
+	r.clients = append(r.clients, c)
+}
+
+func (c *liveClient) sign(claims object) {
+	token, err := auth.Sign(testAuth, rawValues(claims), time.Now().Add(time.Hour))
+	must(err)
+	c.locked(func() { c.token = token })
+}
+
+// start makes the client, from its storage if it has any, and opens the queries that it had.
+func (c *liveClient) start() {
+	openings := []*opening{newOpening(object{"from": c.clock().Name}, nil)}
+	c.locked(func() {
+		for _, q := range c.queries[min(len(c.queries), 1):] {
+			openings = append(openings, c.openings[q.ID()])
+		}
+		c.witness, c.queries = newWitness(c.liveRun.history), nil
+	})
+	var err error
+	c.client, err = client.New(c.options)
+	must(err)
+	for i, o := range openings {
+		c.open(o)
+		if i == 0 {
+			_, err := c.queries[0].Complete(c.ctx)
+			must(err)
+		}
+	}
+}
+
+func (c *liveClient) open(o *opening) {
+	c.locked(func() { c.openings[uint32(len(c.openings)+1)] = o })
+	q, err := c.client.Open(string(encode(o.query)), o.params)
+	must(err)
+	c.queries = append(c.queries, q)
+}
+
+func (c *liveClient) observer() client.Observer {
+	var patch *protocol.Patch
+	return client.Observer{
+		Sent: func(frame []byte) {
+			message, _ := protocol.Unmarshal(frame)
+			c.locked(func() { c.sent(message); c.noteSalt(message) })
+		},
+		Received: func(frame []byte, _ bool) {
+			message, _ := protocol.Unmarshal(frame)
+			if welcome, ok := message.(*protocol.Welcome); ok && welcome.Schema != nil {
+				c.locked(func() { c.learnTables(welcome) })
+			}
+		},
+		Applied:  func(p *protocol.Patch, _ protocol.Position) { patch = p },
+		Stepwise: true,
+		Shown: func(s *client.Snapshot, _ []uint32) {
+			if patch != nil {
+				c.locked(func() { c.check(patch, s) })
+			}
+			patch = nil
+			if len(c.checked) == 0 {
+				c.checked <- struct{}{}
+			}
+		},
+	}
+}
+
+func (c *liveClient) noteSalt(message protocol.Message) {
+	var content protocol.Content
+	switch m := message.(type) {
+	case *protocol.Hello:
+		content = m.Content
+	case *protocol.Have:
+		content = m.Content
+	}
+	if index, ok := content.Index(); ok {
+		c.salt = index.Salt
+	}
+}
+
+func (c *liveClient) learnTables(welcome *protocol.Welcome) {
+	schema, err := row.ParseSchema(welcome.Schema)
+	must(err)
+	for _, t := range c.engine.Tables[1:] {
+		c.tableIDs[schema.Table(t.Name).ID] = t
+	}
+}
+
+func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
+	if p.ByContent {
+		fingerprint := func(item replica.Item, cells row.Row) uint64 {
+			return c.salt.Fingerprint(c.tableIDs[item.Table].Name, cells)
+		}
+		var all []uint64
+		for item, cells := range c.rows {
+			all = append(all, fingerprint(item, cells))
+		}
+		content, _ := protocol.NewContent(all, p.Brief).Index()
+		maps.DeleteFunc(c.rows, func(item replica.Item, cells row.Row) bool {
+			return !p.Keeps(content, fingerprint(item, cells))
+		})
+	}
+	for table, key := range p.Deletes.All() {
+		delete(c.rows, replica.Item{Table: table, Key: string(key)})
+	}
+	for table, cells := range p.Puts.All() {
+		t := c.tableIDs[table]
+		c.rows[replica.Item{Table: table, Key: string(t.AppendKey(nil, cells))}] = cells
+		if t.Name == c.clock().Name {
+			c.commits = int(row.Row(cells).Cell(1).Int())
+		}
+	}
+	for _, state := range p.Queries {
+		if state.State == protocol.Refused && !strings.Contains(state.Message, "too large") {
+			fail("refused", "%s", fmt.Sprint(state))
+		}
+	}
+	var held []string
+	for item, cells := range c.rows {
+		held = append(held, label(c.tableIDs[item.Table], cells))
+	}
+	v := c.versions[c.commits]
+	c.applied(p)
+	c.checkRows(v, held)
+	c.results = s.Results
+	if s.Pending == 0 {
+		c.checkAnswers(v, slices.Collect(maps.Keys(s.Results)))
+	}
+}

@@ -1,0 +1,169 @@
+package oracle
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/node"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/session/auth"
+)
+
+var (
+	nodeSeeds    = flag.Uint64("node-seeds", 24, "how many seeds to run through a whole node")
+	reindexEvery = flag.Duration("reindex-every", 0, "how often an index is made or dropped under such a node")
+)
+
+const casesForEachNode = 24
+
+var testAuth = auth.Config{Secret: "a secret of at least thirty-two bytes"}
+
+// TestWholeNode runs cases with nothing simulated: Postgres, slot, log, copy, engine, records, writes and sockets.
+// The cases of one node run at the same time, each in tables of its own.
+func TestWholeNode(t *testing.T) {
+	total := Counts{}
+	for first := uint64(0); first < *nodeSeeds; first += casesForEachNode {
+		t.Run(fmt.Sprint(*firstSeed+first), func(t *testing.T) {
+			var cases []*Case
+			for seed := first; seed < min(first+casesForEachNode, *nodeSeeds); seed++ {
+				cases = append(cases, withClock(Generate(*firstSeed+seed)))
+			}
+			runOnNode(t, cases, total)
+		})
+	}
+	logCounts(t, total)
+}
+
+// withClock adds a table whose one row counts the case's commits. Each client syncs it, which tells the test how many
+// commits a patch has: Postgres does not tell a transaction its own version.
+func withClock(c *Case) *Case {
+	clock := &Table{Name: fmt.Sprint("clock", c.Seed), Key: []string{"id"},
+		Columns: []Column{{Name: "id", Type: "int4"}, {Name: "commits", Type: "int4"}}}
+	c.Tables, c.Rules[clock.Name] = append(c.Tables, clock), true
+	return c
+}
+
+func runOnNode(t *testing.T, cases []*Case, total Counts) {
+	all := &Case{Rules: object{}}
+	for _, c := range cases {
+		all.Tables = append(all.Tables, c.Tables...)
+		for name, rule := range c.Rules {
+			all.Rules[name] = rule
+		}
+	}
+	url := pgtest.DatabaseWith(t, localpg.ByteOrder, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	runs := make([]*liveRun, len(cases))
+	for i, c := range cases {
+		runs[i] = &liveRun{t: t, history: newHistory(c), conn: pgtest.Connect(t, url)}
+		if i%2 == 0 { // these rows come by the first copy, and the others through the log
+			runs[i].commit(c.Steps[0].Ops, nil)
+			c.Steps = c.Steps[1:]
+		}
+	}
+	n := startNode(t, url, all)
+	var running sync.WaitGroup
+	for _, r := range runs {
+		running.Go(func() { r.run(n.Addr()) })
+	}
+	if *reindexEvery > 0 {
+		defer reindex(t, n, url, all.Tables, total)()
+	}
+	running.Wait()
+	pg := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder))
+	for _, r := range runs {
+		if failure := (&Report{Counts: r.counts, history: r.history}).Verify(t.Context(), pg); failure != nil {
+			t.Errorf("seed %d: %v", r.Seed, failure)
+		}
+		total.add(r.counts)
+	}
+}
+
+// reindex makes and drops indexes until it is stopped. That changes no answer, but each is a migration, and a simulated
+// node cannot have one built.
+func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Counts) (stop func()) {
+	conn, g := pgtest.Connect(t, url), &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
+	stopping, made := make(chan struct{}), 0
+	var running sync.WaitGroup
+	running.Go(func() {
+		for clock := time.Tick(*reindexEvery); ; {
+			select {
+			case <-stopping:
+				return
+			case <-clock:
+			}
+			if n.Stats()["groups"] == 0 { // each migration would start the first epoch again
+				continue
+			}
+			made++
+			table, name := pick(g, tables...), fmt.Sprint("passing", g.IntN(len(tables)))
+			column, other := pick(g, table.Columns...).Name, pick(g, table.Columns...).Name
+			on := pick(g, "USING hash ("+column+")", "("+column+" DESC)", "("+other+", "+column+")")
+			sql := fmt.Sprintf("DROP INDEX IF EXISTS %s; CREATE INDEX %[1]s ON %s %s", name, table.Name, on)
+			if _, err := conn.Exec(t.Context(), sql); err != nil {
+				t.Log(err) // it may lose a deadlock
+			}
+		}
+	})
+	return func() { close(stopping); running.Wait(); total["indexes made"] += made }
+}
+
+func indexSQL(tables []*Table) (statements []string) {
+	for _, t := range tables {
+		for _, index := range t.Indexes {
+			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, joinMapped(index.Order, func(pair []string) string {
+				return strings.Join(pair, " ")
+			}))
+			for i, test := range index.Only {
+				term := new(translator).test(test[0].(string), t.column(test[0]), test[1].(string), test[2])
+				text += []string{" WHERE ", " AND "}[min(i, 1)] + term
+			}
+			statements = append(statements, text)
+		}
+	}
+	return statements
+}
+
+func startNode(t *testing.T, url string, c *Case) *node.Node {
+	tables := object{}
+	for _, table := range c.Tables {
+		var columns []string
+		for _, column := range table.Columns {
+			columns = append(columns, column.Name)
+		}
+		tables[table.Name] = object{"columns": columns}
+	}
+	settings, err := config.Parse("test", encode(object{
+		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
+	}), os.LookupEnv)
+	if err != nil {
+		t.Fatal(err)
+	}
+	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	n, err := node.Open(node.Options{
+		Shared: node.Shared{Upstream: url, Config: settings, Logger: logger}, Data: t.TempDir(), Listen: "127.0.0.1:0",
+		AnyQuery: true,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(context.Background(), 10*time.Minute)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := n.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() { stop(); running.Wait() })
+	return n
+}

@@ -1,0 +1,280 @@
+package oracle
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// simNode is a real store and a real hub, with the goroutines between them replaced by the world's choices.
+type simNode struct {
+	*world
+	number int
+	dir    string
+	store  *store.Store
+	hub    *hub.Hub
+
+	advisor access.Advisor // it asks for indexes only in a greedy case, since no table is large enough
+
+	loaded uint64            // the version of its first copy, which all rows of that copy claim
+	log    []row.Transaction // yet to be applied
+	taken  []*sched.Run      // that a worker has taken, and not yet run
+	sliced []*sched.Run      // whose slice has run, and that the hub has yet to hear of
+	idleAt time.Duration     // when time last passed while it had no task
+
+	starved map[*sched.Run]time.Duration // of those that are taken: until when they stand still
+}
+
+const plenty = 1 << 24
+
+func (w *world) addNode(number int, dir string) {
+	n := &simNode{world: w, number: number, starved: map[*sched.Run]time.Duration{}}
+	var err error
+	n.dir, err = os.MkdirTemp(dir, "node")
+	must(err)
+	n.store, err = store.OpenVolatile(n.dir)
+	must(err)
+	w.nodes = append(w.nodes, n)
+	n.start(w.latest())
+}
+
+// start loads a copy of one version, and has the later ones still to apply.
+func (n *simNode) start(from *version) {
+	origin := store.Origin{Database: epoch, Epoch: row.Epoch{ID: epoch, Schema: from.engine.Clone()}}
+	loader, err := n.store.Load(origin, from.number)
+	must(err)
+	sink := loader.Sink()
+	for _, t := range n.Tables {
+		for _, r := range from.db[t.Name] {
+			if l := from.layouts[t.Name]; !l.hidden {
+				must(sink.Add(origin.Epoch.Schema.Table(t.Name), l.widen(n.engine.Table(t.Name), r.cells, n.born[r])))
+			}
+		}
+	}
+	for client, ledger := range from.ledger {
+		must(sink.Add(origin.Epoch.Schema.Tables[row.LedgerTable], ledgerRow(client, ledger)))
+	}
+	must(sink.Close())
+	must(loader.Commit(context.Background()))
+
+	n.begin(origin.Epoch, from.number)
+	n.loaded, n.log = from.number, nil
+	for _, v := range n.versions[from.commits+1:] {
+		n.queue(v)
+	}
+}
+
+// crash loses the node's frames and makes no records. Its clients come back to any node.
+func (n *simNode) crash(from *version) {
+	lost := slices.DeleteFunc(slices.Clone(n.sockets), func(s *socket) bool { return s.node != n })
+	n.count()
+	n.stop()
+	n.start(from)
+	for _, s := range lost {
+		s.group = nil
+		if !s.cut {
+			s.client.reconnect(n.nodes[n.rand.IntN(len(n.nodes))])
+		}
+		s.end()
+	}
+	n.counts["crashes"]++
+}
+
+func (n *simNode) stop() {
+	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
+	stalled := n.stalled
+	clear(n.starved)
+	for n.stalled = nil; n.runSlice() || n.endSlice(); {
+	}
+	n.stalled = stalled
+	n.hub.Close()
+}
+
+// close stops the hub only if it is sound: after a failure it may be half way through anything.
+func (n *simNode) close(sound bool) {
+	if sound {
+		n.stop()
+	}
+	_ = n.store.Close() // which complains of snapshots that a failure left open
+	_ = os.RemoveAll(n.dir)
+}
+
+// queue adds a commit to the node's log, perhaps in pieces, and perhaps without the values that stay the same.
+func (n *simNode) queue(v *version) {
+	piece := row.Transaction{Version: v.number}
+	split, toast := n.rand.IntN(6) == 0, n.noisy()
+	for _, op := range n.engineOps(v, toast) {
+		piece.Ops = append(piece.Ops, op)
+		if split && n.noisy() {
+			piece.More = true
+			n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
+			n.counts["pieces"]++
+		}
+	}
+	if n.stalled != nil && n.stalled.Partway {
+		piece.More = true
+		n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
+	}
+	if v.settles != nil {
+		piece.Ops = append(piece.Ops, *v.settles)
+	}
+	n.log = append(n.log, piece)
+}
+
+func (n *simNode) poll() {
+	defer n.noteExcuses()()
+	n.hub.SetTime(n.now)
+	n.hub.Poll()
+	must(n.hub.Err())
+}
+
+// tick applies up to so many transactions or pieces at once.
+func (n *simNode) tick(most int) bool {
+	count := min(most*(1+n.Knobs.Tick), n.available())
+	if count == 0 {
+		return false
+	}
+	if n.Knobs.Tuning.Greedy {
+		n.store.Want(n.advisor.Wanted(n.now, n.adopted()))
+	}
+	next, rest := store.Cut(n.log[:count])
+	tick, err := n.store.Apply(next)
+	must(err)
+	n.log = slices.Concat(rest, n.log[count:])
+	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
+	n.hub.Advance(tick)
+	must(n.hub.Err())
+	n.counts["ticks"]++
+	if count > 3 {
+		n.counts["ticks of over three commits or pieces"]++
+	}
+	if len(n.taken)+len(n.sliced) > 0 {
+		n.counts["ticks during a task"]++
+	}
+	return true
+}
+
+// A worker takes a task, runs a slice of it, and tells the hub. Anything may happen between those three.
+
+func (n *simNode) takeTask() bool {
+	defer n.noteExcuses()()
+	waiting := n.hub.Queue().Waiting()
+	if run := n.hub.Next(); run != nil {
+		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, run.Job(), run.Class())
+		n.taken = append(n.taken, run)
+		n.starve(run)
+		n.counts["slices of the class "+run.Class().String()]++
+	}
+	return waiting > 0
+}
+
+// runnable reports whether a slice may run. In a stall, hydrations may stand still, and repairs too.
+func (n *simNode) runnable(run *sched.Run) bool {
+	if n.starves && n.now < n.starved[run] {
+		return false
+	}
+	_, ofView := run.Job().(*registry.View)
+	return n.stalled == nil || !n.stalled.Shut || !ofView || run.Class() == sched.Upkeep && !n.stalled.Rough
+}
+
+func (n *simNode) runSlice() bool {
+	first := n.rand.IntN(max(len(n.taken), 1))
+	for i := range n.taken {
+		if run := n.taken[(first+i)%len(n.taken)]; n.runnable(run) {
+			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
+			delete(n.starved, run)
+			run.Slice()
+			n.sliced = append(n.sliced, run)
+			return true
+		}
+	}
+	return false
+}
+
+func (n *simNode) endSlice() bool {
+	if len(n.sliced) == 0 {
+		return false
+	}
+	i := n.rand.IntN(len(n.sliced))
+	run := n.sliced[i]
+	n.sliced = slices.Delete(n.sliced, i, i+1)
+	defer n.noteExcuses()()
+	n.hub.End(run)
+	return true
+}
+
+func (n *simNode) checkEmpty() {
+	groups, views := n.hub.Stats, n.hub.Views().Stats
+	left := fmt.Sprint(views.Views, views.Polled, views.Hydrating, views.Rows, groups.Queries, groups.Waiting, n.hub.Memory())
+	if left != "0 0 0 0 0 0 0" {
+		fail("leak", "idle node %d has views, polled and hydrating ones, rows, queries, waiting ones and bytes: %s", n.number, left)
+	}
+}
+
+// count adds what the node's hub has done to the run's counts.
+func (n *simNode) count() {
+	groups, views := n.hub.Stats, n.hub.Views().Stats
+	for name, count := range map[string]int64{
+		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
+		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
+		"views that skip ticks": views.Skips, "views that lose their ticks": views.Restarts,
+		"patches with the news from before a migration": groups.LastNews,
+		"vain repairs": views.VainRepairs, "work of hydrations": views.HydrationWork, "work of repairs": views.RepairWork,
+	} {
+		n.counts[name] += int(count)
+	}
+	for _, cost := range n.hub.Views().Costs() {
+		kind := [...]string{"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather"}[cost.Form.Kind]
+		for name, has := range map[string]bool{
+			"views": true, kind: true, "views with weak hashes": n.Knobs.Hashes > 0,
+			"views that are not shared": n.Knobs.Unshared, "views that are polled": n.Knobs.Polled,
+		} {
+			if has {
+				n.counts[name] += int(cost.Hydrations)
+			}
+		}
+	}
+}
+
+// notePath counts the kinds of access path that the views take.
+func (n *simNode) notePath(source *access.Source, path access.Path) {
+	if len(n.latest().db[source.Table.Name]) > 40 {
+		n.counts["lookups in over 40 rows"]++
+	}
+	if len(path.Legs) > 1 {
+		n.counts["lookups by a union"]++
+	}
+	for _, leg := range path.Legs {
+		for name, has := range map[string]bool{
+			"lookups with a driver": leg.Driver != nil, "lookups that sort": leg.Sorts,
+			"lookups by words":                           leg.Search != nil && leg.Search.Op == query.Search,
+			"lookups by the contents of arrays and JSON": leg.Search != nil && leg.Search.Op == query.Nested,
+			"lookups in an index of a part of JSON":      leg.Index != nil && slices.ContainsFunc(leg.Index.Order, hasPath),
+			"lookups in a partial index":                 leg.Index != nil && leg.Index.Only != nil,
+			"lookups that scan backwards":                leg.Index != nil && !leg.Sorts && isBackwards(leg, source.Order),
+		} {
+			if has {
+				n.counts[name]++
+			}
+		}
+	}
+}
+
+func hasPath(s row.Sort) bool { return s.Path != "" }
+
+// isBackwards reports whether an order begins with the opposite of what an index has after a leg's equalities.
+func isBackwards(leg access.Leg, order []row.Sort) bool {
+	rest := leg.Index.Order[min(len(leg.Prefix), len(leg.Index.Order)):]
+	return len(rest) > 0 && len(order) > 0 && rest[0].Column == order[0].Column && rest[0].Desc != order[0].Desc
+}

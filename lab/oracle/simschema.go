@@ -1,0 +1,92 @@
+package oracle
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+func (n *simNode) newCompiler(schema *row.Schema) *query.Compiler {
+	rules, err := query.RulesOf(schema)
+	if !n.migrates {
+		must(err)
+	}
+	return query.NewCompiler(schema, rules)
+}
+
+func (n *simNode) begin(epoch row.Epoch, version uint64) {
+	k := &n.Knobs
+	views := registry.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
+		Hasher: rows.Hasher{Seed: n.Seed + uint64(n.number), Distinct: k.Hashes}, Cache: rows.NewCache(64),
+		MaxRows: cmp.Or(k.Rows, plenty), MaxBytes: cmp.Or(k.Bytes, plenty), Tuning: k.Tuning, Trace: n.notePath,
+		Advisor: &n.advisor,
+	}}
+	if n.number < len(k.Spare) {
+		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
+	}
+	views.Kept = registry.Kept{For: time.Duration(k.KeptMS) * time.Millisecond, Changes: k.KeptChanges, Bytes: k.KeptBytes}
+	if k.Slices {
+		views.ReadPrice = sched.SliceTime / 16
+	}
+	n.hub = hub.New(hub.Config{
+		Epoch: epoch, Compiler: n.newCompiler, Views: views,
+		Limits: hub.Limits{
+			Queries: plenty, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
+			Wait: cmp.Or(time.Duration(k.WaitMS)*time.Millisecond, 24*time.Hour),
+		},
+		Grace: grace, Gap: time.Duration(k.GapMS) * time.Millisecond,
+		RecordSoon: time.Duration(k.RecordMS) * time.Millisecond,
+	}, store.Tick{Version: version, Snapshot: n.store.Snapshot()})
+	n.hub.Hold = time.Duration(k.HoldMS) * time.Millisecond
+	n.hub.SetTime(n.now)
+	n.hub.KeepOldSchemas(n.lingers)
+}
+
+// adopted returns the schema of the node's latest whole version.
+func (n *simNode) adopted() *row.Schema { return n.hub.Compiler().Schema() }
+
+// announce follows what the client makes of a schema, which takes effect with the next patch.
+func (s *socket) announce(id string, text []byte) {
+	if s.schemas[id] == nil {
+		schema, err := row.ParseSchema(text)
+		must(err)
+		s.schemas[id] = schema
+	}
+	s.announced = id
+}
+
+func (s *socket) takeUpSchema() *row.Schema {
+	was, now := s.schemas[s.schemaID], s.schemas[s.announced]
+	for item := range s.sent {
+		if was != now && (int(item.Table) >= len(now.Tables) || now.Tables[item.Table].Hidden ||
+			now.Tables[item.Table].Revision != was.Tables[item.Table].Revision) {
+			delete(s.sent, item)
+		}
+	}
+	s.schemaID = s.announced
+	if s.group != nil && s.group.OnOldSchema() {
+		s.counts["patches under a former schema"]++
+	}
+	return now
+}
+
+// checkExtra fails if a client's schema names a column that is gone, or its row has a stale value there.
+func (c *simClient) checkExtra(v *version, table uint32, cells row.Row, r *record) {
+	t, plain := c.schema.Tables[table].Whole(), c.engine.Tables[table]
+	place, l := extraPlace(plain), v.layouts[t.Name]
+	if len(t.Columns) == len(plain.Columns) || t.Columns[place].Name == "" {
+		return
+	}
+	if t.Columns[place].Name != l.extra || !slices.Equal(cells.Cell(place), l.cell(c.born[r])) {
+		fail("column", "at version %d, %s has %q with %v", v.number, r.label, t.Columns[place].Name, cells.Cell(place))
+	}
+}

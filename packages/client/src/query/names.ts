@@ -1,0 +1,123 @@
+/**
+ * An app may have names of its own for tables and columns, such as those of its Drizzle schema. The builder, the replica and
+ * every answer use the app's names. Whatever is sent to a node or stored uses Postgres's, and is translated here.
+ * A name that the schema does not have is left as it is, for the node to judge.
+ */
+import {
+  mapValues,
+  own,
+  reference,
+  type DeclarationAst,
+  type Operand,
+  type Order,
+  type QueryAst,
+  type WireQuery,
+} from "./ast.ts";
+import type { WriteBody } from "../write/guess.ts";
+import type { TableLayout } from "../replica/layout.ts";
+import type { Schema } from "./schema.ts";
+
+export const sqlTable = (schema: Schema, table: string): string => own(schema, table)?.sqlName ?? table;
+
+export const sqlColumn = (schema: Schema, table: string, column: string): string =>
+  own(own(schema, table)?.columns, column)?.sqlName ?? column;
+
+function mapKeys<V>(object: Readonly<Record<string, V>>, f: (name: string) => string): Record<string, V> {
+  return Object.fromEntries(Object.entries(object).map(([name, value]) => [f(name), value]));
+}
+
+type MapOperand = (operand: Operand) => Operand;
+const unchanged: MapOperand = (operand) => operand;
+
+/**
+ * Copies a query as nodes know it: with Postgres's names, without what only the client knows, and with `f` applied to
+ * each operand. Every part of the query language must be copied here, or in `sqlCondition`.
+ */
+export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, parent = ""): DeclarationAst {
+  const { from, via, on, where, order, orders, after, start, limit, paged, related, aggregate, group } = query;
+  const column = (name: string) => sqlColumn(schema, from, name);
+  const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
+  return {
+    from: sqlTable(schema, from),
+    via: via && sqlQuery(schema, via, f, parent),
+    on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, via?.from ?? parent, name)),
+    where: sqlCondition(schema, from, where, f),
+    order: order && sorts(order),
+    orders: orders?.map(sorts),
+    after: after && mapValues(mapKeys(after, column), f),
+    start: start && mapValues(mapKeys(start, column), f),
+    limit,
+    paged,
+    related: related && mapValues(related, (child) => sqlQuery(schema, child, f, from)),
+    aggregate: aggregate?.[1] ? [aggregate[0], column(aggregate[1])] : aggregate,
+    group: group?.map(column),
+    select: query.select?.map(column),
+  };
+}
+
+export function sqlCondition<C>(schema: Schema, table: string, condition: C, f = unchanged): C {
+  if (typeof condition !== "object") return condition;
+  const column = (name: unknown) => (typeof name === "string" ? sqlColumn(schema, table, name) : name); // or a claim
+  if (Array.isArray(condition)) {
+    const [subject, test, operand] = condition;
+    const part = (name: unknown, i: number) => (i === 0 || test === "search" ? column(name) : name); // or a key of a path
+    return [Array.isArray(subject) ? subject.map(part) : column(subject), test, f(operand)] as C;
+  }
+  const inner = (part: unknown) => sqlCondition(schema, table, part, f);
+  return mapValues(condition as Record<string, unknown>, (part, name) => {
+    if (name === "exists") return sqlQuery(schema, part as DeclarationAst, f, table);
+    return name === "and" || name === "or" ? (part as unknown[]).map(inner) : inner(part);
+  }) as C;
+}
+
+export function toWire(schema: Schema, query: QueryAst): WireQuery {
+  const params: Record<string, Operand> = {};
+  let count = 0;
+  const fixed = sqlQuery(schema, query, (operand) => {
+    if (operand === null || reference(operand, "auth") !== undefined) return operand;
+    const param = `p${count++}`;
+    params[param] = operand;
+    return { param };
+  });
+  return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
+}
+
+export function sqlWrite(schema: Schema, body: WriteBody): WriteBody {
+  const ops = body.ops?.map((op) => {
+    const table = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+    const renamed = (field: unknown) => (field === table ? sqlTable(schema, table) : field);
+    return {
+      ...mapValues<unknown, unknown>(op, renamed),
+      row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
+      ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
+      ...(op.keep && { keep: op.keep.map((name) => sqlColumn(schema, table, name)) }),
+    };
+  });
+  return ops ? { ...body, ops } : body;
+}
+
+/** Swaps the two names of everything, so that the functions above translate from Postgres's names to the app's. */
+export function reversed(schema: Schema): Schema {
+  const swap = <T extends { sqlName?: string }>(parts: Readonly<Record<string, T>>) =>
+    Object.fromEntries(Object.entries(parts).map(([name, part]) => [part.sqlName ?? name, { ...part, sqlName: name }]));
+  return mapValues(swap(schema), (table) => ({ ...table, columns: swap(table.columns) }));
+}
+
+/** A node may have more than the app knows of. What of that has a name that the app uses for something else loses it. */
+export function appLayout(schema: Schema, tables: readonly TableLayout[]): TableLayout[] {
+  const back = reversed(schema);
+  const rename = (name: string, known: { sqlName?: string } | undefined, taken: object = {}) =>
+    known?.sqlName ?? (Object.hasOwn(taken, name) ? "" : name);
+  return tables.map((table) => {
+    const known = own(back, table.name);
+    const name = rename(table.name, known, schema);
+    const columns = table.columns.map((column) => ({
+      ...column,
+      name: rename(column.name, own(known?.columns, column.name), own(schema, name)?.columns),
+    }));
+    return { ...table, name, columns };
+  });
+}
+
+/** The names of their own that queries have given to each table's relations. A row that is saved whole has such fields. */
+export const relatedFields = new WeakMap<object, Set<string>>();

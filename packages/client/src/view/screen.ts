@@ -1,0 +1,230 @@
+/**
+ * What a tab shows: the stored rows, its pending writes replayed on top, and the queries over both. Mutators are
+ * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
+ */
+import type { FailedWrite, Problem, Status } from "../api.ts";
+import { Floor } from "./floor.ts";
+import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
+import { LiveRecord, callEach, firstToHear, listen } from "../live.ts";
+import type { Claims, Mutators } from "../write/mutators.ts";
+import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
+import { parseClaims } from "../replica/literal.ts";
+import { Replica } from "../replica/replica.ts";
+import { reportStatus, type Report } from "../report.ts";
+import type { Schema } from "../query/schema.ts";
+import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
+import { Watches } from "./watches.ts";
+
+export interface PendingWrite extends Guessable {
+  /** The body as JSON; unset if its stored form is damaged. */
+  json: string | undefined;
+  /** Its name is final, since it may be in storage. */
+  dated?: boolean;
+  /** Storage failed while it was being stored, perhaps after the commit. A later start may find it there. */
+  inDoubt?: boolean;
+  /** Unset until it is stored. */
+  number?: number;
+  /** The client's id, if the write was marked as sent when it was first stored. */
+  sentAs?: string;
+  /** Set if the write may yet be withdrawn. It is stored only once this has given no reason for that. */
+  readonly objection?: Promise<Problem | undefined> | undefined;
+  /** Set if the page found it on the device when it loaded. */
+  readonly inherited?: boolean;
+  /** Set if this tab made the write. */
+  readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
+}
+
+export interface App {
+  readonly schema: Schema;
+  readonly mutators: Mutators<Schema>;
+  readonly user: string;
+  readonly report: Report;
+}
+
+export class Screen {
+  readonly signedOut: boolean;
+  readonly status = new LiveRecord<Status>({
+    connection: "connecting",
+    behindMs: 0,
+    pendingWrites: 0,
+    storage: "loading",
+  });
+  readonly watches: Watches;
+  replica: Replica;
+  /** The replica holds just the rows of `state`. Otherwise it holds none, or those of a state that was lost. */
+  sound = false;
+  state: GroupState = firstState;
+  /** Those that are stored, in order, and then this tab's that are not yet. */
+  pending: PendingWrite[] = [];
+  ended = false;
+  readonly #app: App;
+  readonly #floor = new Floor(this);
+  readonly #failureListeners = new Set<(write: FailedWrite) => void>();
+  /** Failed writes of earlier pages, by number, which wait for its first listener. */
+  readonly missed = new Map<number, FailedWrite>();
+  /** Those of them that a listener has heard of, which storage has yet to mark. */
+  readonly heard: number[] = [];
+  #claims: Claims;
+  /** So many pending writes are laid on the replica. */
+  #laid = 0;
+  /** Set while a mutator is running. */
+  #replay: Promise<void> | undefined;
+  #outcomes: (readonly [PendingWrite, Settlement])[] = [];
+
+  constructor(app: App, tab: string, interestsChanged: () => void) {
+    this.#app = app;
+    this.signedOut = app.user === "";
+    this.#claims = this.signedOut ? ({} as Claims) : { sub: app.user };
+    this.replica = new Replica(guessLayout(app.schema));
+    this.replica.takeMoves();
+    this.watches = new Watches(
+      tab,
+      { replica: this.replica, claims: this.#claims, verdicts: {} },
+      interestsChanged,
+      app,
+    );
+    reportStatus(this.status, app.report);
+  }
+
+  add(write: PendingWrite): void {
+    this.pending.push(write);
+    this.show();
+  }
+
+  /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
+  async whenIdle<T>(action: () => T): Promise<T> {
+    while (this.#replay) await this.#replay;
+    return action();
+  }
+
+  /** Moves to a later state. Returns false if the stored rows turn out to be damaged. */
+  advance(state: GroupState, changes: readonly Change[]): boolean {
+    if (state.claims && state.claims !== this.state.claims) {
+      this.#claims = parseClaims(state.claims);
+      this.rebase();
+    }
+    // A group that gives up its id may give up the real ids of its rows too, which the guesses have used.
+    if (changes.length > 0 || state.client !== this.state.client) this.rebase();
+    this.state = state;
+    if (!state.schemaId) {
+      this.sound = false;
+      return true;
+    }
+    for (const change of changes) {
+      try {
+        this.#apply(change);
+      } catch {
+        this.sound = false; // until a later change has all the rows
+      }
+    }
+    if (this.sound && this.replica.digest === state.digest) return true;
+    this.#empty();
+    return false;
+  }
+
+  #apply(change: Change): void {
+    if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
+      this.replica = new Replica(change.layout, this.#app.schema);
+      this.sound = true;
+      const misfit = findMisfit(
+        this.#app.schema,
+        this.replica.tables.map((table) => table.layout),
+      );
+      if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
+      else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
+    }
+    if (this.sound) this.replica.apply(change);
+  }
+
+  #empty(): void {
+    this.replica = new Replica(guessLayout(this.#app.schema));
+    this.sound = false;
+    this.#laid = 0;
+  }
+
+  /** Takes back all guesses. To be called when `pending` changes other than at its end. */
+  rebase(): void {
+    this.replica.rewind();
+    this.#laid = 0;
+  }
+
+  /** Removes the first pending writes. Their outcomes are reported once queries no longer show the guesses. */
+  settle(count: number, outcome: (write: PendingWrite) => Settlement): void {
+    if (count > 0) this.rebase();
+    for (const write of this.pending.splice(0, count)) this.#outcomes.push([write, outcome(write)]);
+  }
+
+  /** Rejects a write that has not been stored. */
+  withdraw(write: PendingWrite, reason: Problem, status: Failure["status"]): void {
+    this.rebase();
+    this.pending.splice(this.pending.indexOf(write), 1);
+    write.promises?.queued(false);
+    this.#outcomes.push([write, { status, ...reason }]);
+  }
+
+  end(reason: Problem, wipe: boolean): void {
+    this.ended = true;
+    for (const write of this.pending) write.promises?.queued(false);
+    this.settle(this.pending.length, () => ({ status: "unknown", ...reason }));
+    this.#failureListeners.clear();
+    if (wipe) this.#empty();
+    this.status.set({ connection: "stopped", error: reason });
+    this.show();
+  }
+
+  show(): void {
+    const { replica } = this;
+    const claims = this.#claims;
+    while (!this.#replay && this.#laid < this.pending.length) {
+      // Set first, since a mutator's first statements run at once and could make another write.
+      this.#replay = Promise.resolve();
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.state.ids }, this.pending[this.#laid++]!)?.then(
+        () => {
+          this.#replay = undefined;
+          this.show();
+        },
+      );
+    }
+    if (this.#replay) return;
+    const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});
+    const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
+    const outcomes = this.#outcomes.splice(0);
+    this.status.set({ pendingWrites: this.pending.length });
+    callEach(firstToHear, () => {});
+    tell();
+    this.status.tell();
+    for (const [{ promises, body, inherited, number }, outcome] of outcomes) {
+      promises?.outcome(outcome);
+      // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
+      if (outcome.status === "saved" || this.ended) continue;
+      if (inherited) this.reportMissed(number!, body, outcome);
+      else this.report(body, outcome);
+    }
+  }
+
+  /** Calls `wake` if failures were waiting for a listener, since storage must then learn of `heard`. */
+  onFailedWrite(listener: (write: FailedWrite) => void, wake: () => void): () => void {
+    queueMicrotask(() => {
+      if (this.#failureListeners.size === 0) return;
+      for (const [number, write] of this.missed) {
+        this.missed.delete(number);
+        this.heard.push(number);
+        callEach(this.#failureListeners, () => write);
+        wake();
+      }
+    });
+    return listen(this.#failureListeners, listener);
+  }
+
+  /** Reports the failure of an earlier page's write, which may come before this page has a listener. */
+  reportMissed(number: number, body: WriteBody, failure: Failure, logged?: boolean): void {
+    if (this.#failureListeners.size === 0) this.missed.set(number, { ...failure, ...contentsOf(body) });
+    this.report(body, failure, logged);
+  }
+
+  report(body: WriteBody, failure: Failure, logged?: boolean): void {
+    const what = failure.status === "rejected" ? "was rejected" : "may not have been saved";
+    if (!logged) this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
+    callEach(this.#failureListeners, () => ({ ...failure, ...contentsOf(body) }));
+  }
+}

@@ -1,0 +1,244 @@
+/** The queries that this tab has open. */
+import type { InspectedQuery, Live, Result } from "../api.ts";
+import { queryKey, type QueryAst, type WireQuery } from "../query/ast.ts";
+import { callEach, listen } from "../live.ts";
+import type { Claims } from "../write/mutators.ts";
+import { toWire } from "../query/names.ts";
+import { fromText } from "../replica/bytes.ts";
+import type { Moves, Replica } from "../replica/replica.ts";
+import type { App } from "./screen.ts";
+import type { Verdict } from "../sync/patch.ts";
+import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
+import { Plan, extensions } from "./plan.ts";
+import { View, noAnswer } from "./view.ts";
+
+/** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
+const LINGER_MS = 3000;
+
+/** All that answers depend on, but for the rows that move within the replica. */
+export interface Shown {
+  readonly replica: Replica;
+  readonly claims: Claims;
+  readonly verdicts: Readonly<Record<string, Verdict>>;
+  /** The client has ended, and must leave no timer behind. */
+  readonly ended?: boolean;
+}
+
+class Watch implements Live<Result<unknown>> {
+  readonly key: string;
+  readonly ast: QueryAst;
+  readonly wire: WireQuery;
+  readonly listeners = new Set<(value: Result<unknown>) => void>();
+  /** Unset while it is closed. */
+  handle: string | undefined;
+  timer: ReturnType<typeof setTimeout> | undefined;
+  /** Set if it is too large to send. */
+  readonly refusal: Verdict | undefined;
+  readonly #owner: Watches;
+  /** False for a preload, which has a status but no answer. */
+  readonly #answered: boolean;
+  readonly #aggregates: boolean;
+  /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
+  #counted = false;
+  #view: View | undefined;
+  /** The view threw, and is made anew at the next update. */
+  #failed = false;
+  #result: Result<unknown>;
+  readonly #madeAt = performance.now();
+  #waitedMs: number | undefined;
+  #computeMs = 0;
+  #changes = 0;
+
+  constructor(owner: Watches, key: string, ast: QueryAst, answered: boolean) {
+    this.#owner = owner;
+    this.key = key;
+    this.ast = ast;
+    this.wire = toWire(owner.app.schema, ast);
+    this.#answered = answered;
+    this.#result = { data: noAnswer(ast), status: "partial" };
+    if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)
+      this.refusal = { code: "too_large", message: "the query is over 1 MiB" };
+    this.#aggregates = this.wire.text.includes('"aggregate":[');
+    if (this.#aggregates && !extensions.aggregate)
+      this.refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
+  }
+
+  get current(): Result<unknown> {
+    if (!this.handle) this.#owner.open(this);
+    return this.#result;
+  }
+
+  readonly subscribe = (listener: (value: Result<unknown>) => void) => {
+    if (!this.handle) this.#owner.open(this);
+    const stop = listen(this.listeners, listener);
+    return () => {
+      stop();
+      this.#owner.linger(this);
+    };
+  };
+
+  /** Without moves, it starts anew. Returns whether the result changed. */
+  update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
+    const started = performance.now();
+    let verdict = this.refusal ?? verdicts[this.handle!];
+    const counted = this.#aggregates && (verdict ? verdict === true : this.#counted);
+    if (counted !== this.#counted) [this.#counted, moves] = [counted, undefined];
+    try {
+      const accepted = verdict === true;
+      if (moves && !this.#failed && (this.#view || !accepted)) this.#view?.update(moves);
+      else this.#view = this.#answered ? compile(replica, this.ast, claims, counted, accepted) : undefined;
+      this.#failed = false;
+    } catch (error) {
+      this.#failed = true;
+      verdict = { code: "bad_query", message: `this device cannot answer it on its present rows: ${error}` };
+    }
+    this.#computeMs += performance.now() - started;
+    const was = this.#result;
+    const reason = typeof verdict === "object" ? verdict : undefined;
+    const refused = reason && !isOverloaded(reason);
+    const status = refused ? "refused" : verdict === true ? "complete" : this.ast.local ? "local" : "partial";
+    const data = this.#view && !refused ? this.#view.answer : noAnswer(this.ast);
+    if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
+    this.#result = reason ? { data, status, reason } : { data, status };
+    if (was.status === "complete" && data !== was.data) this.#changes++;
+    if (status === "complete") this.#waitedMs ??= started - this.#madeAt;
+    if (reason && reason.code !== was.reason?.code) {
+      this.#owner.app.report(
+        `a query of ${this.ast.from} ${refused ? "was refused" : "waits"}`,
+        reason,
+        this.wire.text,
+      );
+    }
+    return true;
+  }
+
+  inspect(): InspectedQuery {
+    return {
+      table: this.ast.from,
+      ...this.wire,
+      ...this.#result,
+      preload: !this.#answered,
+      subscribers: this.listeners.size,
+      waitedMs: this.#waitedMs,
+      computeMs: this.#computeMs,
+      changes: this.#changes,
+    };
+  }
+
+  close(): void {
+    this.handle = this.#view = undefined;
+    this.#counted = false;
+  }
+}
+
+/** A query that does not fit the replica has no rows here, and the node will say why. If the node has accepted it, this throws. */
+function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean, accepted: boolean) {
+  let plan: Plan;
+  try {
+    plan = new Plan(replica, ast, claims, undefined, [ast, "", complete]);
+  } catch (error) {
+    if (accepted) throw error;
+    return undefined;
+  }
+  return replica.asShown(() => new View(plan));
+}
+
+export class Watches {
+  readonly all = new Set<Watch>();
+  readonly app: App;
+  readonly #byKey = new Map<string, Watch>();
+  readonly #tab: string;
+  readonly #interestsChanged: () => void;
+  #shown: Shown;
+  #openings = 0;
+  #padding = "";
+  #probeHandle = "";
+  #announcing = false;
+
+  constructor(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
+    this.app = app;
+    this.#tab = tab;
+    this.#shown = shown;
+    this.#interestsChanged = interestsChanged;
+  }
+
+  get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
+    const key = answered + queryKey(ast);
+    const watch = this.#byKey.get(key) ?? new Watch(this, key, ast, answered);
+    if (watch.handle) this.linger(watch);
+    else this.open(watch);
+    return watch;
+  }
+
+  /** A list's rows without the pending writes, and without their related rows. */
+  confirmedRows(ast: QueryAst): readonly object[] {
+    const { replica, claims } = this.#shown;
+    const view = replica.asConfirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
+    return view.answer as readonly object[];
+  }
+
+  open(watch: Watch): void {
+    watch.handle = `${this.#tab}.${++this.#openings}`;
+    watch.update(this.#shown);
+    // Nothing would ever close it, and on a server a client that has ended may be asked for queries for ever.
+    if (this.#shown.ended) return;
+    this.all.add(watch);
+    if (!this.#byKey.has(watch.key)) this.#byKey.set(watch.key, watch);
+    this.linger(watch);
+    this.#announce();
+  }
+
+  /** Closes the query soon, unless it has a subscriber by then. */
+  linger(watch: Watch): void {
+    if (watch.listeners.size > 0 || this.#shown.ended) return;
+    clearTimeout(watch.timer);
+    watch.timer = setTimeout(() => {
+      if (watch.listeners.size > 0) return;
+      watch.close();
+      this.all.delete(watch);
+      if (this.#byKey.get(watch.key) === watch) this.#byKey.delete(watch.key);
+      this.#announce();
+    }, LINGER_MS);
+  }
+
+  get interests(): Interest[] {
+    const synced = [...this.all].filter((watch) => !watch.refusal && !watch.ast.local);
+    const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
+    const wire = this.#padding && synced[0]?.wire;
+    if (wire) interests.push([this.#probeHandle, { ...wire, params: wire.params + this.#padding }]);
+    return interests;
+  }
+
+  /**
+   * Has the node send a patch, whichever tab leads, by opening one query again with other white space. That resends no row.
+   * Each probe has the next number, and 0 closes the last. Returns its handle.
+   */
+  probe(number: number): string {
+    this.#padding = " ".repeat(number && 1 + (number % 16));
+    this.#announce();
+    return (this.#probeHandle = `${this.#tab}.${++this.#openings}`);
+  }
+
+  /** Queries that open together are announced together, and so complete in one patch. */
+  #announce(): void {
+    if (this.#announcing) return;
+    this.#announcing = true;
+    queueMicrotask(() => {
+      this.#announcing = false;
+      this.#interestsChanged();
+    });
+  }
+
+  /** Brings every result up to date, and returns the function that then tells their listeners. */
+  update(shown: Shown): () => void {
+    const moves = shown.replica.takeMoves();
+    const anew = shown.replica !== this.#shown.replica;
+    const newClaims = shown.claims !== this.#shown.claims;
+    this.#shown = shown;
+    const changed = [...this.all].filter((watch) => {
+      if (shown.ended) clearTimeout(watch.timer);
+      return watch.update(shown, anew || (newClaims && watch.wire.text.includes('"auth"')) ? undefined : moves);
+    });
+    return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
+  }
+}

@@ -1,0 +1,276 @@
+/** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
+import type { WriteContents } from "../api.ts";
+import { fieldOf, mapValues, own } from "../query/ast.ts";
+import type { Hints } from "./hints.ts";
+import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
+import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
+import { relatedFields, sqlTable } from "../query/names.ts";
+import { cell, splitCells } from "../replica/bytes.ts";
+import { storedIn } from "../replica/decode.ts";
+import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
+import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
+import type { Replica, StandInsLeft } from "../replica/replica.ts";
+import { idIn, standInsOf } from "../replica/standins.ts";
+import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
+import type { Report } from "../report.ts";
+import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
+import { Plan } from "../view/plan.ts";
+import { View } from "../view/view.ts";
+
+type Verb = keyof RowWriter<Schema>;
+
+/** A row operation, as the protocol has it. `serial` names the column of an insert whose value is a temporary id. */
+export type Op = { readonly [verb in Verb]?: string } & {
+  readonly row: Record<string, Json>;
+  readonly serial?: string;
+  /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
+  readonly keep?: readonly string[];
+};
+
+export interface WriteBody {
+  readonly ops?: readonly Op[];
+  readonly mutator?: string;
+  readonly args?: Json;
+  readonly hints?: Hints | undefined;
+  readonly barrier?: boolean;
+  /** The block of its temporary ids, if it may have any. A node ignores this and what follows. */
+  readonly block?: number;
+  /** The tables in which its mutator can make ids, as Postgres names them. */
+  readonly tables?: readonly string[];
+  /** The names of the blocks of other writes whose ids it uses. It is not sent unless their real ids are known. */
+  readonly uses?: readonly number[];
+  /** Its `origin` in the protocol, should it need one. */
+  readonly name?: string;
+}
+
+/** A write as the app is shown it. */
+export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
+  mutator
+    ? { mutator, args: decodeArgs(args) }
+    : { ops: ops?.map(({ keep: _keep, ...op }) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
+
+/** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
+export function nameOf({ ops = [], mutator }: WriteContents): string {
+  return mutator ?? ([...new Set(ops.map((op) => Object.entries(op!)[0]!.join(" ")))].join(", ") || "catchUp");
+}
+
+export interface Guessable {
+  readonly body: WriteBody;
+  /** Stands in for `now()` in a default, and stays the same from one replay to the next. */
+  readonly seenAt: Date;
+  /** Its mutator waited for something other than the replica, and is not run again. */
+  stuck?: boolean;
+  /** Its mutator has been run, so any further run is a replay. */
+  ran?: boolean;
+  /** Is told what its mutator returned, after each run. */
+  readonly guessed?: (value: unknown) => void;
+}
+
+export interface Scene {
+  readonly replica: Replica;
+  readonly claims: Claims;
+  readonly schema: Schema;
+  readonly mutators: Mutators<Schema>;
+  readonly ids?: SettledIds | undefined;
+  readonly report: Report;
+}
+
+/** The type of a column that is newer than the app's schema. Its rows have it all the same, and `{...row}` writes it. */
+function addedType(replica: Replica, name: string, column: string): ColumnType | undefined {
+  try {
+    const table = replica.table(name);
+    return table.types[table.column(column)];
+  } catch {
+    return undefined;
+  }
+}
+
+/** A column of JSON as the device last had it, in the row that has the same key as the given one. */
+function storedBefore(replica: Replica, name: string, row: object, column: string): Stored | undefined {
+  try {
+    const table = replica.table(name);
+    const at = table.column(column);
+    return storedIn(table.types[at]!, table.lastKnown(idIn(table, row), at));
+  } catch {
+    return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
+  }
+}
+
+/** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
+export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
+  const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
+  return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
+    const column = own(table?.columns, name);
+    const computed = column ? column.generated : own(table?.relations, name) || relatedFields.get(table!)?.has(name);
+    return value !== undefined && !computed && (verb !== "delete" || table?.key.includes(name));
+  });
+}
+
+/**
+ * The four row operations, each of which hands its `Op` to `run`. `newId` gives a temporary id for a table as Postgres names it.
+ */
+export function rowWriter<Returns>(
+  schema: Schema,
+  replica: Replica,
+  newId: NewId,
+  left: StandInsLeft,
+  run: (op: () => Op) => Returns,
+): Record<Verb, (table: string, row: object) => Returns> {
+  const verb = (name: string) => (table: string, row: object) =>
+    run(() => {
+      const columns = own(schema, table)?.columns;
+      const standIns = standInsOf(replica, table, name, row, left);
+      const given = writtenFields(own(schema, table), name, row).filter(([column]) => !standIns.includes(column));
+      let keep: string[] | undefined;
+      const literals = Object.fromEntries(
+        given.map(([column, value]) => {
+          const type = own(columns, column) ?? addedType(replica, table, column);
+          const json = holdsJson(type);
+          const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
+          if (json && !before && name !== "insert") (keep ??= []).push(column);
+          return [column, writtenLiteral(type, value, before)];
+        }),
+      );
+      const serial = name === "insert" ? serialColumn(schema, table) : undefined;
+      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep };
+      return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
+    });
+  return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
+}
+
+/** The id of the row that an operation inserts, if it is an insert and its table has a serial column. */
+export function insertedId(schema: Schema, { insert = "", row }: Op): number | bigint | undefined {
+  return readId(schema, insert, row[serialColumn(schema, insert)!]);
+}
+
+/** What a column that an insert leaves out shows meanwhile. It keeps the promise of the column's TypeScript type. */
+function standIn(column: ColumnSchema | undefined, now: Date): Json {
+  if (typeof column?.default === "object") return column.default.value;
+  if (!column || (column.nullable && !(column.default && column.kind === "timestamp"))) return null;
+  const iso = now.toISOString();
+  const standIns = {
+    bool: false,
+    int: 0,
+    float: 0,
+    numeric: 0,
+    text: "",
+    uuid: "0".repeat(32),
+    enum: column.labels?.[0] ?? null,
+    date: iso.slice(0, 10),
+    time: iso.slice(11, -1),
+    timestamp: iso,
+    json: {},
+    bytes: "\\x",
+    array: [],
+    other: "",
+  };
+  return standIns[column.kind];
+}
+
+/** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
+function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
+  const name = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+  if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
+  const table = replica.table(name);
+  const { key, columns } = table.layout;
+  const given = new Map(
+    // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
+    columns.flatMap(({ name: column, type }, at) =>
+      Object.hasOwn(op.row, column) ? [[at, parseLiteral(type, op.row[column]!)] as const] : [],
+    ),
+  );
+  if (key.some((column) => given.get(column) == null)) return;
+  const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));
+  const old = table.rows.get(id);
+  if (old && op.insert) throw new Error(`${name} already has a row with this key`);
+  if (op.delete) return old && replica.guess(table, id, undefined);
+  if (!old && op.update) return;
+  // An equal key can be spelled differently, and the row keeps its own.
+  if (old) for (const column of key) given.delete(column);
+  const before = old && splitCells(old.bytes);
+  const declared = own(schema, name)?.columns;
+  const cells = columns.map((column, at) => {
+    if (given.has(at)) return given.get(at)!;
+    return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
+  });
+  // An upsert's row may exist outside the replica, so even a NULL or a constant default is made up.
+  const madeUp = (at: number) => {
+    const column = own(declared, columns[at]!.name);
+    if (!op.upsert) return column?.default === true;
+    return !column?.generated && !(table.families && at === columns.length - 1);
+  };
+  const left = (old ? old.standIns : [...columns.keys()].filter(madeUp))?.filter((at) => !given.has(at));
+  const standIns = left?.length ? left : undefined;
+  if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
+  replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
+}
+
+/** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
+function copyOf(value: unknown): unknown {
+  if (value instanceof Uint8Array) return value.slice();
+  if (Array.isArray(value)) return value.map(copyOf);
+  if (!value || typeof value !== "object") return value;
+  const digits = longNumber(value);
+  return digits ? parseJson(digits) : { ...value, ...mapValues(value as Record<string, unknown>, copyOf) }; // with its marks
+}
+
+/** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
+export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
+  const { replica, claims } = scene;
+  const mark = replica.mark;
+  // A write that uses the id of a row that was not saved is going to be rejected, and shows nothing.
+  const body: WriteBody = scene.ids
+    ? JSON.parse(withRealIds(JSON.stringify(write.body), scene.ids) ?? "{}")
+    : write.body;
+  const mutator = own(scene.mutators, body.mutator ?? "");
+  if (!mutator || write.stuck) {
+    try {
+      for (const op of body.ops ?? []) applyOp(scene, op, write.seenAt);
+    } catch {
+      replica.rewind(mark);
+    }
+    write.guessed?.(undefined);
+    return undefined;
+  }
+  let over = false;
+  const during = async <T>(action: () => T) => {
+    if (over) throw new Error("a mutator may wait for nothing but its transaction");
+    return action();
+  };
+  const apply = (op: Op) => {
+    applyOp(scene, op, write.seenAt);
+    return insertedId(scene.schema, op) as never;
+  };
+  const tx: Transaction<Schema> = {
+    ...rowWriter(scene.schema, replica, idsOf(body), replica.standInsLeft, (op) => during(() => apply(op()))),
+    location: "client",
+    claims: copyOf(claims) as Claims,
+    read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),
+  };
+  // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
+  const reports = write.guessed && !write.ran;
+  write.ran = true;
+  return new Promise((resolve) => {
+    const end = (value: unknown, failure?: string) => {
+      if (over) return;
+      over = true;
+      clearTimeout(timer);
+      if (failure !== undefined) {
+        replica.rewind(mark);
+        if (reports)
+          scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
+      }
+      resolve(); // first, so that whoever awaits the guess finds it shown
+      write.guessed?.(value);
+    };
+    // A mutator that waits only for `tx` is done before any timer can fire.
+    const timer = setTimeout(() => {
+      write.stuck = true;
+      end(undefined, "its mutator waits for something other than tx");
+    });
+    during(() => mutator(tx, decodeArgs(body.args) as never)).then(
+      (value) => end(value),
+      (error) => end(undefined, `its mutator threw ${error}`),
+    );
+  });
+}

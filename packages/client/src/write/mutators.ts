@@ -1,0 +1,96 @@
+/** Named mutators: one function that guesses on the client, and decides on the app's backend. */
+import { enter, toLiteral, withClassFields } from "../query/ast.ts";
+import type { AnyQuery } from "../query/query.ts";
+import { toArray } from "../replica/bytes.ts";
+import { checkJson } from "../replica/json.ts";
+import { hexBytes } from "../replica/literal.ts";
+import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "../query/schema.ts";
+
+/** The claims of the user's token. An integer that a double cannot hold is a string. */
+export interface Claims {
+  readonly sub: string | number;
+  readonly [name: string]: Json;
+}
+
+/** The row operations that name the whole key. The fourth is `insert`, which also gives the row's id. */
+export interface RowChanger<S extends Schema, Returns> {
+  /** Changes the columns that are given. The write is rejected if the row is missing. */
+  update<T extends TableName<S>>(table: T, row: Update<S, T>): Returns;
+  /** Updates the row with this key, or inserts it if there is none. */
+  upsert<T extends TableName<S>>(table: T, row: Upsert<S, T>): Returns;
+  /** Deletes the row with this key. */
+  delete<T extends TableName<S>>(table: T, key: Key<S, T>): Returns;
+}
+
+/** The operations of one `client.write`. */
+export interface RowWriter<S extends Schema> extends RowChanger<S, void> {
+  /** Returns the row's id, which is temporary if Postgres is to make it. Later operations and writes may use it. */
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Id<S, T>;
+}
+
+/** All that a mutator may use. On the client it is the replica, and on the backend a Postgres transaction. */
+export interface Transaction<S extends Schema> extends RowChanger<S, Promise<void>> {
+  /**
+   * Gives the row's id. One that is left to Postgres is temporary on the client, where the nth such row of a table stands
+   * for the nth that the mutator inserts into that table on the backend.
+   */
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Id<S, T>>;
+  readonly location: "client" | "server";
+  readonly claims: Claims;
+  /** Answers a query, with this transaction's own changes. On the client, only from the rows that happen to be held. */
+  read<Data>(query: AnyQuery<Data>): Promise<Data>;
+}
+
+/**
+ * On the client a mutator runs again after each patch, so it must wait for nothing but `tx` and have no other effect:
+ * pass ids and times as arguments. If it throws there, it shows nothing but is still sent. If it throws on the
+ * backend, the write is rejected. `args` may hold JSON, bigints and bytes, and on the backend cannot be trusted.
+ * What it returns on the backend is sent to the client that made the write, and may hold the same kinds of values.
+ */
+export type Mutator<S extends Schema, Args = never> = (tx: Transaction<S>, args: Args) => unknown;
+
+export type Mutators<S extends Schema> = Readonly<Record<string, Mutator<S>>>;
+
+/** Types the `tx` of each mutator, and keeps the types of their arguments and results for `client.mutate`. */
+export function defineMutators<S extends Schema, M extends Mutators<S>>(_schema: S, mutators: M): M {
+  return mutators;
+}
+
+/** Renames the fields `$bigint`, `$bytes`, `$$bigint` and so on, if a value has any. */
+function escaping(value: unknown, rename: (name: string) => string): unknown {
+  const special = (name: string) => /^\$+(bigint|bytes)$/.test(name);
+  if (!value || typeof value !== "object" || Array.isArray(value) || !Object.keys(value).some(special)) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, v]) => [special(name) ? rename(name) : name, v]));
+}
+
+/**
+ * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a `Uint8Array`
+ * `{"$bytes": "\\x01ff"}`. A field of the app's own that is named so gets a further `$`.
+ * It throws for what JSON would lose, such as `NaN` or a `Map`.
+ */
+export function encodeArgs(args: unknown): Json {
+  /** The objects that enclose the present field, outermost first: each as the app has it, and as it is encoded. */
+  const path: [given: unknown, encoded: unknown][] = [];
+  const [around, cut] = [new Set(), new Set()];
+  function encode(this: Record<string, unknown>, field: string, v: unknown) {
+    if (this[field] instanceof Uint8Array) return { $bytes: toLiteral(this[field]) };
+    [this[field], v].forEach(checkJson); // before its `toJSON`, and after
+    if (typeof v === "bigint") return { $bigint: String(v) };
+    if (!v || typeof v !== "object") return v;
+    while (path.length > 0 && path.at(-1)![1] !== this) around.delete(path.pop()![0]);
+    const [given, encoded] = [this[field], escaping(withClassFields(v, around, cut), (name) => `$${name}`)];
+    enter(around, given);
+    path.push([given, encoded]);
+    return encoded;
+  }
+  return JSON.parse(JSON.stringify(args ?? null, encode));
+}
+
+/** Undoes `encodeArgs`. */
+export function decodeArgs(args: Json | undefined): unknown {
+  return JSON.parse(JSON.stringify(args ?? null), (_, v) => {
+    if (typeof v?.$bigint === "string" && /^-?\d+$/.test(v.$bigint)) return BigInt(v.$bigint);
+    const bytes = typeof v?.$bytes === "string" && v.$bytes.startsWith("\\x") ? hexBytes(v.$bytes.slice(2)) : undefined;
+    return bytes === undefined ? escaping(v, (name) => name.replace("$$", "$")) : toArray(bytes);
+  });
+}
