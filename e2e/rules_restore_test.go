@@ -61,7 +61,7 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 			waiting := u.write(client.Insert("note", note(1001, 1, "it waits")))
 			w.until("the status says what holds the write up, and what to do", func() bool {
 				said := w.levada("status", "--admin", w.Nodes[0].Admin).text
-				return strings.Contains(said, "are closed: note. Run levada apply") && strings.Contains(said, "note is closed")
+				return strings.Contains(said, "are closed: note. Run: levada apply") && strings.Contains(said, "note is closed")
 			})
 			w.apply(tightBank)
 			w.must(waiting.Wait(w.ctx()))

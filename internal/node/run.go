@@ -88,6 +88,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		tailer := o.tailerConfig(n.log, n.db)
 		tailer.SpoolDir = o.Data
 		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
+		feed.start(func(ctx context.Context) error { logNeeds(ctx, n.db, o.Logger); return nil })
 	}
 	if o.Log != "" {
 		feed.start(n.balance)
@@ -118,6 +119,9 @@ func RunTailer(ctx context.Context, s Shared) error {
 	}
 	defer log.Close()
 	if _, err = s.install(ctx, db, nil); err == nil {
+		logging, stop := context.WithCancel(ctx)
+		defer stop()
+		go logNeeds(logging, db, s.Logger)
 		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
 	}
 	if ctx.Err() != nil {

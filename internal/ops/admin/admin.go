@@ -80,7 +80,7 @@ func New(config Config) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	files, _ := fs.Sub(page, "page") // cannot fail
 	mux := processMux(s.slot, statsCollector(s.config.Stats), s.config.Lag.histogram, s.readiness(),
-		streamCollector{s.stream})
+		streamCollector{s.stream}, newNeedsCollector(s.config.Upstream))
 	mux.Handle("GET /{$}", http.FileServerFS(files))
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /stats", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.config.Stats()) })
@@ -99,7 +99,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // ServeTailer is the admin port of a process that only tails: its metrics, the slot's, and profiles.
 func ServeTailer(ctx context.Context, listener net.Listener, db *upstream.DB, token string) error {
-	return serve(ctx, listener, requireToken(processMux(cachedSlot(db)), token))
+	return serve(ctx, listener, requireToken(processMux(cachedSlot(db), newNeedsCollector(db)), token))
 }
 
 // ServeLog is the admin port of a log server, which has the pages of its monitor.

@@ -67,6 +67,7 @@ type Status struct {
 	Slot     *upstream.Slot     `json:"slot"`
 	Standbys *upstream.Standbys `json:"standbys"`
 	Stream   *changelog.Stream  `json:"stream"`
+	Needs    []upstream.Need    `json:"needs"` // these are among the problems too
 	Problems []string           `json:"problems"`
 }
 
@@ -133,8 +134,8 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 			status.Standbys = standbys
 		}
 	})
-	var closed, cutOff []string
-	asking.Go(func() { closed, _ = s.config.Upstream.Closed(ctx) }) // likewise
+	var cutOff []string
+	asking.Go(func() { status.Needs, _ = s.config.Upstream.Needs(ctx) }) // likewise
 	var tablesErr error
 	asking.Go(func() { tablesErr = s.config.Upstream.CheckTables(ctx) })
 	if s.config.Log.Shared() {
@@ -148,9 +149,8 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	for _, obstacle := range obstacles {
 		status.problem("%v", obstacle)
 	}
-	if len(closed) > 0 {
-		status.problem("Postgres has gone back to an earlier state, as after a restore, so these tables are closed: %s. "+
-			"Run levada apply with the file that is right for the data as it now is", strings.Join(closed, ", "))
+	for _, need := range status.Needs {
+		status.problem("%v", need)
 	}
 	status.judgeTables(tablesErr, s.config.Engine.State().Epoch.Schema)
 	status.judgeNodes()

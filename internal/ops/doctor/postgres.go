@@ -37,6 +37,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 		d.judge(ctx, db, d.postgres)
 		d.checkSlots(ctx, db)
 		d.checkStandbys(ctx, db)
+		d.checkNeeds(ctx, db)
 	}
 	if d.Records == "" {
 		return
@@ -45,6 +46,16 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 		d.fail("--records: %s", admin.OneLine(err))
 	} else {
 		d.ok("the record database can be written")
+	}
+}
+
+func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
+	needs, err := db.Needs(ctx)
+	for _, need := range needs {
+		d.fail("%s\nrun: %s", need.Why, need.Command)
+	}
+	if err != nil {
+		d.fail("could not find out whether Levada waits for you: %s", admin.OneLine(err))
 	}
 }
 

@@ -29,7 +29,7 @@ var installSQL = func() string {
 }()
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
-const installVersion = 26
+const installVersion = 27
 
 // lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
 // uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.

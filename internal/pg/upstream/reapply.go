@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -125,9 +126,23 @@ func (db *DB) Closed(ctx context.Context) (names []string, _ error) {
 		return nil, err
 	}
 	defer hangUp(conn)
+	return closedTables(ctx, conn)
+}
+
+func closedTables(ctx context.Context, conn *pgx.Conn) (names []string, err error) {
 	err = conn.QueryRow(ctx, "select array(select name from levada.synced where note->'wanted' ? 'closed' order by name)").
 		Scan(&names)
 	return names, err
+}
+
+func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
+	closed, err := closedTables(ctx, conn)
+	if len(closed) == 0 {
+		return nil, err
+	}
+	return []Need{{Command: "levada apply, with the file that is right for the data as it now is",
+		Why: "Postgres has gone back to an earlier state, as after a restore, so these " +
+			"tables are closed: " + strings.Join(closed, ", ")}}, nil
 }
 
 // NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.
