@@ -24,14 +24,14 @@ type bug struct {
 }
 
 var (
-	listLine   = regexp.MustCompile(`^([A-Z]\d+) +([^\s:]+)(?::(\S+))?(?: +cores=(\d+))?(?: +gib=(\d+))? +(\S.*)$`)
-	readmeLine = regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\b`)
+	listLine = regexp.MustCompile(`^([A-Z]\d+) +([^\s:]+)(?::(\S+))?(?: +cores=(\d+))?(?: +gib=(\d+))? +(\S.*)$`)
+	pageLine = regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\b`)
 )
 
 // isNamed reports whether name is the bug's ID, or the letter of its area.
 func (b bug) isNamed(name string) bool { return name == b.id || name == b.id[:1] }
 
-// readList reads the list from a checkout, and checks it against the tests' files and the README.
+// readList reads the list from a checkout, and checks it against the tests' files and the page of known issues.
 func readList(root fs.FS) ([]bug, error) {
 	text, err := fs.ReadFile(root, listFile)
 	if err != nil {
@@ -52,7 +52,7 @@ func readList(root fs.FS) ([]bug, error) {
 		}
 		bugs = append(bugs, b)
 	}
-	return bugs, errors.Join(append(problems, compareWithReadme(root, bugs))...)
+	return bugs, errors.Join(append(problems, compareWithPage(root, bugs))...)
 }
 
 func parse(line string) (bug, error) {
@@ -96,15 +96,15 @@ func (b bug) findTest(root fs.FS) error {
 	return nil
 }
 
-func compareWithReadme(root fs.FS, bugs []bug) error {
-	readme, err := fs.ReadFile(root, "README.md")
+const pageFile = "docs/known-issues.md"
+
+func compareWithPage(root fs.FS, bugs []bug) error {
+	page, err := fs.ReadFile(root, pageFile)
 	if err != nil {
 		return err
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	var described []string
-	for _, m := range readmeLine.FindAllStringSubmatch(section, -1) {
+	for _, m := range pageLine.FindAllStringSubmatch(string(page), -1) {
 		described = append(described, m[1])
 	}
 	var problems []error
@@ -112,11 +112,11 @@ func compareWithReadme(root fs.FS, bugs []bug) error {
 		if i := slices.Index(described, b.id); i >= 0 {
 			described = slices.Delete(described, i, i+1)
 		} else {
-			problems = append(problems, fmt.Errorf("%s has a line in %s, but none under Known issues in README.md", b.id, listFile))
+			problems = append(problems, fmt.Errorf("%s has a line in %s, but none in %s", b.id, listFile, pageFile))
 		}
 	}
 	for _, id := range described {
-		problems = append(problems, fmt.Errorf("%s has a line under Known issues in README.md, but none in %s", id, listFile))
+		problems = append(problems, fmt.Errorf("%s has a line in %s, but none in %s", id, pageFile, listFile))
 	}
 	return errors.Join(problems...)
 }

@@ -9,7 +9,7 @@ import (
 	"testing/fstest"
 )
 
-func TestTheListTheTestsAndTheReadmeAgree(t *testing.T) {
+func TestTheListTheTestsAndThePageAgree(t *testing.T) {
 	if _, err := readList(os.DirFS("../..")); err != nil {
 		t.Error(err)
 	}
@@ -28,7 +28,7 @@ func TestAWrongListIsRefused(t *testing.T) {
 	} {
 		_, err := readList(fstest.MapFS{
 			listFile:               {Data: []byte(list)},
-			"README.md":            {Data: []byte("\n## Known issues\n\n- **E1** It breaks.\n\n## Next\n\n- **E2** No bug.\n")},
+			"docs/known-issues.md": {Data: []byte("# Known issues\n\n- **E1** It breaks.\n")},
 			"e2e/known_e1_test.go": {Data: []byte("package e2e\nfunc TestIt(t *testing.T) {}")},
 		})
 		if !strings.Contains(fmt.Sprint(err), want) {

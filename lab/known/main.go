@@ -1,7 +1,7 @@
 // Command known runs the tests of the bugs that are still open, which are expected to fail. See CONTRIBUTING.md.
 //
 // What a test does never fails the command, since many of these bugs show only by chance or under load. It fails only
-// if the list is wrong: a test does not exist or build, or README.md does not have the same bugs.
+// if the list is wrong: a test does not exist or build, or docs/known-issues.md does not have the same bugs.
 package main
 
 import (
@@ -17,7 +17,7 @@ import (
 func main() {
 	// This takes a second in place of minutes, and is off because it runs no test. Turn it on after an edit to the
 	// list. It has no journal entry.
-	check := flag.Bool("check", false, "only check the list against the tests' files and README.md")
+	check := flag.Bool("check", false, "only check the list against the tests' files and docs/known-issues.md")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "usage, from the project's root: known [-check] [ID or area's letter]...")
 	}
