@@ -24,7 +24,7 @@ func TestAWrongListIsRefused(t *testing.T) {
 		"E1 e2e:TestIt":                                "want: ID",
 		"E1 e2e:TestIt (":                              "missing closing )",
 		"E1 e2e:TestIt broke\nE2 e2e:TestIt broke too": "E2 has a line in",
-		"# nothing":                                    "E1 has a line under",
+		"# nothing":                                    "E1 has a line in docs",
 	} {
 		_, err := readList(fstest.MapFS{
 			listFile:               {Data: []byte(list)},
