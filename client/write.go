@@ -20,7 +20,8 @@ var (
 	ErrTooManyWrites = core.ErrTooManyWrites
 )
 
-// ErrMissingID is the rejection of a write that uses the TemporaryID of a row that was not saved.
+// ErrMissingID is the rejection of a write that uses the TemporaryID of a row that was not saved, that a restore
+// of Postgres has lost, or whose real id is no longer known.
 var ErrMissingID = core.ErrMissingID
 
 // Op is a row operation.

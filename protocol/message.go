@@ -22,6 +22,8 @@ const (
 	MaxPendingWrites = 256
 	// MaxUnanswered is how many queries that are not complete a client can have on a socket, and be sure of an answer to each.
 	MaxUnanswered = 3000
+	// MaxFormer is how many of a hello's former ids a node looks up.
+	MaxFormer = 16
 )
 
 // SpareQuery is the query parameter with which a client dials /sync while it still has another socket. A node that could
@@ -50,6 +52,7 @@ type Hello struct {
 	Held     *Held    `json:"held,omitempty"`
 	Content  Content  `json:"content,omitempty"` // in place of Held; with neither, the replica is reset
 	Settled  uint64   `json:"settled,omitempty"`
+	Former   []string `json:"former,omitempty"`  // ids that it has given up, and whose inserts it relies on; newest first
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 }
@@ -151,6 +154,8 @@ type Welcome struct {
 	QuickBeatMS int64 `json:"quick_beat_ms,omitempty"`
 	// TimeMS is the node's time, in milliseconds since 1970. A client names the origins of its writes by it.
 	TimeMS int64 `json:"time_ms,omitempty"`
+	// Former has the ledger's last write under each of the hello's former ids. It leaves out an id that the ledger lacks.
+	Former map[string]uint64 `json:"former,omitempty"`
 }
 
 // Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep

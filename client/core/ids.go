@@ -66,8 +66,11 @@ func replaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	return append(replaced, text[done:]...)
 }
 
-// ErrMissingID rejects a write that uses the temporary id of a row that was not saved.
-var ErrMissingID = &protocol.Error{Code: "missing_id", Message: "it uses the id of a row that was not saved"}
+// ErrMissingID rejects a write that uses the id of a row that is not known to be in Postgres under it.
+var ErrMissingID = &protocol.Error{
+	Code:    "missing_id",
+	Message: "it uses the id of a row that was not saved, that a restore has lost, or whose real id is no longer known",
+}
 
 // FirstTemporaryID turns a random number into the start of a long run of temporary ids.
 func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(random%(temporaryIDs/2)) }
@@ -75,9 +78,10 @@ func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(ran
 // madeID is what became of a temporary id.
 type madeID struct {
 	Temporary string `json:"temporary"`
-	Real      string `json:"real,omitempty"` // empty if the row was not saved
+	Real      string `json:"real,omitempty"` // empty if the row was not saved, or may have been lost
 	Table     string `json:"table,omitempty"`
-	Write     uint64 `json:"write,omitempty"` // the id of the write that made it
+	Write     uint64 `json:"write,omitempty"`  // the id of the write that made it
+	Former    string `json:"former,omitempty"` // the client id of that write, once the client has given it up
 }
 
 // span is the first and the last of some temporary ids.
@@ -167,7 +171,7 @@ func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
 // growth is how many bytes real ids may add to a new write.
 func (ws *writes) growth(w *pendingWrite) (n int) {
 	w.rewrite(func(id []byte) []byte {
-		if ws.realIDs[string(id)] != "" || anyMakes(ws.pending, id) {
+		if ws.realIDs[string(id)].Real != "" || anyMakes(ws.pending, id) {
 			n += maxIDGrowth
 		}
 		return id
@@ -191,26 +195,14 @@ func anyMakes(pending []pendingWrite, id []byte) bool {
 // resolve puts in a write the real ids that are known, and dooms it if one will never be.
 func (ws *writes) resolve(w *pendingWrite) {
 	w.rewrite(func(id []byte) []byte {
-		real, settled := ws.realIDs[string(id)]
-		if real != "" {
-			w.Resolved = true
-			return []byte(real)
+		made, settled := ws.realIDs[string(id)]
+		if made.Real != "" {
+			w.need(made)
+			return []byte(made.Real)
 		}
 		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
 		return id
 	})
-}
-
-// distrustRealIDs makes each temporary id of a settled write stand for no row. Postgres may have been restored to before
-// that write, and its sequence then gives the same real id to another row.
-func (ws *writes) distrustRealIDs() {
-	for i, id := range ws.madeIDs {
-		ws.madeIDs[i].Real, ws.realIDs[id.Temporary] = "", ""
-	}
-	for i := range ws.pending {
-		w := &ws.pending[i]
-		w.Doomed = w.Doomed || w.Resolved
-	}
 }
 
 // waits reports whether the pending write at a place uses a temporary id of an earlier one.
@@ -267,7 +259,7 @@ func (ws *writes) retry(w *pendingWrite) {
 	before := len(ws.realIDs)
 	for _, ids := range w.Temporary {
 		for _, id := range ids {
-			if ws.realIDs[id] == "" {
+			if ws.realIDs[id].Real == "" {
 				delete(ws.realIDs, id)
 			}
 		}
@@ -282,9 +274,9 @@ func (ws *writes) retry(w *pendingWrite) {
 
 func (ws *writes) remember(id madeID) {
 	if ws.realIDs == nil {
-		ws.realIDs = map[string]string{}
+		ws.realIDs = map[string]madeID{}
 	}
-	ws.madeIDs, ws.realIDs[id.Temporary] = append(ws.madeIDs, id), id.Real
+	ws.madeIDs, ws.realIDs[id.Temporary] = append(ws.madeIDs, id), id
 }
 
 // passOnIDs resolves the pending writes, which then no longer need the oldest ids to be remembered.

@@ -45,6 +45,7 @@ func (c *Core) followLink() {
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
 		hello.Held, hello.Content = c.offer()
+		hello.Former = c.writes.formerIDs()
 		c.send(hello)
 	}
 	if e.Prepare {

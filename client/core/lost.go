@@ -14,7 +14,7 @@ import (
 func (ws *writes) noteLostRows(from uint64) {
 	for _, made := range ws.madeIDs {
 		id, err := strconv.ParseInt(made.Real, 10, 64)
-		if err != nil || from == 0 || made.Write < from {
+		if err != nil || from == 0 || made.Former != "" || made.Write < from {
 			continue
 		}
 		if ws.lost == nil {

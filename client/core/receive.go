@@ -81,6 +81,10 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 		c.client, c.out.Save = w.Client, true
 	}
 	c.welcome = w
+	if c.writes.keepRealIDs(func(former string, write uint64) bool { return former == "" || write <= w.Former[former] }) {
+		c.out.Save = true
+		c.replayWrites()
+	}
 	c.run.hear(w.TimeMS, c.now)
 	return nil
 }

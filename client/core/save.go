@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -111,8 +112,10 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
 	c.writes.forgotten, c.writes.takenRef, c.writes.lost = s.Forgot, s.LastRef, s.Lost
 	for _, id := range s.MadeIDs {
+		id.Write = cmp.Or(id.Write, s.Settled) // a state may not say which write it was, but it was no later
 		c.writes.remember(id)
 	}
+	c.writes.inferNeeds()
 	for i, w := range s.Pending {
 		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.

@@ -50,7 +50,7 @@ type writes struct {
 
 	lastID  int64             // the last temporary id that a guess was given
 	madeIDs []madeID          // of settled writes, oldest first
-	realIDs map[string]string // the same, by the temporary id
+	realIDs map[string]madeID // the same, by the temporary id
 
 	forgotten spans // of the ids that no longer fit in madeIDs
 
@@ -71,7 +71,11 @@ type pendingWrite struct {
 	Temporary map[string][]string `json:"temporary,omitempty"`
 	// Doomed says that it uses the id of a row that was not saved, or was lost. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
-	// Resolved says that a real id has taken the place of a temporary one in it.
+	// Recalled says that it was doomed after it may have been sent under the present id, so it may be saved all the same.
+	Recalled bool `json:"recalled,omitempty"`
+	// Needs has the last write whose real id has taken the place of a temporary one in it, by madeID.Former.
+	Needs map[string]uint64 `json:"needs,omitempty"`
+	// Resolved is what a state that was saved without Needs has in its place. See inferNeeds.
 	Resolved bool `json:"resolved,omitempty"`
 
 	// Origin is sent unless the write is prompt: it was marked as sent under the present id when it was first stored.
@@ -170,7 +174,9 @@ func (c *Core) sendWrites() {
 		if w.prompt {
 			w.Origin = ""
 		}
-		if w.Doomed {
+		if w.Recalled { // an operation on no table is rejected, so the ledger tells it from the write itself
+			w = pendingWrite{Ops: []protocol.Op{{}}, Origin: w.Origin}
+		} else if w.Doomed {
 			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
 		c.send(&protocol.Write{
@@ -213,7 +219,7 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 		switch {
 		case rejection != nil && rejection.Code == protocol.Restored:
 			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, rejection)
-		case w.Doomed:
+		case w.Doomed && (rejection != nil || !w.Recalled):
 			outcome.Err = ErrMissingID
 		case rejection != nil:
 			outcome.Err = rejection
@@ -251,9 +257,13 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		c.retryBadQueries()
 	}
 	ws.noteLostRows(reason.LostFrom)
-	ws.distrustRealIDs()
+	ws.keepRealIDs(func(former string, write uint64) bool {
+		// Without LostFrom the ledger vouches for nothing. With it, the next welcome speaks for the former ids.
+		return reason.LostFrom > 0 && (former != "" || write < reason.LostFrom)
+	})
+	ws.giveUp(c.client)
 	for i := range ws.pending {
-		ws.pending[i].prompt = false
+		ws.pending[i].prompt, ws.pending[i].Recalled = false, false
 		c.doomIfRowLost(&ws.pending[i])
 	}
 	c.replayWrites()

@@ -297,10 +297,29 @@ func (h *Hub) followLedger(t store.Tick, number int64) {
 }
 
 func (h *Hub) readLedger(g *Group) {
+	if entry, ok := h.ledgerOf(g.client); ok {
+		g.patcher.addLedger(entry)
+	}
+}
+
+// LastWrites returns the id of the last write of each client that has a row in the ledger, or nil if the copy is damaged.
+func (h *Hub) LastWrites(clients []string) map[string]uint64 {
+	last := map[string]uint64{}
+	for _, client := range clients {
+		if entry, ok := h.ledgerOf(client); ok {
+			last[client] = uint64(entry.row.Cell(row.LedgerLast).Int())
+		}
+	}
+	if h.damage != nil {
+		return nil
+	}
+	return last
+}
+
+func (h *Hub) ledgerOf(client string) (ledgerEntry, bool) {
 	tick, snapshot := h.views.Latest()
 	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], snapshot.Reader()
 	defer func() { h.damage = cmp.Or(h.damage, reader.Close()) }()
-	if found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(g.client)))); ok {
-		g.patcher.addLedger(ledgerEntry{tick, slices.Clone(found.Row)})
-	}
+	found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(client))))
+	return ledgerEntry{tick, slices.Clone(found.Row)}, ok
 }

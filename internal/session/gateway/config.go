@@ -43,6 +43,8 @@ type Config struct {
 	// Retire, if set, is called before a client is told that the ledger is behind the write that it has seen settled.
 	// It returns what to tell the client.
 	Retire func(ctx context.Context, w Writer, settled uint64) *protocol.Error
+	// LastWrites returns the id of the last write that the Engine's copy has of each client, or nil if there is no copy.
+	LastWrites func(clients []string) map[string]uint64
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.

@@ -110,6 +110,25 @@ func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, 
 	return who, nil
 }
 
+// lastWrites returns how far the ledger has come under the ids that a client has given up. It passes over an id that this
+// installation has not issued to the user: the ledger may outlive tables that a restore has replaced, but its secret does not.
+func (c *credentials) lastWrites(former []string) (map[string]uint64, error) {
+	var own []string
+	for _, client := range former[:min(len(former), protocol.MaxFormer)] {
+		if _, err := auth.CheckClient(c.server.cfg.Secret(), c.who.User, client); err == nil {
+			own = append(own, client)
+		}
+	}
+	if len(own) == 0 {
+		return nil, nil
+	}
+	last := c.server.cfg.LastWrites(own)
+	if last == nil {
+		return nil, errNotReady
+	}
+	return last, nil
+}
+
 // identify checks that a hello's client id is the user's, or issues one if the hello has none.
 func (c *credentials) identify(client string) (err error) {
 	secret := c.server.cfg.Secret()

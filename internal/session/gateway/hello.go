@@ -85,7 +85,11 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 			return resumption{}, err
 		}
 	}
-	c.welcome(hello, node)
+	former, err := c.lastWrites(hello.Former)
+	if err != nil {
+		return resumption{}, err
+	}
+	c.welcome(hello, node, former)
 	if prepared {
 		r, err := c.resume(hello, node, func() {})
 		if err != nil {
@@ -209,12 +213,12 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 	}
 }
 
-func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
+func (c *arrival) welcome(hello *protocol.Hello, node *standing, former map[string]uint64) {
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
-		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(),
+		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former,
 	}
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema

@@ -18,7 +18,8 @@ const remedies: Readonly<Record<string, string>> = {
   constraint: "Check the value in the app before you write it.",
   bad_write: "Correct the write. After a migration, run levada generate again.",
   late_operation: "None of its operations was saved.",
-  missing_id: "An earlier write was to make that row; see why that one failed.",
+  missing_id:
+    "See whether the write that was to make that row failed. If the row is there, use the id that a query shows.",
   mutator: "Your mutator threw. If it was not meant to, see your backend's log.",
   no_guess:
     "It is still sent. On the device, tx.read finds only the rows of open queries: preload those that it needs.",

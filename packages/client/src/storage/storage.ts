@@ -8,6 +8,7 @@ import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Insert, LostRows } from "../sync/lost.ts";
 import type { Verdict } from "../sync/patch.ts";
+import type { Makers } from "../sync/survivors.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
 export const OUTCOMES_KEPT = 20_000;
@@ -40,6 +41,8 @@ export interface GroupState {
   logCost: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
+  /** Which write made each block of `ids` that has real ids. */
+  makers?: Makers;
   /** The latest that were saved under this client's id, oldest first. It too is replaced, and never changed. */
   inserts?: readonly Insert[];
   /** Set after a restore, until the writes that were made on the old rows are settled. */

@@ -3,7 +3,6 @@
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
 import type { Problem } from "../api.ts";
-import { mapValues } from "../query/ast.ts";
 import type { WriteBody } from "../write/guess.ts";
 import {
   blockOf,
@@ -20,6 +19,7 @@ import type { PendingWrite } from "../view/screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
+import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
 
 const MAX_IN_FLIGHT = 256;
 /** A write that cannot be sent must still use up its id. The node rejects this in its place, and quotes the reason. */
@@ -29,7 +29,10 @@ const LACKS_ID = "(a write that lacks an id)";
 /** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
 const BLOCKS_KEPT = 500;
 
-const missingId: Problem = { code: "missing_id", message: "it uses the id of a row that was not saved" };
+const missingId: Problem = {
+  code: "missing_id",
+  message: "it uses the id of a row that was not saved, that a restore has lost, or whose real id is no longer known",
+};
 
 const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
 
@@ -86,6 +89,7 @@ export class Outbox {
     this.#schema = schema;
     this.#state = state;
     this.#writes = writes;
+    inferMakers(state);
   }
 
   /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
@@ -172,8 +176,10 @@ export class Outbox {
   /** Remembers what became of the ids of the writes after a number, which have just been settled. */
   #keepIds(after: number): void {
     const state = this.#state;
+    const makers: Record<number, number> = {};
     const fresh = this.#writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
       if (!body.block || !(number! > after && number! <= state.settled)) return [];
+      makers[body.block] = number! - state.offset;
       const outcome = this.outcomes.get(number!);
       const ids = outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {});
       // A guess may have given out ids for rows that the backend did not make.
@@ -185,6 +191,7 @@ export class Outbox {
     const idle = state.settled >= this.#writes.last();
     const kept = idle ? all.filter(worthKeeping).slice(-BLOCKS_KEPT) : all.slice(-OUTCOMES_KEPT);
     state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
+    noteMakers(state, makers);
   }
 
   settle({ last, entries }: Ledger): void {
@@ -241,15 +248,24 @@ export class Outbox {
     this.#keepIds(before);
   }
 
+  /** The ids that the client has given up, and whose inserts it still relies on. */
+  get former(): string[] | undefined {
+    return formerIds(this.#state);
+  }
+
+  /** Takes a welcome's word on how far the ledger has come under those ids. Returns whether the state has changed. */
+  hearOfFormer(last: Readonly<Record<string, number>> = {}): boolean {
+    return keepRealIds(this.#state, (client, write) => client === this.#state.client || write <= (last[client] ?? 0));
+  }
+
   /**
-   * Makes each temporary id of a settled write stand for no row. Postgres may have been restored to before that write,
-   * and its sequence then gives the same real id to another row. If the node says from which id on writes were lost, their
-   * rows cannot be named by their real ids either.
+   * Postgres lacks this id's writes from `lostFrom` on, so their rows cannot be named, by a temporary id or by a real one.
+   * If the node names no such write, the ledger vouches for nothing.
    */
-  distrustRealIds(lostFrom = Infinity): void {
+  distrustRealIds(lostFrom?: number): void {
     const state = this.#state;
-    state.ids &&= mapValues(state.ids, () => null);
-    const inserts = state.inserts?.filter(([write]) => write >= lostFrom) ?? [];
+    keepRealIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
+    const inserts = state.inserts?.filter(([write]) => write >= (lostFrom ?? Infinity)) ?? [];
     if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };
   }
 

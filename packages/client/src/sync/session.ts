@@ -64,6 +64,7 @@ interface Welcome {
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
   readonly time_ms?: number;
+  readonly former?: Readonly<Record<string, number>>;
 }
 
 interface NodeError extends Problem {
@@ -315,6 +316,7 @@ export class Session {
       schema: this.#held && schemaId,
       position,
       settled: this.#outbox.acknowledged(this.#stored),
+      former: this.#outbox.former,
       movable: this.#link.movable || undefined,
       deflate: canDeflate() || undefined,
     });
@@ -390,9 +392,9 @@ export class Session {
     if (welcome.beat_ms) this.#link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     this.#link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, this.#link.beatMs);
     this.#flush();
-    if (state.client) return;
+    const named = !state.client;
     state.client = welcome.client;
-    this.#touch();
+    if (this.#outbox.hearOfFormer(welcome.former) || named) this.#touch();
   }
 
   #receiveError({ code, message, action, retry_ms, try: suggested, lost_from }: NodeError): void {
