@@ -7,14 +7,18 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/big"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/levada-sync/levada/client/replica"
 )
 
 // In a mutator's arguments and result, a bigint travels as {"$bigint": "123"} and bytes as {"$bytes": "\\x01ff"}.
@@ -30,9 +34,17 @@ var (
 	tagMark = rand.Text()
 )
 
-// encodeArgs is json.Marshal with tags for bytes and bigints. The library that can write tags differs from json.Marshal
+func encodeArgs(args any) ([]byte, error) {
+	text, err := marshalTagged(args)
+	if errors.Is(err, replica.ErrAbsent) {
+		return marshalTagged(withoutAbsent(args, 0))
+	}
+	return text, err
+}
+
+// marshalTagged is json.Marshal with tags for bytes and bigints. The library that can write tags differs from json.Marshal
 // in rare cases, so it gets only the arguments that need one.
-func encodeArgs(args any) (text []byte, err error) {
+func marshalTagged(args any) (text []byte, err error) {
 	if mayNeedTag(reflect.ValueOf(args), 0) {
 		text, err = jsonv2.Marshal(args, jsonv1.DefaultOptionsV1(), withTags)
 	} else {
@@ -41,9 +53,36 @@ func encodeArgs(args any) (text []byte, err error) {
 	return bytes.ReplaceAll(fieldToEscape.ReplaceAll(text, []byte("${1}$$${2}")), []byte(tagMark), nil), err
 }
 
+// maybeACycle is the depth at which a walk through arguments gives up. The encoder reports a cycle.
+const maybeACycle = 1000
+
+// withoutAbsent copies the maps and lists of a mutator's arguments, but for the fields that are Absent.
+func withoutAbsent(args any, depth int) any {
+	if depth > maybeACycle {
+		return args
+	}
+	switch v := args.(type) {
+	case Values:
+		return withoutAbsent(map[string]any(v), depth)
+	case map[string]any:
+		fields := maps.Clone(v)
+		maps.DeleteFunc(fields, func(_ string, field any) bool { return field == Absent })
+		for name, field := range fields {
+			fields[name] = withoutAbsent(field, depth+1)
+		}
+		return fields
+	case []any:
+		items := slices.Clone(v)
+		for i, item := range items {
+			items[i] = withoutAbsent(item, depth+1)
+		}
+		return items
+	}
+	return args
+}
+
 // mayNeedTag looks for bytes and bigints in the parts of a value that json.Marshal reads.
 func mayNeedTag(v reflect.Value, depth int) bool {
-	const maybeACycle = 1000 // which the encoder reports
 	if !v.IsValid() {
 		return false
 	}

@@ -37,6 +37,9 @@ func (v Values) literals() (replica.Values, error) {
 	return literals, nil
 }
 
+// Absent is what Row.Get gives for a value that Postgres has yet to make. A write leaves out a column that has it.
+var Absent any = replica.Absent{}
+
 // JSONNull returns a JSON null that is written as such, also where the column had SQL's NULL. Row.Get gives the same.
 func JSONNull() json.RawMessage { return replica.JSONNull() }
 
@@ -44,6 +47,9 @@ func JSONNull() json.RawMessage { return replica.JSONNull() }
 func (v Values) written() (literals replica.Values, unsure []string, err error) {
 	exact := make(Values, len(v))
 	for name, value := range v {
+		if value == Absent {
+			continue
+		}
 		if list, _ := value.([]any); saysMore(list) {
 			exact[name] = spelledArray(list)
 			continue

@@ -23,3 +23,19 @@ func TestANilListAsAParamIsEmpty(t *testing.T) {
 		t.Errorf("it is %s, with the error %v", got["ids"], err)
 	}
 }
+
+func TestAnAbsentValueIsLeftOutOrRefused(t *testing.T) {
+	row := Values{"note": nil, "due": Absent}
+	if got, _, err := row.written(); err != nil || len(got) != 1 || string(got["note"]) != "null" {
+		t.Errorf("a write has %s, with the error %v", got, err)
+	}
+	if got, err := encodeArgs([]any{row}); err != nil || string(got) != `[{"note":null}]` {
+		t.Errorf("arguments have %s, with the error %v", got, err)
+	}
+	if got, err := encodeArgs(struct{ Due any }{Absent}); err == nil {
+		t.Errorf("a struct has %s", got)
+	}
+	if got, err := row.literals(); err == nil {
+		t.Errorf("params have %s", got)
+	}
+}

@@ -30,7 +30,7 @@ type Op struct {
 	err error
 }
 
-// Insert adds a row. The columns that it leaves out are shown as NULL until Postgres has given them their defaults.
+// Insert adds a row. The columns that it leaves out are Absent until Postgres has made their values.
 func Insert(table string, row Values) Op { return newOp(protocol.Op{Insert: table}, row) }
 
 // TemporaryID stands for an id that Postgres has yet to make. Use it as you would the real id, in the values or the
@@ -102,7 +102,7 @@ func (c *Client) Write(ops ...Op) (*Write, error) {
 }
 
 // Mutate is Write for a mutator that runs in the app's backend. The arguments are encoded as by json.Marshal, except
-// that @levada/server gets a []byte as a Uint8Array, and a big.Int as a bigint.
+// that @levada/server gets a []byte as a Uint8Array, and a big.Int as a bigint. A map's Absent values are left out.
 func (c *Client) Mutate(name string, args any) (*Write, error) {
 	text, err := encodeArgs(args)
 	if err != nil {

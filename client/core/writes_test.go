@@ -42,10 +42,10 @@ func TestWritesAreRebasedAndSettled(t *testing.T) {
 		{"update": "note", "row": {"id": 3, "text": "late"}}`)
 	h.sent("write 1 settled 0")
 	h.write(`{"delete": "note", "row": {"id": 2}}, {"upsert": "note", "row": {"id": 4}}`)
-	h.shows(1, "complete 1:mine 4:<nil>")
+	h.shows(1, "complete 1:mine 4:<absent>")
 
 	h.patch(protocol.Patch{}, map[int64]string{1: "theirs", 2: "b2", 3: "c"})
-	h.shows(1, "complete 1:mine 3:late 4:<nil>")
+	h.shows(1, "complete 1:mine 3:late 4:<absent>")
 
 	if e := h.patch(ledger(1), map[int64]string{1: "mine", 3: "late"}); len(e.Changed) > 0 {
 		t.Fatal("a write that was guessed right flickered when it was saved")

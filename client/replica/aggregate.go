@@ -128,11 +128,12 @@ func (r *Replica) sentTotals(q *query.Query, parent row.Row) (ts totals, rows in
 	return ts, rows
 }
 
-// matching returns the set of a query's own rows for a parent.
+// matching returns the set of a query's own rows for a parent, without those whose group is not known yet.
 func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
+	groups := func(column int) bool { return slices.Contains(q.Aggregate.Group, column) }
 	for _, candidate := range r.joined(q, parent) {
-		if r.matches(q, candidate) {
+		if r.matches(q, candidate) && !slices.ContainsFunc(r.absent.of(q.Table, candidate), groups) {
 			rows[string(candidate)] = true
 		}
 	}

@@ -137,6 +137,9 @@ func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 	if q.Limit != query.NoLimit && len(rows) > q.Limit {
 		rows = slices.Clone(rows[:q.Limit])
 	}
+	for i := range rows {
+		rows[i].absent = r.absent.of(q.Table, rows[i].data)
+	}
 	return rows
 }
 

@@ -26,6 +26,7 @@ type Replica struct {
 	tables  []table     // by table id
 	digest  uint32      // of the rows as shown
 	undo    []edit
+	absent  absences
 	touched []touch
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
@@ -164,6 +165,7 @@ func (r *Replica) rewind(n int) {
 		r.set(e.table, e.key, e.old)
 	}
 	r.undo = r.undo[:n]
+	r.touched = append(r.touched, r.absent.rewind(n)...)
 }
 
 // Rewind takes back every pending write.

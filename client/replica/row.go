@@ -18,6 +18,7 @@ import (
 type Row struct {
 	query   *query.Query
 	data    row.Row
+	absent  []int   // the columns whose value is Absent
 	related [][]Row // in the order of query.Related
 }
 
@@ -40,15 +41,23 @@ func (r Row) Bytes() []byte {
 	return cells
 }
 
-// has reports whether the row shows a column. It lacks one that is gone, that the query did not choose, or that is hidden.
-func (r Row) has(column int) bool {
+// Has reports whether the row has a value for the column, be that NULL.
+func (r Row) Has(column string) bool {
+	i := r.query.Table.Column(column)
+	return i >= 0 && r.has(i)
+}
+
+func (r Row) has(column int) bool { return r.shows(column) && !slices.Contains(r.absent, column) }
+
+// shows is false for a column that is gone, that the query did not choose, or that is hidden.
+func (r Row) shows(column int) bool {
 	q, t := r.query, r.query.Table
 	return t.Columns[column].Name != "" && (q.Select == nil || slices.Contains(q.Select, column)) &&
 		(q.Families == 0 || t.FamiliesIn(r.data)&t.FamilyOf(column) != 0)
 }
 
 // Columns returns the names of the row's columns, in the table's order. If the query has a "select", those are the chosen
-// ones, with the key and the columns of the order. A column that a rule hides in this row is not among them.
+// ones, with the key and the columns of the order. A column that a rule hides in this row, or that is Absent, is not among them.
 func (r Row) Columns() []string {
 	names := make([]string, 0, len(r.query.Table.Columns))
 	for i, c := range r.query.Table.Columns {
@@ -78,7 +87,8 @@ func (r Row) Related(name string) []Row {
 	return nil
 }
 
-// Get returns a column's value, with nothing rounded. It is nil for NULL and for a column that the row lacks.
+// Get returns a column's value, with nothing rounded. It is nil for NULL, and for a column that is hidden or not selected.
+// It is Absent if the row is pending and Postgres has yet to make the value.
 //
 //	bool                       bool
 //	int                        int64
@@ -91,8 +101,10 @@ func (r Row) Related(name string) []Row {
 //	array                      []any, nested once for each further dimension
 func (r Row) Get(column string) any {
 	i := r.query.Table.Column(column)
-	if i < 0 || !r.has(i) {
+	if i < 0 || !r.shows(i) {
 		return nil
+	} else if !r.has(i) {
+		return Absent{}
 	}
 	return value(r.query.Table.Type(i), r.data.Cell(i))
 }
@@ -233,6 +245,6 @@ func Equal(a, b []Row) bool {
 
 // sameColumns trusts equal data only within one schema. Under another, the same bytes may have other names, or other families.
 func (r Row) sameColumns(other Row) bool {
-	return r.query.Table == other.query.Table && bytes.Equal(r.data, other.data) ||
+	return r.query.Table == other.query.Table && bytes.Equal(r.data, other.data) && slices.Equal(r.absent, other.absent) ||
 		bytes.Equal(r.Bytes(), other.Bytes()) && slices.Equal(r.Columns(), other.Columns())
 }

@@ -39,8 +39,8 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	return tx.replica.Answer(q, nil), nil
 }
 
-// Apply guesses what Postgres will make of a row operation. A column that an insert leaves out is shown as NULL,
-// since its default is not known here. An operation has no effect if it leaves out part of the key, or updates a row
+// Apply guesses what Postgres will make of a row operation. A column that a new row leaves out is Absent,
+// since only Postgres knows its value. An operation has no effect if it leaves out part of the key, or updates a row
 // that is not held: the row may well exist, outside the replica. So may a table or a column that the replica lacks,
 // if Postgres has been migrated since, and the rest of the write is shown without it.
 func (tx *Tx) Apply(op protocol.Op) error {
@@ -63,6 +63,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	old := r.find(t, next)
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
+		r.leaveOut(t, next, allColumns(t), given)
 		r.guess(t, nil, next)
 	case old == nil:
 	case op.Insert != "":
@@ -73,9 +74,29 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		for _, column := range t.Key { // an equal key can be spelled differently, and the row keeps its own
 			delete(given, column)
 		}
+		r.leaveOut(t, old, r.absent.of(t, old), given)
 		r.guess(t, old, merge(t, old, given))
 	}
 	return nil
+}
+
+// leaveOut notes which of a row's unknown columns stay absent after the edit that comes next. That edit may change no
+// byte, as when it gives NULL to an absent column, so the row is touched here.
+func (r *Replica) leaveOut(t *row.Table, data row.Row, unknown []int, given map[int]row.Cell) {
+	if len(unknown) == 0 {
+		return
+	}
+	left := slices.DeleteFunc(slices.Clone(unknown), func(column int) bool { _, has := given[column]; return has })
+	r.absent.set(len(r.undo), t, data, left)
+	r.touched = append(r.touched, touch{t.ID, data})
+}
+
+func allColumns(t *row.Table) []int {
+	columns := make([]int, len(t.Columns))
+	for i := range columns {
+		columns[i] = i
+	}
+	return columns
 }
 
 // find returns the row whose key equals that of another row, or nil.

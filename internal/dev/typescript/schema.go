@@ -85,8 +85,12 @@ func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Tabl
 		if column.Serial && column.Type.Kind == row.Int && slices.Contains(key, name) {
 			fields += ", serial: true"
 		}
-		if sql, has := c.Defaults[t.ID][column.Name]; has {
+		sql, hasDefault := c.Defaults[t.ID][column.Name]
+		if hasDefault {
 			fields += ", default: " + defaultValue(&column.Type, sql)
+		}
+		if c.Triggered[t.ID] && (hasDefault || column.Nullable) && !slices.Contains(key, name) {
+			fields += ", triggered: true"
 		}
 		fmt.Fprintf(text, "      %s: { %s },\n", Property(name), fields)
 	}

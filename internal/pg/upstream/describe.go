@@ -13,6 +13,7 @@ import (
 type Catalog struct {
 	Schema      *row.Schema
 	Defaults    map[uint32]map[string]string // by column, the SQL of its default: "" for an identity
+	Triggered   map[uint32]bool              // an insert fires a trigger or a rule, which may set any column of the new row
 	ForeignKeys []ForeignKey                 // between synced tables, though perhaps on columns that are not synced
 }
 
@@ -64,7 +65,7 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*
 		oids = append(oids, t.OID)
 	}
 	c := &Catalog{Schema: described.schema}
-	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.Defaults, &c.ForeignKeys)
+	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.Defaults, &c.Triggered, &c.ForeignKeys)
 	return c, err
 }
 
@@ -76,6 +77,14 @@ const catalogSQL = `
 			from pg_attribute join pg_type on pg_type.oid = atttypid
 			left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
 			where attrelid = synced.oid and attgenerated = '' and (atthasdef or attidentity <> '' or typdefault is not null)))
+		from synced
+	), (
+		-- An AFTER trigger counts too, since it can update the row. Bit 4 of tgtype is INSERT.
+		select jsonb_object_agg(id, exists (
+			select from pg_trigger join pg_proc on pg_proc.oid = tgfoid
+			where tgtype & 4 <> 0 and not tgisinternal and pronamespace <> 'levada'::regnamespace
+				and (tgrelid = synced.oid or tgrelid in (select relid from pg_partition_tree(synced.oid)))
+		) or exists (select from pg_rewrite where ev_class = synced.oid and ev_type = '3'))
 		from synced
 	), (
 		select jsonb_agg(jsonb_build_object(

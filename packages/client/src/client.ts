@@ -29,7 +29,6 @@ import { sqlTable, sqlWrite } from "./query/names.ts";
 import { PagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
-import type { StandInsLeft } from "./replica/replica.ts";
 import { reporter } from "./report.ts";
 import type { Schema } from "./query/schema.ts";
 import type { PendingWrite } from "./view/screen.ts";
@@ -99,8 +98,6 @@ function refusal(group: Group, json: string): Problem | undefined {
 
 interface Submission {
   readonly body: WriteBody;
-  /** Counts for other writes only once this one is made. */
-  readonly left?: StandInsLeft;
   /** What the outcome has besides its status, if the write is saved. */
   readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
   readonly guessed?: (value: unknown) => void;
@@ -120,7 +117,7 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   return uses.size > 0 ? [...uses] : undefined;
 }
 
-function submit(group: Group, schema: Schema, { body, left, saved, guessed, objection }: Submission): Write {
+function submit(group: Group, schema: Schema, { body, saved, guessed, objection }: Submission): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     const outcome = Promise.resolve(objection).then((reason): Outcome => {
       if (!reason) return { status: "saved" };
@@ -151,7 +148,6 @@ function submit(group: Group, schema: Schema, { body, left, saved, guessed, obje
       };
     }),
   };
-  left?.forEach((columns, row) => group.screen.replica.standInsLeft.set(row, columns));
   group.write({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
   return write;
 }
@@ -161,10 +157,10 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, block, left] = [[] as Op[], newBlock(), new Map() as StandInsLeft];
+    const [ops, block] = [[] as Op[], newBlock()];
     let over = false;
     const { replica } = group.screen;
-    const rows = rowWriter(schema, replica, idsOf({ block }), left, (op) => {
+    const rows = rowWriter(schema, replica, idsOf({ block }), (op) => {
       if (!over) return insertedId(schema, ops[ops.push(replica.asShown(op)) - 1]!);
       tooLate?.();
       throw new TypeError(late.message);
@@ -178,7 +174,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
-    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined }, left };
+    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined } };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
     submit(

@@ -234,7 +234,7 @@ test("other types are text, and a generated column arrives with the write that c
   await client.fetch(query);
   const row = { host: "10.0.0.1", took: "90 minutes", ratio: 0.1, title: "Fat cat" };
   const write = client.insert("odd", row);
-  expect(client.watch(query).current.data).toEqual([{ ...row, words: null }]);
+  expect(client.watch(query).current.data).toStrictEqual([row]);
   expect(await write.outcome).toEqual({ status: "saved" });
   const [saved] = await client.fetch(query);
   expect(saved).toEqual({ ...row, took: "01:30:00", words: "'cat':2 'fat':1" });

@@ -1,8 +1,9 @@
 /** The backend's half of the contract in docs/writes.md. */
-import { decodeArgs, type Mutators, type Schema } from "@levada/client";
+import { decodeArgs, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
 import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, mayBeStalePlan } from "./failure.ts";
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
+import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
@@ -12,7 +13,7 @@ import { PostgresTransaction, isolationLevels, type Isolation } from "./transact
 
 export interface HandlerOptions<S extends Schema> {
   readonly schema: S;
-  readonly mutators: Mutators<S>;
+  readonly mutators: BackendMutators<S>;
   /** A `pg.Pool` of the database that Levada syncs. */
   readonly pool: Pool;
   /** The `mutators.secret` of the nodes' configuration. */
@@ -239,7 +240,7 @@ async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Ca
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
   const isolation = options.isolation ?? defaultIsolation;
   const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call));
-  const start = () => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never);
+  const start = () => options.mutators[call.mutator]!(tx as never, decodeArgs(call.args) as never);
   const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options));
   return { result, leftRunning: tx.leftRunning };
 }

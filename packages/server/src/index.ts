@@ -4,3 +4,4 @@ export { RetryLater } from "./failure.ts";
 export type { Connection, Pool } from "./session.ts";
 export { sql } from "./transaction.ts";
 export { prefetch, type PrefetchOptions } from "./prefetch.ts";
+export { defineBackendMutators, type BackendMutators, type BackendTransaction } from "./mutators.ts";

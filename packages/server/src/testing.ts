@@ -16,9 +16,11 @@ import type {
   Client,
   Insert,
   Mutators,
-  Row,
+  PartialUpsert,
   RowChanger,
   RowWriter,
+  Saved,
+  SavedRow,
   Schema,
   Status,
   TableName,
@@ -26,9 +28,10 @@ import type {
 } from "@levada/client";
 import pg from "pg";
 import { createMutatorHandler } from "./handler.ts";
+import type { BackendMutators } from "./mutators.ts";
 import { toNodeHandler } from "./node.ts";
 
-export interface SandboxOptions<S extends Schema, M extends Mutators<S>> {
+export interface SandboxOptions<S extends Schema, M extends BackendMutators<S>> {
   readonly schema: S;
   /** Those of your backend. They run in this process. */
   readonly mutators?: M;
@@ -48,12 +51,13 @@ export type Verdict = "saved" | "forbidden" | "not_found" | "constraint" | `muta
 type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : never;
 
 /** Reads and writes as one user's client does. A write that is malformed throws, so that it cannot pass for a denial. */
-export interface User<S extends Schema, M> extends RowChanger<S, Promise<Verdict>> {
+export interface User<S extends Schema, M> extends Omit<RowChanger<S, Promise<Verdict>>, "upsert"> {
+  upsert<T extends TableName<S>>(table: T, row: PartialUpsert<S, T>): Promise<Verdict>;
   insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Verdict>;
   /** Gives all the rows of a table that the user may read, in the order of their keys. */
-  read<T extends TableName<S>>(table: T): Promise<readonly Row<S, T>[]>;
+  read<T extends TableName<S>>(table: T): Promise<readonly SavedRow<S, T>[]>;
   /** Gives the user's answer to any query, declared or not. */
-  read<Data>(query: AnyQuery<Data>): Promise<Data>;
+  read<Data>(query: AnyQuery<Data>): Promise<Saved<S, Data>>;
   readonly mutate: { readonly [N in keyof M]: (...args: ArgsOf<M[N]>) => Promise<Verdict> };
 }
 
@@ -116,7 +120,7 @@ async function verdictOf({ outcome }: Write): Promise<Verdict> {
 }
 
 /** Starts a node with your project's tables and rules, on a database of its own. It takes a few seconds. */
-export async function startSandbox<S extends Schema, M extends Mutators<S> = {}>(
+export async function startSandbox<S extends Schema, M extends BackendMutators<S> = {}>(
   options: SandboxOptions<S, M>,
 ): Promise<Sandbox<S, M>> {
   const { schema, mutators = {} } = options as unknown as SandboxOptions<Schema, Mutators<Schema>>;

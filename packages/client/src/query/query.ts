@@ -411,7 +411,10 @@ export class QueryBuilder<
     const order: Order = totalOrder(this.ast.order, this.#schema[this.ast.from]!.key);
     const values = order.map(([column]) => fieldOf(cursor, column));
     const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
-    if (given === 0) throw new TypeError(`a cursor needs ${order[0]![0]}, the first column of the order`);
+    if (given === 0 || values.slice(given).some((value) => value !== undefined)) {
+      const place = given === 0 ? "the first column" : "a column";
+      throw new TypeError(`a cursor needs ${order[given]![0]}, ${place} of the order; a pending row may lack it`);
+    }
     return order.slice(0, given).map((sort, i) => [sort, toLiteral(values[i])] as const);
   }
 }

@@ -51,15 +51,17 @@ export interface ColumnSchema extends ColumnType {
   readonly nullable?: boolean;
   /** A rule may hide the column in a row that the user can read. The row then lacks it. */
   readonly guarded?: boolean;
-  /** Postgres computes the column, so a write leaves it out. In a pending insert it is null, or for an identity a stand-in. */
+  /** Postgres computes the column, so a write leaves it out. A row lacks it while its insert is pending. */
   readonly generated?: boolean;
   /** It is in the key, and is `serial` or an identity. An insert that leaves it out is shown under a temporary id. */
   readonly serial?: boolean;
   /**
    * Postgres fills the column in, so an insert may leave it out. Until the write is settled, the row shows `value`
-   * (a literal), or for `true` a stand-in: the present time, zero, or the like.
+   * (a literal). For `true`, only Postgres knows the value, and the row lacks the column until then.
    */
   readonly default?: true | { readonly value: Json };
+  /** A trigger may set the column. If an insert leaves it out, the row lacks it until the write is settled. */
+  readonly triggered?: boolean;
 }
 
 export interface RelationSchema {
@@ -198,14 +200,58 @@ export type Input<C> = Value<C> | AlsoAccepted<C>;
 
 type Hidden<C> = C extends { guarded: true } ? undefined : never;
 
-export type Row<S extends Schema, T extends keyof S> = {
+type ColumnsLike<S extends Schema, T extends keyof S, Trait> = {
+  [C in keyof S[T]["columns"]]: S[T]["columns"][C] extends Trait ? C : never;
+}[keyof S[T]["columns"]];
+
+type Unforeseen = { default: true } | { generated: true } | { triggered: true } | { partial: true };
+
+/** The columns that a pending row may lack. A row is shown only with its whole key. */
+type Absent<S extends Schema, T extends keyof S> = Exclude<ColumnsLike<S, T, Unforeseen>, S[T]["key"][number]>;
+
+/** A row as Postgres has it. */
+export type SavedRow<S extends Schema, T extends keyof S> = {
   readonly [C in keyof S[T]["columns"]]: Value<S[T]["columns"][C]> | Hidden<S[T]["columns"][C]>;
 } & {};
+
+/** A row as a client shows it. While its insert is pending, a value that Postgres has yet to make is `undefined`. */
+export type Row<S extends Schema, T extends keyof S> = Flat<
+  Omit<SavedRow<S, T>, Absent<S, T>> & Partial<Pick<SavedRow<S, T>, Absent<S, T>>>
+>;
+
+type AnyColumn<S extends Schema> = { [T in keyof S]: keyof S[T]["columns"] }[keyof S];
+
+/** A query's answer as Postgres gives it: none of its rows, or of their related rows, is pending. */
+export type Saved<S extends Schema, Data> = Data extends Uint8Array | string | number | bigint
+  ? Data
+  : Data extends readonly (infer R)[]
+    ? readonly Saved<S, R>[]
+    : Data extends object
+      ? { [F in keyof Data]-?: F extends AnyColumn<S> ? Data[F] : Saved<S, Data[F]> }
+      : Data;
+
+/**
+ * Lets upserts of these tables leave out any column that an insert may. If the device lacks the row, it cannot know what
+ * Postgres has in such a column, so the types of these tables' rows then allow `undefined` there.
+ *
+ *     export const schema = withPartialUpserts(generated, "preference");
+ */
+export function withPartialUpserts<S extends Schema, Tables extends TableName<S>>(schema: S, ..._tables: Tables[]) {
+  return schema as unknown as {
+    readonly [T in keyof S]: T extends Tables
+      ? Omit<S[T], "columns"> & { readonly columns: PartialColumns<S[T]["columns"]> }
+      : S[T];
+  };
+}
+
+type PartialColumns<Columns> = {
+  readonly [C in keyof Columns]: C extends Needed<Columns> ? Columns[C] : Columns[C] & { partial: true };
+};
 
 type Inputs<S extends Schema, T extends keyof S> = { [C in keyof S[T]["columns"]]: Input<S[T]["columns"][C]> };
 
 type Needed<Columns> = {
-  [C in keyof Columns]: Columns[C] extends { nullable: true } | { default: {} } ? never : C;
+  [C in keyof Columns]: Columns[C] extends { nullable: true } | { default: {} } | { generated: true } ? never : C;
 }[keyof Columns];
 
 /** A row's primary key. */
@@ -215,13 +261,21 @@ export type Key<S extends Schema, T extends keyof S> = Pick<Inputs<S, T>, S[T]["
 export type Update<S extends Schema, T extends keyof S> = Flat<Key<S, T> & Partial<Inputs<S, T>>>;
 
 /** The key, and every column that Postgres cannot fill in. */
-export type Upsert<S extends Schema, T extends keyof S> = Flat<
+export type PartialUpsert<S extends Schema, T extends keyof S> = Flat<
   Update<S, T> & Pick<Inputs<S, T>, Needed<S[T]["columns"]>>
+>;
+
+/**
+ * The key, and every column whose type does not allow `undefined`: a device that lacks the row shows just the values that
+ * the upsert gives. To leave out more, use `withPartialUpserts`.
+ */
+export type Upsert<S extends Schema, T extends keyof S> = Flat<
+  PartialUpsert<S, T> & Omit<Inputs<S, T>, ColumnsLike<S, T, Unforeseen | { guarded: true }>>
 >;
 
 type Serial<Columns> = { [C in keyof Columns]: Columns[C] extends { serial: true } ? C : never }[keyof Columns];
 
-/** The same, but a serial or identity column may be left out of the key. */
+/** The key but for a serial or identity column, and every column that Postgres cannot fill in. */
 export type Insert<S extends Schema, T extends keyof S> = Flat<
   Partial<Inputs<S, T>> &
     Pick<Inputs<S, T>, Exclude<S[T]["key"][number], Serial<S[T]["columns"]>> | Needed<S[T]["columns"]>>

@@ -10,9 +10,6 @@ import { Table, type Row } from "./table.ts";
 export type Move = readonly [before: Row | undefined, after: Row | undefined];
 export type Moves = ReadonlyMap<Table, readonly Move[]>;
 
-/** The columns of rows that still count as stand-ins, after operations that are not shown yet. */
-export type StandInsLeft = Map<Row, readonly number[]>;
-
 type Undo = readonly [table: Table, id: Sortable, before: Row | undefined];
 
 // Past this many bytes in one change, building the indexes again is cheaper than searching them for each row.
@@ -27,8 +24,6 @@ export class Replica {
   round = 1;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: readonly Table[];
-  /** After the writes that were made since `takeMoves`. From then on, their guesses say which stand-ins are left. */
-  readonly standInsLeft: StandInsLeft = new Map();
   #guesses: Undo[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
@@ -117,13 +112,12 @@ export class Replica {
       first.set(table, (first.get(table) ?? new Map()).set(id, before));
     }
     this.#edits = [];
-    this.standInsLeft.clear();
     const moves = new Map<Table, Move[]>();
     for (const [table, rows] of first) {
       const list: Move[] = [];
       for (const [id, before] of rows) {
         const after = table.rows.get(id);
-        if (before?.bytes !== after?.bytes || before?.standIns?.join() !== after?.standIns?.join())
+        if (before?.bytes !== after?.bytes || before?.absent?.join() !== after?.absent?.join())
           list.push([before, after]);
         else if (before !== after) table.swap(id, before);
       }

@@ -4,14 +4,13 @@
  * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
  */
+import { fieldOf, toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
+import { parseLiteral } from "./literal.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
-
-/** A row that shows stand-ins has its table and its id in this field, which `{...row}` copies. */
-export const PENDING = Symbol("levada.pending");
 
 /** A row's cells never change; an update makes another. */
 export interface Row {
@@ -21,8 +20,16 @@ export interface Row {
   value: object | undefined;
   /** The app has read it, or some of its columns. */
   read: boolean;
-  /** The columns that show stand-ins, if its insert is pending. */
-  readonly standIns?: readonly number[] | undefined;
+  /**
+   * The columns of a pending row whose values only Postgres can tell. Their cells are placeholders, which may decide whether
+   * and where a query lists the row. Nothing else may read them.
+   */
+  readonly absent?: readonly number[];
+}
+
+/** A row's cells with NULL for each absent value, so that the value joins no row. */
+export function knownCells(row: Row | undefined): readonly Sortable[] {
+  return row?.absent ? row.cells.map((value, at) => (row.absent!.includes(at) ? null : value)) : (row?.cells ?? []);
 }
 
 /** One value that is equal for two rows just if these cells are. */
@@ -133,23 +140,29 @@ export class Table {
     return combine(cells, [...cells.keys()]);
   }
 
+  /** The id of the row that has the same key as an app's object. It throws if the key does not fit. */
+  idIn(row: object): Sortable {
+    const { key, columns } = this.layout;
+    const cellAt = (at: number) => cell(parseLiteral(this.types[at]!, toLiteral(fieldOf(row, columns[at]!.name))));
+    return this.idOfKey(key.map(cellAt).join(""));
+  }
+
   valueOf(row: Row): object {
     return (row.value ??= this.pick(row));
   }
 
-  /** Makes a new value with some of a row's columns, or all. It lacks those whose family is not held. */
+  /** Makes a new value with some of a row's columns, or all. It lacks those that are absent, or whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
     row.read = true;
-    const value = Object.fromEntries(
+    return Object.fromEntries(
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
         const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
-        if (!shown) return [];
+        if (!shown || row.absent?.includes(i)) return [];
         const type = this.types[i]!;
         return fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
       }),
     );
-    return row.standIns ? { ...value, [PENDING]: [this.layout.name, this.idOf(row)] } : value;
   }
 
   /** Puts or removes a row, and returns the one that was there. */
@@ -189,7 +202,8 @@ export class Table {
   /** A cell of JSON as the device last had it. */
   lastKnown(id: Sortable, column: number): Bytes | null | undefined {
     const [row, family] = [this.rows.get(id), this.familyOf(column)];
-    return splitCells(this.#has(row, family) ? row!.bytes : (this.#departed.get(`${family} ${id}`) ?? ""))[column];
+    const held = this.#has(row, family) && !row!.absent?.includes(column);
+    return splitCells(held ? row!.bytes : (this.#departed.get(`${family} ${id}`) ?? ""))[column];
   }
 
   /** The rows whose column equals the value, in no order. NULL equals nothing. */

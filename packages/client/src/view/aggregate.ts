@@ -9,7 +9,7 @@ import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
 import type { Replica } from "../replica/replica.ts";
-import { combine, type Row } from "../replica/table.ts";
+import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
 import type { Plan } from "./plan.ts";
@@ -107,6 +107,9 @@ export function checkAggregate(query: QueryAst, typeOf: (column: string) => Colu
     throw new TypeError("there is no such aggregate");
 }
 
+/** An absent value counts for nothing, as NULL does. */
+const knownBytes = ({ bytes, absent }: Row) => splitCells(bytes).map((c, at) => (absent?.includes(at) ? null : c));
+
 /** A plan's own rows for a parent, in no order and beyond any limit. */
 const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
   [...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row));
@@ -129,7 +132,7 @@ function rowsShown(plans: readonly Plan[]): (Row | undefined)[] {
  * pending write has brought in, the node has sent nothing because it was not asked.
  */
 function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: Place) {
-  const join = (parent: Row | undefined) => combine(parent?.cells ?? [], parentColumns);
+  const join = (parent: Row | undefined) => combine(knownCells(parent), parentColumns);
   let confirmed: { digest: number; joins: Set<Sortable> } | undefined;
   return (parent: Row | undefined): boolean => {
     if (confirmed?.digest !== replica.digest)
@@ -173,14 +176,15 @@ export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
       total.terms.push([value, Math.sign(values)]);
     };
     const addRow = (row: Row, sign: number) => {
-      const cells = splitCells(row.bytes);
+      if (by.some((at) => row.absent?.includes(at))) return; // its group is not known yet
+      const cells = knownBytes(row);
       const value = cells[column] ?? null;
       const term = adds && value !== null ? String(appValue(type, value)) : value;
       add(by.map((at) => cell(cells[at]!)).join(""), sign, sign, term);
     };
     const matching = () => new Set(rowsFor(plan, parent));
 
-    const joinCells = plan.parentColumns.map((at) => cell(splitCells(parent!.bytes)[at]!));
+    const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!)[at]!));
     const sent = replica.table(0).find(0, ownName + joinCells.join(""));
     const sentRows = sent.reduce((sum, { cells }) => sum + Number(cells[2]), 0);
     const answered = place[2] || sentRows > 0; // the node sends nothing for an aggregate of no rows

@@ -3,7 +3,7 @@
  * each kept a limit would, as rows move, push rows into a gap between them or show one twice.
  */
 import type { Live, PagedResult, Pages, Result } from "../api.ts";
-import type { QueryAst } from "../query/ast.ts";
+import { totalOrder, type QueryAst } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
@@ -66,10 +66,14 @@ export class PagedList implements Pages<object> {
     this.#moreWanted = data.length === this.#size && status === "partial";
     if (data.length < this.#size || this.#moreWanted) return;
     const confirmed = status === "complete" ? this.#watches.confirmedRows(this.#lastQuery) : [];
-    const last = (confirmed[this.#size - 1] ?? data.at(-1)) as never;
+    const order = totalOrder(this.#lastQuery.order, this.#schema[this.#lastQuery.from]!.key);
+    const isCursor = (row: object) => order.every(([column]) => Object.hasOwn(row, column));
+    const last = confirmed[this.#size - 1] ?? data.findLast(isCursor) ?? confirmed.at(-1);
+    this.#moreWanted = !last; // all its rows are pending, and Postgres has yet to give them their places
+    if (!last) return;
     const query = new QueryBuilder(this.#schema, this.#lastQuery);
-    const fixed = { ...query.through(last).ast, limit: undefined };
-    this.#lastQuery = query.after(last).ast;
+    const fixed = { ...query.through(last as never).ast, limit: undefined };
+    this.#lastQuery = query.after(last as never).ast;
     this.#pages = [...this.#pages.slice(0, -1), this.#watch(fixed), this.#watch(this.#lastQuery)];
     this.#follow();
     this.#tell();

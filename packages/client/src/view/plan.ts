@@ -4,7 +4,7 @@ import { fromText } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
-import type { Row, Table } from "../replica/table.ts";
+import { knownCells, type Row, type Table } from "../replica/table.ts";
 import type { compileAggregate, Place } from "./aggregate.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
@@ -145,7 +145,8 @@ export class Plan {
 
   #existsFor(parent: Row): boolean {
     if (this.limit === 0) return false;
-    for (const row of this.candidates(parent)) if (this.joins(row, parent) && this.matches(row)) return true;
+    for (const row of this.candidates(parent))
+      if (this.#cellsJoin(row.cells, parent.cells) && this.matches(row)) return true;
     return false;
   }
 
@@ -174,10 +175,15 @@ export class Plan {
 
   readonly compare = (a: Row, b: Row): number => this.#compareCells(a.cells, b.cells, this.#order.length);
 
+  /** Whether a row is listed under a parent. Unlike a filter, a relation would tell the app what a placeholder is. */
   joins(row: Row, parent: Row | undefined): boolean {
+    return this.#cellsJoin(knownCells(row), knownCells(parent));
+  }
+
+  #cellsJoin(cells: readonly Sortable[], parent: readonly Sortable[]): boolean {
     for (let i = 0; i < this.columns.length; i++) {
-      const value = row.cells[this.columns[i]!];
-      if (value === null || value !== parent!.cells[this.parentColumns[i]!]) return false;
+      const value = cells[this.columns[i]!];
+      if (value === null || value !== parent[this.parentColumns[i]!]) return false;
     }
     return true;
   }

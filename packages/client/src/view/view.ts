@@ -5,7 +5,7 @@
 import type { QueryAst } from "../query/ast.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
-import { combine, type Row } from "../replica/table.ts";
+import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 import { Window } from "./window.ts";
 
@@ -61,7 +61,7 @@ function newLevel(plan: Plan): Level {
 }
 
 function listFor(level: Level, parent: Row | undefined): List {
-  const id = combine(parent?.cells ?? [], level.plan.parentColumns);
+  const id = combine(knownCells(parent), level.plan.parentColumns);
   let list = level.lists.get(id);
   if (!list) {
     const window = new Window(level.plan, parent);
@@ -103,10 +103,10 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
   const shrunk = new Set<List>();
   // A row can come twice, as itself and for an `exists`; each time it is first taken out.
   for (const [before, after] of affected) {
-    const from = before && lists.get(combine(before.cells, plan.columns));
+    const from = before && lists.get(combine(knownCells(before), plan.columns));
     if (from?.window.remove(before!)) markStale(from);
     if (from) shrunk.add(from);
-    const to = after && lists.get(combine(after.cells, plan.columns));
+    const to = after && lists.get(combine(knownCells(after), plan.columns));
     if (to?.window.add(after!)) markStale(to);
   }
   for (const list of shrunk) if (list.window.short) refill(list);

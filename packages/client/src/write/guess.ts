@@ -4,16 +4,16 @@ import { fieldOf, mapValues, own } from "../query/ast.ts";
 import type { Hints } from "./hints.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
+import { isForeseen, placeholder } from "./omitted.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
-import type { Replica, StandInsLeft } from "../replica/replica.ts";
-import { idIn, standInsOf } from "../replica/standins.ts";
+import type { Replica } from "../replica/replica.ts";
 import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
 import type { Report } from "../report.ts";
-import type { ColumnSchema, ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
+import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { Plan } from "../view/plan.ts";
 import { View } from "../view/view.ts";
 
@@ -90,7 +90,7 @@ function storedBefore(replica: Replica, name: string, row: object, column: strin
   try {
     const table = replica.table(name);
     const at = table.column(column);
-    return storedIn(table.types[at]!, table.lastKnown(idIn(table, row), at));
+    return storedIn(table.types[at]!, table.lastKnown(table.idIn(row), at));
   } catch {
     return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
   }
@@ -113,14 +113,12 @@ export function rowWriter<Returns>(
   schema: Schema,
   replica: Replica,
   newId: NewId,
-  left: StandInsLeft,
   run: (op: () => Op) => Returns,
 ): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
       const columns = own(schema, table)?.columns;
-      const standIns = standInsOf(replica, table, name, row, left);
-      const given = writtenFields(own(schema, table), name, row).filter(([column]) => !standIns.includes(column));
+      const given = writtenFields(own(schema, table), name, row);
       let keep: string[] | undefined;
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
@@ -141,30 +139,6 @@ export function rowWriter<Returns>(
 /** The id of the row that an operation inserts, if it is an insert and its table has a serial column. */
 export function insertedId(schema: Schema, { insert = "", row }: Op): number | bigint | undefined {
   return readId(schema, insert, row[serialColumn(schema, insert)!]);
-}
-
-/** What a column that an insert leaves out shows meanwhile. It keeps the promise of the column's TypeScript type. */
-function standIn(column: ColumnSchema | undefined, now: Date): Json {
-  if (typeof column?.default === "object") return column.default.value;
-  if (!column || (column.nullable && !(column.default && column.kind === "timestamp"))) return null;
-  const iso = now.toISOString();
-  const standIns = {
-    bool: false,
-    int: 0,
-    float: 0,
-    numeric: 0,
-    text: "",
-    uuid: "0".repeat(32),
-    enum: column.labels?.[0] ?? null,
-    date: iso.slice(0, 10),
-    time: iso.slice(11, -1),
-    timestamp: iso,
-    json: {},
-    bytes: "\\x",
-    array: [],
-    other: "",
-  };
-  return standIns[column.kind];
 }
 
 /** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
@@ -191,18 +165,14 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   const declared = own(schema, name)?.columns;
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
-    return before ? before[at]! : parseLiteral(column.type, standIn(own(declared, column.name), now));
+    return before ? before[at]! : parseLiteral(column.type, placeholder(own(declared, column.name), now));
   });
-  // An upsert's row may exist outside the replica, so even a NULL or a constant default is made up.
-  const madeUp = (at: number) => {
-    const column = own(declared, columns[at]!.name);
-    if (!op.upsert) return column?.default === true;
-    return !column?.generated && !(table.families && at === columns.length - 1);
-  };
-  const left = (old ? old.standIns : [...columns.keys()].filter(madeUp))?.filter((at) => !given.has(at));
-  const standIns = left?.length ? left : undefined;
+  // An upsert's row may exist outside the replica, with any values.
+  const unknown = (at: number) => op.upsert || !isForeseen(own(declared, columns[at]!.name));
+  const absent = (old ? old.absent : [...columns.keys()].filter(unknown))?.filter((at) => !given.has(at));
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
-  replica.guess(table, id, { ...table.parse(cells.map(cell).join("")), standIns });
+  const row = table.parse(cells.map(cell).join(""));
+  replica.guess(table, id, absent?.some((at) => columns[at]!.name) ? { ...row, absent } : row);
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
@@ -242,7 +212,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, replica, idsOf(body), replica.standInsLeft, (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, replica, idsOf(body), (op) => during(() => apply(op()))),
     location: "client",
     claims: copyOf(claims) as Claims,
     read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),

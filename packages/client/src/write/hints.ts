@@ -6,7 +6,6 @@ import { own } from "../query/ast.ts";
 import { decodeArgs, encodeArgs } from "./mutators.ts";
 import { relatedFields, sqlColumn, sqlTable } from "../query/names.ts";
 import type { Replica } from "../replica/replica.ts";
-import { idIn } from "../replica/standins.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Json, Schema, TableSchema } from "../query/schema.ts";
@@ -54,7 +53,7 @@ function unchangedFields(
       try {
         // The app may have edited the value that it was given, so this makes a new one.
         if (has(object, whole))
-          held = encodeArgs(table.pick(rowOf(idIn(table, decodeArgs(object) as object))!)) as Fields;
+          held = encodeArgs(table.pick(rowOf(table.idIn(decodeArgs(object) as object))!)) as Fields;
       } catch {
         // The device has no such row.
       }

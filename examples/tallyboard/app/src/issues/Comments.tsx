@@ -23,7 +23,7 @@ export function Comments({ issueId }: { issueId: bigint }) {
 }
 
 interface CommentProps {
-  comment: { id: bigint; author_id: bigint; author: Person | undefined; body: string; created_at: string };
+  comment: { id: bigint; author_id: bigint; author: Person | undefined; body: string; created_at?: string };
   children?: ReactNode;
 }
 

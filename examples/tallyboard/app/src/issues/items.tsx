@@ -11,10 +11,11 @@ import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "./f
 export const draggedIssue = "application/x-tallyboard-issue";
 
 /** Draws the eye to an item that has only just changed, and slides it in if that took it to the top. */
-function useFlash(changedAt: string) {
+function useFlash(changedAt: string | undefined) {
   const item = useRef<HTMLLIElement>(null);
   useLayoutEffect(() => {
-    if (Date.now() - Date.parse(changedAt) > 1500 || matchMedia("(prefers-reduced-motion)").matches) return;
+    const old = changedAt !== undefined && Date.now() - Date.parse(changedAt) > 1500;
+    if (old || matchMedia("(prefers-reduced-motion)").matches) return;
     const element = item.current!;
     element.animate({ backgroundColor: "var(--accent-wash)", offset: 0 }, { duration: 1600, easing: "ease-in" });
     if (element.previousSibling) return;

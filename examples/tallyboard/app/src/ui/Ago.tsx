@@ -20,8 +20,9 @@ function ago(time: Date): string {
   return minutes < 7 * 24 * 60 ? `${Math.floor(minutes / 24 / 60)}d ago` : day.format(time);
 }
 
-export function Ago({ time }: { time: string }) {
-  const text = useSyncExternalStore(everyFewSeconds, () => ago(new Date(time)));
+/** A row whose insert is pending has no time yet. */
+export function Ago({ time }: { time: string | undefined }) {
+  const text = useSyncExternalStore(everyFewSeconds, () => ago(new Date(time ?? Date.now())));
   return (
     <time dateTime={time} title={time}>
       {text}

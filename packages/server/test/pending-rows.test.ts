@@ -1,5 +1,8 @@
-/** What a pending insert shows for a default that Postgres computes is made up, and is never saved. */
-import { expect, test } from "vitest";
+/** A pending row lacks the values that Postgres has yet to make, so saving all of it leaves them alone. */
+import { defineMutators, queries } from "@levada/client";
+import { expect, expectTypeOf, test } from "vitest";
+import { schema as tracker } from "../../client/test/tracker.ts";
+import { defineBackendMutators } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const sql = `CREATE TABLE doc (id int PRIMARY KEY, title text, token uuid NOT NULL DEFAULT gen_random_uuid(), number bigserial,
@@ -51,7 +54,7 @@ test("a row that was read while its insert was pending can be saved whole, or co
   ]);
 });
 
-test("a value that the app has chosen is saved, even if it is that of the stand-in", async () => {
+test("a value that the app has chosen is saved, even if it equals the placeholder, and an older copy of the row does not replace it", async () => {
   const { rig, client, insert } = await start();
   const [form, undo] = [insert(1), insert(2), insert(3)];
   client.update("doc", { id: 3, roles: [], slug: null });
@@ -59,10 +62,14 @@ test("a value that the app has chosen is saved, even if it is that of the stand-
   client.update("doc", { ...form, roles: [], slug: null });
   client.update("doc", { id: 2, roles: ["c"], slug: "s" });
   await client.update("doc", undo).outcome;
-  expect(await rig.saved("SELECT count(*) FROM doc WHERE roles = '{}' AND slug IS NULL AND number > 0")).toEqual(["3"]);
+  expect(await rig.saved("SELECT concat(roles, slug) FROM doc WHERE number > 0 ORDER BY id")).toEqual([
+    "{}",
+    "{c}s",
+    "{}",
+  ]);
 });
 
-test("a form that has followed its row can be given the value that the stand-in had", async () => {
+test("a form that has followed its row can be given the value that the placeholder had", async () => {
   const { rig, client, read, insert } = await start();
   const [first, other] = [insert(1), insert(2)];
   await client.catchUp();
@@ -71,7 +78,7 @@ test("a form that has followed its row can be given the value that the stand-in 
   expect(await rig.saved("SELECT id FROM doc WHERE roles = '{}' AND number > 0 ORDER BY id")).toEqual(["1", "2"]);
 });
 
-test("a value that the app has chosen ends the stand-in, even before it is shown, and in a copy", async () => {
+test("a value that the app has chosen is saved, even before it is shown, and in a copy", async () => {
   const { rig, client, read, insert } = await start();
   const [one, two] = [insert(1), insert(2), insert(3)];
   client.update("doc", { id: 3, roles: [] });
@@ -139,15 +146,16 @@ test("a row that was read with a temporary id can be given a tag, and lose it ag
   expect(await rig.saved("SELECT tags::text FROM memo")).toEqual(["{}"]);
 });
 
-test("a saved row has no mark, although its default is the same as the stand-in", async () => {
+test("a saved row has no mark, although its default is the same as the placeholder", async () => {
   const { client, read } = await startMemos();
   expect(await client.insert("memo", { id: 1 }).outcome).toMatchObject({ status: "saved" });
   expect(Reflect.ownKeys(read())).toEqual(["id", "tags"]);
 });
 
-test("a pending row can be copied to a table that has no such default", async () => {
+test("a copy of a pending row gets no made-up value in a table that has no such default", async () => {
   const { client, read } = await startMemos();
   client.insert("memo", { id: 1 });
+  expect(await client.insert("history", read()).outcome).toMatchObject({ status: "rejected", code: "constraint" });
   expect(await client.insert("history", read()).outcome).toEqual({ status: "saved" });
 });
 
@@ -176,4 +184,38 @@ test("a row that the device knows only from its own upsert can be saved whole", 
     "blue en",
     "whole it",
   ]);
+});
+
+test.for([
+  ["before the insert", "BEFORE INSERT ON post", "NEW.slug := 'set'; NEW.lang := 'de'"],
+  ["of one partition", "BEFORE INSERT ON early", "NEW.slug := 'set'; NEW.lang := 'de'"],
+  ["after the insert", "AFTER INSERT ON post", "UPDATE post SET slug = 'set', lang = 'de' WHERE id = NEW.id"],
+])("a pending row that a mutator saves whole keeps what a trigger %s sets", async ([, when, body]) => {
+  const sql = `CREATE TABLE post (id int PRIMARY KEY, title text NOT NULL, slug text, lang text DEFAULT 'en') PARTITION BY RANGE (id);
+    CREATE TABLE early PARTITION OF post DEFAULT;
+    CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ${body}; RETURN NEW; END $$;
+    CREATE TRIGGER fill ${when} FOR EACH ROW EXECUTE FUNCTION fill()`;
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["post"], { save: (tx, row) => tx.update("post", row) });
+  const client = connect();
+  client.insert("post", { id: 1, title: "new" });
+  await client.mutate.save({ ...client.watch(q.post.one()).current.data, title: "edited" }).outcome;
+  expect(await rig.saved("SELECT concat_ws(' ', title, slug, lang) FROM post")).toEqual(["edited set de"]);
+});
+
+test("neither a foreign key nor Levada's own trigger makes a value absent", async () => {
+  const sql = `CREATE TABLE post (id int PRIMARY KEY, parent int REFERENCES post, twice int GENERATED ALWAYS AS (2 * id) STORED)`;
+  const { q, connect } = await startWorldWithBackend(sql, ["post"], {});
+  const client = connect();
+  client.insert("post", { id: 1 });
+  expect(client.watch(q.post.one()).current.data).toStrictEqual({ id: 1, parent: null });
+});
+
+test("what a backend's own mutator reads has no undefined for a value that Postgres makes", () => {
+  const shared = defineMutators(tracker, { read: (tx) => tx.read(queries(tracker).issue) });
+  const own = defineBackendMutators(tracker, {
+    ...shared,
+    again: (tx) => shared.read(tx).then(() => tx.read(queries(tracker).issue)),
+  });
+  expectTypeOf<Awaited<ReturnType<typeof own.read>>[0]["updated_at"]>().toEqualTypeOf<string | undefined>();
+  expectTypeOf<Awaited<ReturnType<typeof own.again>>[0]["updated_at"]>().toEqualTypeOf<string>();
 });

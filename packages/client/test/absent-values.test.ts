@@ -1,3 +1,4 @@
+/** A value that Postgres has yet to make is absent from a pending row, so no copy of the row can replace that value. */
 import { expect, test } from "vitest";
 import { startWorld } from "./world.ts";
 
@@ -9,7 +10,7 @@ test("a pending row keeps its defaults when it is saved whole after a trip throu
   client.insert("doc", { id: 1 });
   const row = JSON.parse(JSON.stringify(client.watch(q.doc).current.data[0]));
   await client.update("doc", { ...row, title: "edited" }).outcome;
-  expect(await rig.saved("SELECT number FROM doc"), "the stand-in was saved").toEqual(["1"]);
+  expect(await rig.saved("SELECT number FROM doc")).toEqual(["1"]);
 });
 
 test("a row that was read while its insert was pending keeps its defaults when it is saved whole after the outcome", async () => {
@@ -21,7 +22,7 @@ test("a row that was read while its insert was pending keeps its defaults when i
   const row = client.watch(q.doc).current.data[0];
   await write.outcome;
   await client.update("doc", { ...row, title: "edited" }).outcome;
-  expect(await rig.saved("SELECT number FROM doc"), "the stand-in was saved").toEqual(["1"]);
+  expect(await rig.saved("SELECT number FROM doc")).toEqual(["1"]);
 });
 
 test.for(["an upsert of a copy", "an undone delete", "an update of a copy", "a store that copies fields"])(
@@ -43,7 +44,7 @@ test.for(["an upsert of a copy", "an undone delete", "an update of a copy", "a s
       await client.update("doc", copy).outcome;
     } else await client.update("doc", Object.fromEntries(Object.entries(row))).outcome; // as Solid's reconcile does
     const held = await rig.saved("SELECT count(*) FROM doc WHERE title = 'edited' AND number > 0");
-    expect(held, "the stand-in was saved").toEqual(["1"]);
+    expect(held).toEqual(["1"]);
   },
 );
 
@@ -60,5 +61,15 @@ test("a pending row keeps its defaults when it is saved whole in the tick of a m
   const row = client.watch(q.doc).current.data[0];
   client.mutate.abandon({});
   await client.update("doc", { ...row, title: "edited" }).outcome;
-  expect(await rig.saved("SELECT number FROM doc"), "the stand-in was saved").toEqual(["1"]);
+  expect(await rig.saved("SELECT number FROM doc")).toEqual(["1"]);
+});
+
+test("a pending row can be saved whole with NULL for a value that it lacks", async () => {
+  const sql = "CREATE TABLE doc (id int PRIMARY KEY, due date DEFAULT current_date + 7)";
+  const { rig, q, connect } = await startWorld(sql, ["doc"]);
+  const client = connect();
+  await client.fetch(q.doc);
+  client.insert("doc", { id: 1 });
+  await client.update("doc", { ...client.watch(q.doc).current.data[0], due: null }).outcome;
+  expect(await rig.saved("SELECT count(due) FROM doc")).toEqual(["0"]);
 });

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestAColumnThatANewRowLeavesOutIsAbsentUntilItIsGiven(t *testing.T) {
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [
+		{"name": "id", "type": {"kind": "int", "name": "int4"}}, {"name": "due", "type": {"kind": "text"}, "nullable": true}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	compile := func(text string) *Query {
+		q, err := r.Compile([]byte(text), nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return q
+	}
+	list, groups := compile(`{"from": "t"}`), compile(`{"from": "t", "aggregate": ["count"], "group": ["due"]}`)
+	write := func(text string, failure error) {
+		var op protocol.Op
+		if err := json.Unmarshal([]byte(text), &op); err != nil {
+			t.Fatal(err)
+		}
+		if err := r.Try(nil, func(tx *Tx) error { return errors.Join(tx.Apply(op), failure) }); !errors.Is(err, failure) {
+			t.Fatal(err)
+		}
+	}
+	var shown []Row
+	expect := func(want string, due any) {
+		t.Helper()
+		if rows := r.Answer(list, shown); r.Affects(list) && !Equal(rows, shown) { // as a client decides what to show
+			shown = rows
+		}
+		r.Forget()
+		got, _ := json.Marshal(append(r.Answer(groups, nil), shown...))
+		if string(got) != want || shown[0].Get("due") != due || shown[0].Has("due") != (due == nil) {
+			t.Fatalf("it shows %s, whose due is %v; want %s and %v", got, shown[0].Get("due"), want, due)
+		}
+	}
+	const absent, null = `[{"id":1}]`, `[{"due":null,"count":1},{"id":1,"due":null}]`
+	for _, verb := range []string{"insert", "upsert"} {
+		r.Rewind()
+		write(`{"`+verb+`": "t", "row": {"id": 1}}`, nil)
+		expect(absent, Absent{})
+		write(`{"update": "t", "row": {"id": 1, "due": null}}`, errors.New("the mutator failed"))
+		expect(absent, Absent{})
+		write(`{"update": "t", "row": {"id": 1, "due": null}}`, nil)
+		expect(null, nil)
+	}
+}
