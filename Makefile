@@ -39,9 +39,9 @@ race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
 test race known mutants: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
-	@scripts/chromium.sh >/dev/null
-	@scripts/haproxy.sh >/dev/null
-	@scripts/firefox.sh >/dev/null
+	@scripts/program.sh chromium >/dev/null
+	@scripts/program.sh haproxy >/dev/null
+	@scripts/program.sh firefox >/dev/null
 	@scripts/registry.sh
 	$(GO_TEST) -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
 	$(GO_TEST) -p 3 $$(go list ./... | grep -E '$(TIMED)')

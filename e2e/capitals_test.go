@@ -9,7 +9,7 @@ import (
 // This Postgres has Unicode 16 of its own, and an ICU that is older than Georgian's capitals.
 func TestIlikeKnowsTheCapitalsThatItsDatabaseKnows(t *testing.T) {
 	w := startInDatabase(t, openTables(`CREATE TABLE word (id int PRIMARY KEY, older text, newer text COLLATE pg_c_utf8);
-		INSERT INTO word VALUES (1, U&'\1C90', U&'\A7CB')`, "word"), postgresOfVersion(t, "18"), "", true)
+		INSERT INTO word VALUES (1, U&'\1C90', U&'\A7CB')`, "word"), postgresOfVersion(t, "18-npm"), "", true)
 	u := w.connect(1, client.Options{})
 	for column, small := range map[string]string{"older": "\u10d0", "newer": "\u0264"} {
 		got := len(u.complete(`{"from": "word", "where": ["`+column+`", "ilike", "`+small+`"]}`, nil).Result().Rows) > 0

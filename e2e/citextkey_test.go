@@ -7,12 +7,12 @@ import (
 	"github.com/levada-sync/levada/client"
 )
 
-// Promise 73: no value that a client writes stops sync. Postgres tells each pair apart. The ICU of the Postgres 17 that
-// scripts/postgres.sh installs is older than Unicode 11, which gave Georgian its capitals, and its small letters a case.
+// Promise 73: no value that a client writes stops sync. Postgres tells each pair apart. The ICU of the Postgres 17 on
+// npm is older than Unicode 11, which gave Georgian its capitals, and its small letters a case.
 func TestCitextKeysThatOnlyPostgresToldApartAreAllSynced(t *testing.T) {
 	t.Parallel()
 	a := openTables("CREATE EXTENSION citext; CREATE TABLE tag (name citext PRIMARY KEY, n int)", "tag")
-	w := startInDatabase(t, a, postgresOfVersion(t, "17"), "LOCALE_PROVIDER icu ICU_LOCALE 'und'", true)
+	w := startInDatabase(t, a, postgresOfVersion(t, "17-npm"), "LOCALE_PROVIDER icu ICU_LOCALE 'und'", true)
 	v := w.holdTable(`{"from": "tag", "order": [["n", "asc"]]}`)
 	for n, name := range []string{"İΣ", "İσ", "ʰΣ", "ʰς", "\u10d0", "\u1c90", "\u10d0Σ", "\u10d0ς"} {
 		if w.value("SELECT count(*) FROM tag WHERE name = $1::text::citext", name) == "0" { // as it is with that ICU

@@ -20,7 +20,7 @@ import (
 // startHAProxy runs the documented configuration in front of three nodes, and returns its address.
 func (w *world) startHAProxy() string {
 	w.Helper()
-	script := exec.Command("../scripts/haproxy.sh")
+	script := exec.Command("../scripts/program.sh", "haproxy")
 	script.Stderr = os.Stderr
 	binary, err := script.Output()
 	w.must(err)

@@ -51,7 +51,7 @@ export async function startChromium(): Promise<Browser<Page>> {
 }
 
 export async function startFirefox(extraPrefsFirefox: Record<string, unknown> = {}): Promise<Browser<BrowserTab>> {
-  const executablePath = execFileSync(`${root}scripts/firefox.sh`, { encoding: "utf8" }).trim();
+  const executablePath = execFileSync(`${root}scripts/program.sh`, ["firefox"], { encoding: "utf8" }).trim();
   const browser = await puppeteer.launch({ browser: "firefox", executablePath, extraPrefsFirefox, timeout: 120_000 });
   return {
     async newDevice() {

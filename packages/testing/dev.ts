@@ -112,7 +112,7 @@ export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mut
   };
 }
 
-export const chromiumPath = () => execFileSync(`${root}scripts/chromium.sh`, { encoding: "utf8" }).trim();
+export const chromiumPath = () => execFileSync(`${root}scripts/program.sh`, ["chromium"], { encoding: "utf8" }).trim();
 
 export async function launchChromium() {
   const browser = await chromium.launch({ executablePath: chromiumPath() });

@@ -24,7 +24,13 @@ func (s *Server) initialize(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("postgres --version: %w", err)
 	}
-	template := filepath.Join(templates, fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(version, cluster, english))))
+	// Two builds of one version may have different ICUs, and a template records its ICU's version.
+	program, err := os.Stat(filepath.Join(s.options.Bin, "postgres"))
+	if err != nil {
+		return err
+	}
+	key := sha256.Sum256(fmt.Append(version, program.Size(), cluster, english))
+	template := filepath.Join(templates, fmt.Sprintf("%.8x", key))
 	if _, err := os.Stat(template); err == nil {
 		return s.copyTree(template, s.DataDir(), nil, nil)
 	}

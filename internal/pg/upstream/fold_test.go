@@ -11,12 +11,12 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// The ICU of the Postgres 17 that scripts/postgres.sh installs is older than Unicode 11, which gave Georgian its capitals.
+// The ICU of the Postgres 17 on npm is older than Unicode 11, which gave Georgian its capitals.
 func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 	t.Parallel()
 	for name, server := range map[string]func(*testing.T) string{
 		"the usual Postgres": func(t *testing.T) string { return pgtest.Server(t, localpg.Options{}).URL("postgres") },
-		"an old ICU":         func(t *testing.T) string { return onPostgres(t, "17") },
+		"an old ICU":         func(t *testing.T) string { return onPostgres(t, "17-npm") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

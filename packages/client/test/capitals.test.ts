@@ -3,9 +3,9 @@ import { expect, test, vi } from "vitest";
 import { root } from "../../testing/dev.ts";
 import { startWorld } from "./world.ts";
 
-// Postgres 18 has Unicode 16 of its own, and an ICU that is older than Georgian's capitals. JavaScript has yet another.
+// npm's Postgres 18 has Unicode 16 of its own, and an ICU older than Georgian's capitals. JavaScript has yet another.
 test("ilike knows the capitals that its column's collation knows", async () => {
-  const bin = execFileSync(`${root}/scripts/postgres.sh`, ["18"], { encoding: "utf8" }).trim();
+  const bin = execFileSync(`${root}/scripts/postgres.sh`, ["18-npm"], { encoding: "utf8" }).trim();
   vi.stubEnv("LEVADA_PG_BIN", bin);
   const { rig, q, connect } = await startWorld(
     String.raw`CREATE TABLE word (id int PRIMARY KEY, older text COLLATE "und-x-icu", newer text COLLATE pg_c_utf8);
