@@ -1,4 +1,5 @@
 // Command release builds everything that a release publishes, and publishes nothing. README.md lists the files.
+// With -into, it installs the npm packages in a project instead.
 //
 // Run it from the repository's root, after the TypeScript packages have been built: make release does both. The same
 // commit and the same versions of Go and npm give the same bytes.
@@ -28,6 +29,13 @@ type platform struct{ os, arch string }
 
 var platforms = []platform{{"linux", "amd64"}, {"linux", "arm64"}, {"darwin", "amd64"}, {"darwin", "arm64"}}
 
+var thisPlatform = platform{runtime.GOOS, runtime.GOARCH}
+
+// cpu is the architecture by npm's name.
+func (p platform) cpu() string { return strings.ReplaceAll(p.arch, "amd64", "x64") }
+
+func (p platform) npmPackage() string { return "@levada/cli-" + p.os + "-" + p.cpu() }
+
 // binary is levada, built for one platform.
 type binary struct {
 	platform
@@ -39,38 +47,59 @@ type release struct {
 	out, version string
 	license      []byte
 	binaries     []binary
+
+	// vendored is for packages that a project keeps as files. Those must not make npm ask a registry for one another.
+	vendored bool
+	packed   map[string]string // the file of each npm package so far, by the package's name
 }
 
 func main() {
 	out := flag.String("out", "bin/release", "the `folder` to fill")
-	built := flag.String("binary", "", "for tests: package this `file`, for this platform alone, and build nothing")
+	built := flag.String("binary", "", "take this `file` as the binary for this platform, and leave out the others")
 	// This saves building the packages; the gain was not measured. It is off because a release needs them, so turn it
 	// on only in a test of the image. It has no journal entry.
 	onlyImage := flag.Bool("only-image", false, "for tests: write only the container image")
+	into := flag.String("into", "", "install the npm packages in the project in this `folder`")
+	everywhere := flag.Bool("all-platforms", false, "with -into: build for every platform")
 	flag.Parse()
-	if err := run(*out, *built, *onlyImage); err != nil {
+	var err error
+	if *into != "" {
+		err = install(*into, *built, *everywhere)
+	} else {
+		err = run(*out, *built, *onlyImage)
+	}
+	if err != nil {
 		log.SetFlags(0)
 		log.Fatal("release: ", err)
 	}
 }
 
-func run(out, built string, onlyImage bool) (err error) {
-	r := &release{}
+func newRelease(out string) (r *release, err error) {
+	r = &release{packed: map[string]string{}}
 	if r.out, err = filepath.Abs(out); err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(r.out, "npm"), 0o755); err != nil {
-		return err
+		return nil, err
 	}
 	if r.license, err = os.ReadFile("LICENSE"); err != nil {
-		return err
+		return nil, err
 	}
 	client, err := readManifest("packages/client")
+	r.version = fmt.Sprint(client["version"])
+	return r, err
+}
+
+func run(out, built string, onlyImage bool) error {
+	r, err := newRelease(out)
 	if err != nil {
 		return err
 	}
-	r.version = fmt.Sprint(client["version"])
-	if err := r.build(built); err != nil {
+	wanted := platforms
+	if built != "" {
+		wanted = []platform{thisPlatform}
+	}
+	if err := r.build(wanted, built); err != nil {
 		return err
 	}
 	if onlyImage {
@@ -84,27 +113,33 @@ func run(out, built string, onlyImage bool) (err error) {
 	return nil
 }
 
-func (r *release) build(built string) error {
-	if built != "" {
-		content, err := os.ReadFile(built)
-		r.binaries = []binary{{platform{runtime.GOOS, runtime.GOARCH}, content}}
-		return err
-	}
-	path := filepath.Join(r.out, "levada")
-	defer os.Remove(path)
-	for _, p := range platforms {
-		// The symbols stay, so that a profile of a node in production names its functions.
-		cmd := exec.Command("go", "build", "-trimpath", "-o", path,
-			"-ldflags", "-w -X github.com/levada-sync/levada/internal/ops/admin.release="+r.version, "./cmd/levada")
-		cmd.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+p.os, "GOARCH="+p.arch)
-		if said, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("building for %s/%s: %w\n%s", p.os, p.arch, err, said)
+// build compiles for each platform, but for this one if its binary is given.
+func (r *release) build(wanted []platform, built string) error {
+	compiled := filepath.Join(r.out, "levada")
+	defer os.Remove(compiled)
+	for _, p := range wanted {
+		path := compiled
+		if p == thisPlatform && built != "" {
+			path = built
+		} else if err := r.compile(p, path); err != nil {
+			return err
 		}
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
 		r.binaries = append(r.binaries, binary{p, content})
+	}
+	return nil
+}
+
+func (r *release) compile(p platform, path string) error {
+	// The symbols stay, so that a profile of a node in production names its functions.
+	cmd := exec.Command("go", "build", "-trimpath", "-o", path,
+		"-ldflags", "-w -X github.com/levada-sync/levada/internal/ops/admin.release="+r.version, "./cmd/levada")
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+p.os, "GOARCH="+p.arch)
+	if said, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("building for %s/%s: %w\n%s", p.os, p.arch, err, said)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -18,7 +19,8 @@ func readManifest(dir string) (m manifest, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, json.Unmarshal(text, &m)
+	err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &m) // npm allows a byte order mark
+	return m, err
 }
 
 // packCommand makes the package levada, and one package for each binary. levada lists those as optional dependencies,
@@ -26,11 +28,10 @@ func readManifest(dir string) (m manifest, err error) {
 func (r *release) packCommand() error {
 	binaries := manifest{}
 	for _, b := range r.binaries {
-		cpu := strings.ReplaceAll(b.arch, "amd64", "x64")
-		name, about := "@levada/cli-"+b.os+"-"+cpu, fmt.Sprintf("The levada command for %s on %s", b.os, cpu)
+		name, about := b.npmPackage(), fmt.Sprintf("The levada command for %s on %s", b.os, b.cpu())
 		binaries[name] = r.version
 		err := r.pack(
-			manifest{"name": name, "description": about, "os": []string{b.os}, "cpu": []string{cpu}, "preferUnplugged": true},
+			manifest{"name": name, "description": about, "os": []string{b.os}, "cpu": []string{b.cpu()}, "preferUnplugged": true},
 			file{name: "levada", mode: 0o755, content: b.content},
 			file{name: "README.md", mode: 0o644, content: []byte(about + ". Install `levada`, which brings it.\n")})
 		if err != nil {
@@ -87,6 +88,9 @@ func (r *release) packLibraries() error {
 func (r *release) pack(m manifest, files ...file) error {
 	delete(m, "scripts")
 	delete(m, "devDependencies")
+	if r.vendored {
+		m.needNothing()
+	}
 	maps.Copy(m, manifest{
 		"version": r.version, "license": "Apache-2.0", "homepage": repository,
 		"repository":    manifest{"type": "git", "url": "git+" + repository + ".git"},
@@ -114,5 +118,7 @@ func (r *release) pack(m manifest, files ...file) error {
 	if said, err := npm.CombinedOutput(); err != nil {
 		return fmt.Errorf("packing %s: %w\n%s", m["name"], err, said)
 	}
+	name := fmt.Sprint(m["name"])
+	r.packed[name] = filepath.Join(r.out, "npm", strings.NewReplacer("@", "", "/", "-").Replace(name)+"-"+r.version+".tgz")
 	return nil
 }

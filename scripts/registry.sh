@@ -1,6 +1,6 @@
 #!/bin/sh
-# Serves a release's npm packages from a registry on loopback, until Ctrl-C. The registry has no other package, and
-# asks no other registry.
+# Serves a release's npm packages from a registry on loopback, until Ctrl-C, for make test-release. The registry has no
+# other package, and asks no other registry.
 #
 #   scripts/registry.sh FOLDER PORT    FOLDER is what make release fills
 #   scripts/registry.sh                only installs the registry, Verdaccio, in .tools
@@ -41,11 +41,5 @@ done
 for package in "$packages"/*.tgz; do
 	local_npm publish "$package"
 done
-cat <<TEXT
-Ready. In your project:
-
-  npm install levada --registry http://$address
-  echo @levada:registry=http://$address >> .npmrc
-  npm install @levada/client @levada/react
-TEXT
+echo "Ready at http://$address"
 wait "$server"

@@ -1,4 +1,4 @@
-/** Does what docs/guide.md says, in an empty folder and with the packages of a release, and tries the app that results. */
+/** Does what docs/guide.md says, in an empty folder, and tries the app that results. */
 import { existsSync } from "node:fs";
 import { mkdir, mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -26,6 +26,7 @@ async function readGuide(): Promise<{ steps: Block[][]; address: string }> {
   ]);
   for (const port of ports.keys()) ports.set(port, await freePort());
   guide = guide.replace(/\b\d{4}\b/g, (number) => String(ports.get(number) ?? number));
+  guide = guide.split("~/levada/scripts/install.sh").join(await installCommand());
   const steps = guide.split(/^## /m).map((step) =>
     [...step.matchAll(/^```(\w+) ?(\S+)?\n(.*?)^```$/gms)].map(([, language, target, text]) => ({
       language: language!,
@@ -63,20 +64,10 @@ class Reader {
       else if (language === "diff") await patch(join(this.#cwd, target!), text);
       else if (language !== "sh") await writeFile(join(this.#cwd, target!), text);
       else if (target) this.running.push(await start("sh", ["-c", text], /listening|localhost|Ctrl-C/, options));
-      else this.#cwd = (await this.type(`${npm}\n${text}\npwd`)).trim().split("\n").at(-1)!;
+      else this.#cwd = (await this.type(`${text}\npwd`)).trim().split("\n").at(-1)!;
     }
   }
 }
-
-/** Takes Levada's packages from the registry on loopback, as release/README.md says, and all others from the usual one. */
-const npm = `npm() {
-  fresh="--prefer-offline=false --prefer-online" # an earlier run may have had this port
-  case "$*" in
-    "install levada "*) command npm install levada --registry "$REGISTRY" $fresh; shift 2; npm install "$@" ;;
-    "install @levada/"*) command npm "$@" --@levada:registry="$REGISTRY" $fresh ;;
-    *) npm_config_before=${PACKAGES_AS_OF} command npm "$@" ;;
-  esac
-}`;
 
 const shell = (script: string, options: Parameters<typeof run>[2]) => run("sh", ["-ec", script], options);
 
@@ -92,15 +83,17 @@ async function patch(file: string, diff: string) {
   await writeFile(file, text.replace(without("+"), without("-")));
 }
 
-/** Serves the packages of `make release`, or without LEVADA_RELEASE those of the binary under test. */
-async function startRegistry(folder: string): Promise<string> {
-  const release = process.env.LEVADA_RELEASE ?? join(folder, "release");
-  if (!process.env.LEVADA_RELEASE)
-    await run("go", ["run", "./release", "-binary", binary, "-out", release], { cwd: root });
+/** Only the guide's install command gets Go. With LEVADA_RELEASE, that release's packages come from a registry instead. */
+async function installCommand(): Promise<string> {
+  const release = process.env.LEVADA_RELEASE;
+  if (!release) return `PATH='${process.env.PATH}' LEVADA_TEST_BINARY='${binary}' '${root}scripts/install.sh'`;
   const port = await freePort();
   const registry = await start(`${root}scripts/registry.sh`, [release, String(port)], /Ready/);
   onTestFinished(registry.stop);
-  return `http://127.0.0.1:${port}`;
+  // An earlier run may have had this port.
+  const install = "env -u npm_config_before npm install --prefer-offline=false --prefer-online";
+  return `${install} levada --registry=http://127.0.0.1:${port}
+    ${install} @levada/client @levada/react @levada/server --@levada:registry=http://127.0.0.1:${port}`;
 }
 
 /** A PATH with Node and the system's tools, but with neither Go nor anything from this checkout. */
@@ -117,8 +110,7 @@ async function pathWithoutGo(folder: string): Promise<string> {
 async function prepare() {
   const folder = await mkdtemp(join(tmpdir(), "levada-guide-"));
   onTestFinished(() => rm(folder, { recursive: true }));
-  const env: NodeJS.ProcessEnv = { PATH: await pathWithoutGo(folder) };
-  env.REGISTRY = await startRegistry(folder);
+  const env: NodeJS.ProcessEnv = { PATH: await pathWithoutGo(folder), npm_config_before: PACKAGES_AS_OF };
   for (const name of ["LEVADA_LISTEN", "LEVADA_ADMIN", "LEVADA_TOKENS"]) env[name] = `127.0.0.1:${await freePort()}`;
 
   const dev = await startDev();

@@ -13,14 +13,16 @@ function fail(message) {
 }
 
 function findBinary() {
-  if (!(name in require("./package.json").optionalDependencies)) {
-    const advice = process.platform === "win32" ? "run it under WSL" : "build it from its source, with Go";
-    fail(`there is no binary for ${process.platform} on ${process.arch}: ${advice}`);
-  }
   try {
     return require.resolve(`${name}/levada`);
   } catch {
-    fail(`${name} is missing: install again on this machine, without --omit=optional`);
+    const platform = `${process.platform} on ${process.arch}`;
+    // A package that was installed from a checkout names no binaries, since the project does.
+    const published = require("./package.json").optionalDependencies;
+    if (process.platform === "win32") fail(`there is no binary for ${platform}: run it under WSL`);
+    if (!published) fail(`the binary for ${platform} is not installed: run scripts/install.sh of Levada's checkout here`);
+    if (name in published) fail(`${name} is missing: install again on this machine, without --omit=optional`);
+    fail(`there is no binary for ${platform}: build it from its source, with Go`);
   }
 }
 
