@@ -1,6 +1,7 @@
-# Each target installs what it needs into the checkout. Only Go and Node have to be there.
+# Each target installs what it needs. Only Go and Node have to be there.
 
-.PHONY: build release registry dev test race known mutants soak check docs lint postgres
+.PHONY: build packages prepare dev release lint known mutants soak check docs postgres programs
+.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-go race-lab
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -10,15 +11,10 @@ COMMIT ?= $(shell git describe --always --abbrev=40 --dirty --exclude='*' 2>/dev
 build:
 	go build -ldflags '-X github.com/levada-sync/levada/internal/ops/admin.commit=$(COMMIT)' -o bin/ ./cmd/...
 
-# Builds all that a release would publish, in bin/release, and publishes nothing. See release/README.md.
-release: node_modules
-	rm -rf bin/release packages/*/dist packages/*/*.tsbuildinfo
+# The compiler would leave what it made of a source file that has since been removed.
+packages: node_modules
+	@rm -rf packages/*/dist packages/*/*.tsbuildinfo
 	npm run --silent build
-	go run ./release -out bin/release
-
-# Serves that release's npm packages on loopback, to install them in a project of your own.
-registry: release
-	scripts/registry.sh bin/release 4873
 
 # For a cluster: make dev DEV='--nodes 3'. For another address: make dev PORT=8080 DEV='--port 0'.
 PORT ?= 5173
@@ -27,54 +23,88 @@ dev: build postgres node_modules
 	@bin/levada demo --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
 		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
-# Many tests mostly wait, so as many run at once on two cores as on thirty. Those whose servers give up on a silent peer
-# within seconds run apart from the lab's, which can take nearly all of two cores, and the end-to-end tests run alone.
+# Builds and installs what the stages share. Stages that run side by side are told that it is done, so that none
+# replaces a file that another is using.
+prepare:
+ifndef PREPARED
+	@$(MAKE) --no-print-directory -j 3 build packages programs
+	go build -tags invariants ./...
+endif
+STAGES = PREPARED=1 go run ./lab/stages
+
+# Many tests mostly wait, so several run at once even on two cores.
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+at_least = $(shell echo $$(($(2) > $(1) ? $(2) : $(1))))
+
 # No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
 # The tag "invariants" switches on the costly internal checks. The binary that the end-to-end tests and the lab start is
 # built without it, as it is shipped.
-TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write)$$
-GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -tags invariants -vet off -timeout 9m -count 1
-test known: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
-race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
-test race known mutants: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
-test: build postgres node_modules
-	@scripts/postgres.sh 17 >/dev/null
-	@scripts/program.sh chromium >/dev/null
-	@scripts/program.sh haproxy >/dev/null
-	@scripts/program.sh firefox >/dev/null
-	@scripts/registry.sh
-	$(GO_TEST) -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
-	$(GO_TEST) -p 3 $$(go list ./... | grep -E '$(TIMED)')
-	$(GO_TEST) -parallel 12 ./e2e
-	npm test
+IN_SCRATCH = TMPDIR="$$(scripts/scratch.sh)" LEVADA_PG_TEMPLATES="$(CURDIR)/.tools/postgres-templates"
+TEST_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/levada"
+GO_TEST = go test -tags invariants -vet off -timeout 15m -count 1
+
+# A package's tests begin in the order given, so the slow ones are named first.
+# Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
+UPSTREAM = ./internal/pg/upstream
+TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write.*)$$
+OTHERS = go list ./... | grep -Ev '/e2e$$|/pg/upstream$$'
+
+# Each number is a stage's share of the cores.
+test: prepare
+	@$(STAGES) test-ts:6 test-go:5 test-e2e:4 test-upstream:2 test-timed:2
+test-ts: prepare
+	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) + 1)
+test-go: prepare
+	$(TEST_ENV) $(GO_TEST) -p $(call at_least,3,$(CORES)) ./cmd/levada-lab ./lab/oracle ./internal/engine/hub \
+		$$($(OTHERS) | grep -Ev '$(TIMED)')
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
+test-e2e: prepare
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,4 * $(CORES)) ./e2e
+test-upstream: prepare
+	$(TEST_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) $(UPSTREAM)
+test-timed: prepare
+	$(TEST_ENV) $(GO_TEST) -p $(call at_least,3,$(CORES)) $$($(OTHERS) | grep -E '$(TIMED)')
 
-# The race detector, on the packages that have goroutines, and then on real nodes and the lab itself through a crash and
+# The race detector, on the packages that have goroutines, and on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
 SEQUENTIAL = /(lab/oracle|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
-race: export CGO_ENABLED = 1
-race: export GORACE = halt_on_error=1
-race: postgres
+RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENABLED=1 GORACE=halt_on_error=1
+race: prepare
 	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
-	@scripts/postgres.sh 17 >/dev/null
-	go build -race -tags invariants -o bin/race/ ./cmd/levada
-	$(GO_TEST) -race -p 3 $$(go list ./internal/... ./client/... ./lab/... | grep -Ev '$(SEQUENTIAL)')
-	$(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
+	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
+	@$(STAGES) race-go:4 race-upstream:2 race-lab:2
+race-go:
+	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) \
+		$$($(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev '$(SEQUENTIAL)')
+race-upstream:
+	$(RACE_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) -race $(UPSTREAM)
+race-lab:
+	$(RACE_ENV) $(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
 # The tests of the open bugs, which are expected to fail. KNOWN chooses some, by ID or by area: make known KNOWN='E3 U'.
 # If a tool cannot be fetched, only the tests that need it fail, "for another reason".
 known: export CHECK_CACHE ?= /tmp/levada-check-$(shell id -u)
-known: build postgres node_modules
-	@npm run --silent build
-	-@for major in 15 17 18; do scripts/postgres.sh $$major >/dev/null; done
+known: prepare
 	-@CHECK_BUILT=1 lab/blackbox/run --prepare
-	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/known $(KNOWN)
+	$(TEST_ENV) go run ./lab/known $(KNOWN)
+
+# Builds all that a release would publish, in bin/release, and publishes nothing. See release/README.md.
+release: $(if $(PREPARED),,packages)
+	rm -rf bin/release
+	go run ./release -out bin/release
+
+# Runs a node from that release's image, and follows the tutorial with its npm packages, served from loopback.
+test-release: export LEVADA_RELEASE = $(CURDIR)/bin/release
+test-release: prepare release
+	@scripts/registry.sh
+	$(TEST_ENV) $(GO_TEST) ./e2e -run Image
+	$(TEST_ENV) node_modules/.bin/vitest run packages/testing/guide.test.ts
 
 # Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes ten to fifteen minutes on 32 cores.
 # MUTANTS adds flags, such as -only refill or -seed 70.
 mutants: build postgres
-	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/mutants $(MUTANTS)
+	$(IN_SCRATCH) go run ./lab/mutants $(MUTANTS)
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules
@@ -90,6 +120,7 @@ docs: node_modules
 	npm run --silent build
 	node scripts/reference.mjs
 
+SHELL_SCRIPTS = .ci/run lab/blackbox/run $$(find scripts lab -name '*.sh')
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
@@ -98,10 +129,17 @@ lint: node_modules
 	go run ./lab/known -check
 	go tool staticcheck -tags invariants ./...
 	npm run lint
+	shellcheck=$$(scripts/program.sh shellcheck) && "$$shellcheck" --external-sources --severity warning $(SHELL_SCRIPTS)
 
 postgres:
 	@scripts/postgres.sh >/dev/null
 
+# The tests would install these as they went, at the cost of their own time limits. If one cannot be had, only the
+# tests that need it fail.
+programs: postgres node_modules
+	@echo 17 18 17-npm 18-npm | xargs -n 1 -P 4 scripts/postgres.sh >/dev/null
+	-@echo chromium firefox haproxy | xargs -n 1 -P 3 scripts/program.sh >/dev/null
+
 node_modules: package-lock.json
-	npm ci --no-audit --no-fund
+	npm ci --include dev --no-audit --no-fund
 	@touch $@

@@ -6,4 +6,4 @@
 run_lab --workload examples/tallyboard/workload --scale 0.05 --clients 15000 --commits 150 --nodes 3 --node-cores 1 --tls --rsa \
 	--fault failover-postgres --seconds 10 --warmup 3 --states 10 --spot-checks 10 --full-clients 5 --load-processes 5 "$@"
 node_logs | grep -E 'copied from Postgres|took a checkpoint' | sort
-$(report r.passed)
+holds r.passed

@@ -6,7 +6,7 @@
 #   FAULTS     which to run, if not all          JOBS   how many runs at once; each wants about three cores
 #   WORKLOADS  likewise                          OUT    the folder for the reports; the table counts all that are in it
 set -u
-cd "$(dirname "$0")/.."
+cd "$(dirname "$0")/.." || exit
 : "${OUT:=bin/soak}" "${JOBS:=1}" "${WORKLOADS:=tallyboard quaydesk}"
 : "${FAULTS=kill-node pause-node cut-node cut-from-log cut-from-postgres wipe-node wipe-all-nodes stale-disk corrupt-disk full-disk kill-tailer pause-tailer
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
@@ -41,7 +41,8 @@ if [ "${1:-}" = one ]; then
 fi
 
 mkdir -p "$OUT"
-export OUT STARTED="$(date +%Y%m%d-%H%M%S)"
+STARTED="$(date +%Y%m%d-%H%M%S)"
+export OUT STARTED
 for fault in $FAULTS; do
 	for workload in $WORKLOADS; do echo one "$fault" "$workload" "$@"; done
 done | xargs -r -L 1 -P "$JOBS" scripts/soak.sh

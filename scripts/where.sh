@@ -18,7 +18,7 @@ for profile in "$out"/node*.cpu.pprof; do
 	for order in -flat -cum; do
 		printf '%s %s: ' "${profile##*/}" $order
 		go tool pprof -top $order -nodecount "$lines" "$profile" 2>/dev/null |
-			awk -v column=$([ $order = -flat ] && echo 2 || echo 5) '
+			awk -v column="$([ $order = -flat ] && echo 2 || echo 5)" '
 				listing { name = $6; sub(/.*\//, "", name); gsub(/[(*)]/, "", name); printf "%s %.1f, ", name, $column }
 				$1 == "flat" { listing = 1 }'
 		echo

@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # A new epoch with 15 million rows, on nodes of one core. No client can be current before its node has a new copy, and that
 # alone takes longer than the 30 s of docs/faults.md. The clients are few, so that the lab itself is not short of cores.
 # scripts/crowd.sh with --nodes 4 --clients 22000 misses them too, with a sixth of the rows.
@@ -10,4 +11,4 @@ if grep -E 'recovery from .* and may take 30s' "$scratch/out"; then
 	echo "the clients were not all served again for $(report r.recovery.seconds) s"
 	exit 1
 fi
-$(report r.passed) || invalid "it failed otherwise"
+holds r.passed || invalid "it failed otherwise"

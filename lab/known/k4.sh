@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # One client in a hundred attacks the node, and another lurks. No honest client should wait for over a second, or be refused.
 # A client that the workload has signed in to an attacker's account is not judged, since a node can only limit accounts.
 . lab/known/labrun.sh
@@ -10,4 +11,4 @@ long=$(events 'another account waited for over a second')
 excused=$(events "an attacker's account waited for over a second")
 refused=$(($(report 'r.misses_by_kind?.["refused query"] ?? 0') - $(events "an attacker's account had a query refused")))
 echo "under attack, honest clients waited up to $longest ms, and $refused of their queries were refused; $long waits were over a second"
-$(report "$long === 0 && ($longest <= 1000 || $excused > 0) && $refused === 0")
+holds "$long === 0 && ($longest <= 1000 || $excused > 0) && $refused === 0"

@@ -1,8 +1,10 @@
+# shellcheck shell=bash
 # Sourced by the scripts that show a bug by a run of the lab. They exit 1 while the bug shows, and 2 if the run was not valid.
 scratch=$(mktemp -d) && chmod 755 "$scratch" && trap 'rm -rf "$scratch"' EXIT
 
 # on_cores FIRST LAST keeps the script to those of the machine's cores, if it has them. The lab pins its nodes to the highest
 # cores that it may use, so runs at the same time would otherwise share them.
+# shellcheck disable=SC2155,SC2207 # the words are numbers
 on_cores() {
 	local list=$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status 2>/dev/null)
 	local all=($(for range in ${list//,/ }; do seq "${range%-*}" "${range#*-}"; done))
@@ -24,5 +26,8 @@ invalid() {
 
 # report prints a JavaScript expression over the run's report, r.
 report() { node -p "const r = require('$scratch/run.json'); String($1)"; }
+
+# holds succeeds if such an expression is true.
+holds() { [ "$(report "$1")" = true ]; }
 
 node_logs() { cat "$scratch"/levada-lab-*/node*.log; }

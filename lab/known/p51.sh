@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # A run of the soak. No migration should cost a client its socket.
 # It compares fewer states with SQL afterwards, which has no bearing on that, so as to end within four minutes on busy cores.
 . lab/known/labrun.sh
