@@ -97,7 +97,7 @@ func TestInitReplacesNothingAndAllowsNothing(t *testing.T) {
 	a.run("levada init --tables customer,nothing").want(1, "there is no table")
 
 	a.run("levada init").want(0, "Set up 2 tables", "Left out audit", "ADD PRIMARY KEY", "customer.passwordHash", "src/levada/rules.ts")
-	wantNothingOfLevada(t, url)
+	wantOnlyTheEventTriggers(t, url)
 	a.read("src/schema.ts").want(0, "the app's own")
 	a.run("levada init").want(1, "already")
 
@@ -126,7 +126,7 @@ func TestInitAndDevSayWhatPostgresLacks(t *testing.T) {
 	a.read("levada/schema.ts").want(0, `Teams: { table: "Team"`, `Users: { table: "User"`)
 	a.read("levada/rules.ts").want(0, `c.test("id", "=", claim("sub"))`)
 	a.run("levada dev").want(1, "ALTER SYSTEM SET wal_level = logical")
-	wantNothingOfLevada(t, url)
+	wantOnlyTheEventTriggers(t, url)
 }
 
 func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
@@ -253,4 +253,11 @@ func TestANodeSaysThatAnEditAloneDoesNothing(t *testing.T) {
 	a.until("the node is ready", func() bool { _, status := a.get(a.listen, "/ready"); return status == http.StatusOK })
 	a.run("levada declare").want(0)
 	node.readUntil("levada apply puts")
+}
+
+// wantOnlyTheEventTriggers fails unless the database has what levada init installs, and no more. It drops the triggers.
+func wantOnlyTheEventTriggers(t *testing.T, url string) {
+	t.Helper()
+	pgtest.Exec(t, url, "DROP EVENT TRIGGER levada_start, levada_rewrite, levada_ddl, levada_drop")
+	wantNothingOfLevada(t, url)
 }

@@ -94,12 +94,16 @@ func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 	for _, statement := range w.example(guide, "CREATE ROLE") {
 		pgtest.Exec(t, url, statement)
 	}
-	s := w.shell("LEVADA_UPSTREAM="+strings.Replace(url, "postgres@", "levada@", 1), "LEVADA_JWT_SECRET="+secret)
+	s := w.shell("LEVADA_UPSTREAM="+strings.Replace(url, "postgres@", "levada@", 1), "LEVADA_JWT_SECRET="+secret, "ADMIN_URL="+url)
 	config := strings.Join(w.example(guide, "JWT_SECRET"), "\n")
 	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), []byte(config), 0o600))
 
 	first, looks := w.example(guide, "levada doctor"), w.example(monitoring, "levada status")
-	s.run(first[0]).want(0, "0 to mend", "event trigger")
+	s.run(first[0]).want(1, "levada setup", "poll_for_migrations")
+	s.run(first[1]).want(1, "levada setup", "poll_for_migrations")
+	wantNothingOfLevada(t, url)
+	s.run(w.example(guide, "levada setup")[0]).want(0)
+	s.run(first[0]).want(0, "0 to mend")
 	stop := s.serve(first[1])
 	w.until("all is well", func() bool { return s.run(looks[0]).status == 0 })
 	s.run(looks[1]).want(0, "seek owner = 17", "Personal")
@@ -114,7 +118,9 @@ func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 		}
 	}
 	stop()
-	s.run(w.example(guide, "levada uninstall")[0]).want(0)
+	last := w.example(guide, "levada uninstall")
+	s.run(last[0]).want(0, "levada uninstall --upstream ADMIN_URL")
+	s.run(last[1]).want(0)
 	wantNothingOfLevada(t, url)
 }
 

@@ -114,6 +114,7 @@ func asTheGuideSays(t *testing.T, migrations ...string) (asApp, asLevada string)
 	pgtest.Exec(t, server.URL("postgres"), "CREATE ROLE app LOGIN", "CREATE DATABASE app OWNER app")
 	url := server.URL("app")
 	pgtest.Exec(t, url, (&world{T: t}).example("docs/deploying.md", "CREATE ROLE")...)
+	(&world{T: t}).levada("setup", "--upstream", url).want(0)
 	asApp, asLevada = strings.Replace(url, "postgres@", "app@", 1), strings.Replace(url, "postgres@", "levada@", 1)
 	pgtest.Exec(t, asApp, migrations...)
 	return asApp, asLevada

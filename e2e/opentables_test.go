@@ -48,6 +48,8 @@ func startInDatabase(t *testing.T, a app, bin, databaseOptions string, superuser
 	role := "CREATE ROLE app LOGIN REPLICATION"
 	if superuser {
 		role += " SUPERUSER"
+	} else {
+		a = a.with("poll_for_migrations", "true")
 	}
 	pgtest.Exec(t, server.URL("postgres"), role, "CREATE DATABASE app OWNER app TEMPLATE template0 "+databaseOptions)
 	url := strings.Replace(server.URL("app"), "postgres@", "app@", 1)

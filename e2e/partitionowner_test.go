@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/devcluster"
-	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
@@ -15,7 +14,7 @@ func TestAPartitionCanBeAddedBesideAGeneratedColumn(t *testing.T) {
 		{"generated", "total int GENERATED ALWAYS AS (amount * 2) STORED"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			asApp, asLevada := deployPartitioned(t,
+			asApp, asLevada := asTheGuideSays(t,
 				"CREATE TABLE sale (id int, month int, amount int, "+c.column+", PRIMARY KEY (id, month)) PARTITION BY LIST (month)",
 				"CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)")
 			w := start(t, app{config: `{"tables": {"sale": {}}, "rules": {"sale": {"read": true}}}`}, devcluster.Options{Upstream: asLevada})
@@ -31,16 +30,4 @@ func TestAPartitionCanBeAddedBesideAGeneratedColumn(t *testing.T) {
 			}
 		})
 	}
-}
-
-// deployPartitioned makes the database and the two roles of docs/deploying.md, and has the role app run the app's migrations.
-// It returns the URLs of the roles app and levada.
-func deployPartitioned(t *testing.T, migrations ...string) (asApp, asLevada string) {
-	server := pgtest.Server(t, localpg.Options{})
-	pgtest.Exec(t, server.URL("postgres"), "CREATE ROLE app LOGIN", "CREATE DATABASE app OWNER app")
-	url := server.URL("app")
-	pgtest.Exec(t, url, (&world{T: t}).example("docs/deploying.md", "CREATE ROLE")...)
-	asApp, asLevada = strings.Replace(url, "postgres@", "app@", 1), strings.Replace(url, "postgres@", "levada@", 1)
-	pgtest.Exec(t, asApp, migrations...)
-	return asApp, asLevada
 }

@@ -41,7 +41,8 @@ func initCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Set up Levada in your project, from your database's tables",
 		Long: "Read your database's tables, and write the configuration, their TypeScript types, rules that deny\n" +
-			"everything, a query for each table, and a client. It changes nothing in Postgres, and replaces no file.",
+			"everything, a query for each table, and a client. It replaces no file. If your role may, it installs\n" +
+			"the event triggers in Postgres, as levada setup does.",
 		Example: "  levada init\n  levada init --tables todo,person\n  levada init --sql prisma/migrations",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {

@@ -63,8 +63,17 @@ func uninstall(ctx context.Context, shared node.Shared, records string) error {
 	if err == nil && records != "" {
 		err = record.Uninstall(ctx, records)
 	}
-	if err == nil {
-		fmt.Println("Levada is removed. The folders of its nodes and log servers can be deleted.")
+	if err != nil {
+		return err
 	}
-	return err
+	left, err := upstream.UndoSetup(ctx, db)
+	if err != nil {
+		return err
+	}
+	fmt.Println("Levada is removed. The folders of its nodes and log servers can be deleted.")
+	if left {
+		fmt.Println("The event triggers of levada setup are left, and now do nothing. " +
+			"To remove them, run levada uninstall --upstream ADMIN_URL, with the administrator's URL.")
+	}
+	return nil
 }

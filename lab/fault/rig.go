@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,7 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	}
 	if r.needs&noTrigger != 0 {
 		err = primary.Exec(ctx, database.Name, database.DemoteSQL)
+		o.Config = bytes.Replace(o.Config, []byte("{"), []byte(`{"poll_for_migrations": true, `), 1)
 	}
 	if r.needs&wires != 0 {
 		err = errors.Join(err, r.layWires(plan, o))

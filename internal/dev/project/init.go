@@ -67,8 +67,8 @@ type table struct {
 	Owner   string   // a column for the example of a rule, or ""
 }
 
-// Init makes the working directory a project, and says what it did. It changes nothing in Postgres, and it writes no
-// file unless it can write all of them.
+// Init makes the working directory a project, and says what it did. In Postgres it installs only the event triggers,
+// and it writes no file unless it can write all of them.
 func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	dir, err := chooseDir(o.Dir)
 	if err != nil {
@@ -88,7 +88,11 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 			"there is nothing to sync yet: run your migrations, or name tables of another schema, as in --tables billing.plan",
 		}, notes...), "\n  "))
 	}
-	files, err := render(ctx, o, dir, tables)
+	triggered, err := upstream.TrySetup(ctx, db)
+	if err != nil {
+		return err
+	}
+	files, err := render(ctx, o, dir, tables, !triggered)
 	if err != nil {
 		return err
 	}
@@ -103,7 +107,8 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	for _, note := range notes {
 		fmt.Fprintln(out, note)
 	}
-	return templates.ExecuteTemplate(out, "done.txt.tmpl", map[string]any{"Dir": dir, "Tables": tables, "Problem": db.CheckServer(ctx)})
+	return templates.ExecuteTemplate(out, "done.txt.tmpl",
+		map[string]any{"Dir": dir, "Poll": !triggered, "Private": o.SQL != "", "Tables": tables, "Problem": db.CheckServer(ctx)})
 }
 
 func chooseDir(given string) (string, error) {
@@ -157,7 +162,7 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 }
 
 // render returns the text of each of the project's files, by path.
-func render(ctx context.Context, o InitOptions, dir string, tables []table) (map[string][]byte, error) {
+func render(ctx context.Context, o InitOptions, dir string, tables []table, poll bool) (map[string][]byte, error) {
 	names, err := ReadDrizzle(ctx, config.Project{Drizzle: o.Drizzle, Types: path.Join(dir, typesModule)}, nil)
 	if err != nil {
 		return nil, err
@@ -174,7 +179,7 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table) (map
 	files := map[string][]byte{path.Join(dir, typesModule): types}
 	data := map[string]any{
 		"Dir": dir, "Tables": tables, "SQL": o.SQL, "Drizzle": o.Drizzle, "Listen": o.Listen, "Tokens": o.Tokens,
-		"Docs": DocsURL, "Extension": importExtension(),
+		"Poll": poll, "Docs": DocsURL, "Extension": importExtension(),
 	}
 	for _, file := range []string{ConfigFile, path.Join(dir, rulesModule), path.Join(dir, queriesModule), path.Join(dir, clientModule)} {
 		var text bytes.Buffer

@@ -58,6 +58,11 @@ type Config struct {
 	// journal/bugs/U15-failover-took-back-a-saved-write.md and journal/bugs/P32-promoting-the-standby-that-is-behind.md.
 	FailoverMayLoseWrites bool `json:"failover_may_lose_writes"`
 
+	// PollForMigrations lets Levada be installed without event triggers, and so gains the providers that have none. It is
+	// off because polling backfills every new column, delays commits by about 3 ms, and can misplace a migration among
+	// the commits around it. Turn it on only if nobody can run levada setup. See journal/930-event-triggers-by-default.md.
+	PollForMigrations bool `json:"poll_for_migrations"`
+
 	file *file
 }
 

@@ -23,6 +23,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	}
 	db, err := upstream.New(d.Upstream, tables, silent)
 	if err == nil {
+		db.PollForMigrations = d.config != nil && d.config.PollForMigrations
 		d.postgres, err = db.Examine(ctx)
 	}
 	switch {
@@ -79,9 +80,8 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 		d.warn("any role can put a function in the way of one that your triggers call, and so run it as whoever writes: " +
 			"run REVOKE CREATE ON SCHEMA public FROM PUBLIC")
 	}
-	if !e.Triggered {
-		d.warn("this role may not create an event trigger, so each commit waits for a look at the catalog: " +
-			"accept that (docs/postgres.md), or run the statement that a node logs at start as a superuser")
+	if e.TriggerAdvice != "" {
+		d.warn("%s", e.TriggerAdvice)
 	}
 	if !e.WALBounded {
 		d.warn("if every tailer stops, the slot keeps WAL until the disk is full: " +

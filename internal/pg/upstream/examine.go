@@ -68,11 +68,12 @@ func (db *DB) CheckTables(ctx context.Context) error {
 
 // Examination is what Examine found.
 type Examination struct {
-	Version   string
-	Database  string // as in Identity; empty if nothing is installed
-	Schema    *row.Schema
-	Triggered bool
-	Bytes     int64 // of the synced tables, with their indexes
+	Version  string
+	Database string // as in Identity; empty if nothing is installed
+	Schema   *row.Schema
+	Bytes    int64 // of the synced tables, with their indexes
+	// TriggerAdvice says what to do about the event triggers, if anything.
+	TriggerAdvice string
 	// Cascades has, by the id of a synced table, the tables whose rows Postgres deletes along with its own.
 	Cascades map[uint32][]string
 	// RowSecurity names the synced tables that have row-level security, which Levada bypasses.
@@ -109,7 +110,15 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.Schema, e.Triggered = described.schema, described.triggered
+	if version == 0 && !db.PollForMigrations {
+		if err := requireTriggers(ctx, conn); err != nil {
+			return nil, err
+		}
+	}
+	if e.TriggerAdvice, err = adviseOnTriggers(ctx, conn, db.PollForMigrations); err != nil {
+		return nil, err
+	}
+	e.Schema = described.schema
 	var roots, leaves []uint32
 	for _, t := range described.tables {
 		roots = append(roots, t.OID)

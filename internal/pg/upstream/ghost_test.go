@@ -13,8 +13,16 @@ import (
 
 const attachRow = "create table t3 (like t); insert into t3 values (1, 3); alter table t attach partition t3 for values in (3)"
 
-// wantHiddenWhileAttached runs while no tailer does. It drops the partition t3, which has just been attached.
 func (f *fixture) wantHiddenWhileAttached() {
+	f.Helper()
+	if !f.hiddenWhileAttached() {
+		f.Fatal("a version lacks the rows of a partition")
+	}
+}
+
+// hiddenWhileAttached runs while no tailer does. It drops the partition t3, which has just been attached. Whatever it
+// reports, the copy must be right in the end.
+func (f *fixture) hiddenWhileAttached() bool {
 	f.Helper()
 	during := f.heartbeat()
 	f.exec("drop table t3")
@@ -23,11 +31,10 @@ func (f *fixture) wantHiddenWhileAttached() {
 		_, err := f.step()
 		f.must(err)
 	}
-	if f.schema.Table("t") != nil {
-		f.Fatal("a version lacks the rows of a partition")
-	}
+	hidden := f.schema.Table("t") == nil
 	f.verify()
 	f.wantSameEpoch()
+	return hidden
 }
 
 // outliveGhosts has the slot let go of the catalog's dead rows.

@@ -68,6 +68,7 @@ func newFixture(t testing.TB, url string, tables []Table) *fixture {
 	var err error
 	f.db, err = New(url, tables, slog.New(slog.DiscardHandler))
 	f.must(err)
+	f.db.PollForMigrations = true // a test chooses by its role
 	return f
 }
 

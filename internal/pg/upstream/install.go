@@ -11,13 +11,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/gate"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 //go:embed sql/*.sql
 var sqlFiles embed.FS
 
-// installSQL is the files of sql/, in the order of their names.
+// installSQL is the files of sql/, in the order of their names, and then the triggers.
 var installSQL = func() string {
 	var script []byte
 	files, _ := sqlFiles.ReadDir("sql") // embedded files cannot fail to be read
@@ -25,7 +26,7 @@ var installSQL = func() string {
 		text, _ := sqlFiles.ReadFile("sql/" + file.Name())
 		script = append(script, text...)
 	}
-	return string(script)
+	return string(script) + gate.ConnectSQL
 }()
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
@@ -95,17 +96,17 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	var stored, triggered bool
+	var stored bool
 	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
-		err = conn.QueryRow(ctx, "select (levada.footing()->'triggered')::bool, "+restartedSQL, db.sources, db.LastStart).
-			Scan(&triggered, &identity.Restarted)
+		err = conn.QueryRow(ctx, "select "+restartedSQL, db.sources, db.LastStart).Scan(&identity.Restarted)
 	}
 	if err != nil {
 		return Identity{}, err
 	}
-	if !triggered {
-		db.log.Warn("this role may not create event triggers, so every commit waits for a look at the catalog; " +
-			"to spare that, run as a superuser: " + createTriggerSQL)
+	if advice, err := adviseOnTriggers(ctx, conn, db.PollForMigrations); err != nil {
+		return Identity{}, err
+	} else if advice != "" {
+		db.log.Warn(advice)
 	}
 	if stored { // whatever migrations have done to its tables since must not keep a node from starting
 		return identity, nil
@@ -177,15 +178,6 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 	return changed, err
 }
 
-const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +
-	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
-	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
-	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS; " +
-	"CREATE EVENT TRIGGER levada_rewrite ON table_rewrite EXECUTE FUNCTION levada.after_ddl(); " +
-	"ALTER EVENT TRIGGER levada_rewrite ENABLE ALWAYS; " +
-	"CREATE EVENT TRIGGER levada_start ON ddl_command_start " +
-	"EXECUTE FUNCTION levada.after_ddl(); ALTER EVENT TRIGGER levada_start ENABLE ALWAYS"
-
 func explainConnect(err error) error {
 	const badAuthorization, unknownDatabase = "28", "3D000"
 	if state := sqlState(err); strings.HasPrefix(state, badAuthorization) || state == unknownDatabase {
@@ -222,6 +214,12 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 		}
 		if err := runInstallSQL(ctx, conn); err != nil {
 			return err
+		}
+		// A database that a restore has left without the schema is no new installation, and goes on by polling.
+		if isNew := version == 0 && former == nil && db.remembered.Load() == nil; isNew && !db.PollForMigrations {
+			if err := requireTriggers(ctx, conn); err != nil {
+				return err
+			}
 		}
 		if _, err := tx.Exec(ctx, KeepOwnerSQL); err != nil {
 			return err

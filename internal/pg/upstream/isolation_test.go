@@ -198,3 +198,18 @@ func TestAReportThatNoTailerWouldGetEndsTheEpoch(t *testing.T) {
 	f.goOn(f.open("set transaction isolation level repeatable read"), "alter table a add c int; commit")
 	f.wantNewEpoch(TailOptions{})
 }
+
+// Each trigger adds the new index to levada.watched, on a page of its index that the other has read.
+func TestASerializableMigrationThatFailsBesideAnotherSucceedsWhenRetried(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
+	const migration = serializable + "create index on b (k)"
+	first, second := f.open(serializable+"create index on a (k)"), f.open(migration)
+	f.goOn(first, "create index on a (k, id); commit")
+	if _, err := second.Exec(f.ctx, "commit"); sqlState(err) != "40001" {
+		t.Fatalf("the second migration gave %v, and no serialization failure", err)
+	}
+	f.goOn(f.open(migration), "commit")
+	f.verify()
+	f.wantSameEpoch()
+}

@@ -108,6 +108,8 @@ type DB struct {
 	BackfillRate int
 	// FailoverMayLoseWrites has a Tail wait for no standby but a synchronous one. It too is set only before any use.
 	FailoverMayLoseWrites bool
+	// PollForMigrations allows a new installation without event triggers. It is set before Install.
+	PollForMigrations bool
 	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.

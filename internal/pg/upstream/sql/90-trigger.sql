@@ -389,20 +389,26 @@ end $$;
 -- command's start puts a row here, and that row's deferred trigger makes the note just before that transaction commits.
 create unlogged table if not exists levada.detaching ();
 
-create or replace function levada.after_detach() returns trigger
+create or replace function levada.on_detach() returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 begin
   delete from levada.detaching;
   perform levada.report_command('detach', null, pg_current_snapshot());
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
-  return null;
 exception when serialization_failure then
   perform levada.report_command('detach', null, null);
   insert into levada.unnoted (name)
   select distinct unnest(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
-  return null;
 when others then
   perform levada.fail_to_note(sqlerrm);
+end $$;
+revoke all on function levada.on_detach from public;
+
+-- The deferred trigger calls this where there is no gate.
+create or replace function levada.after_detach() returns trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  perform levada.on_detach();
   return null;
 end $$;
 revoke all on function levada.after_detach from public;
@@ -470,60 +476,35 @@ end $$;
 -- Any role can fire this, with settings of its own choice. None of them may change how a shape is printed.
 -- A stable function has the snapshot with which the command began, and leaves its writes to volatile ones.
 -- Notes are read one by one: under SERIALIZABLE, any other scan would conflict with the migrations of other tables.
-create or replace function levada.after_ddl() returns event_trigger
+create or replace function levada.on_event(event text, tag text) returns void
 language plpgsql stable security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off
   set enable_seqscan = off set enable_indexonlyscan = off set jit = off as $$
 declare
   names text[];
 begin
-  perform levada.report_command(tg_event, tg_tag, pg_current_snapshot());
-  names := levada.take_event(tg_event, tg_tag);
+  perform levada.report_command(event, tag, pg_current_snapshot());
+  names := levada.take_event(event, tag);
   begin
-    perform levada.hide_concealed(tg_event, tg_tag, names), levada.note_tables(names) where names <> '{}';
+    perform levada.hide_concealed(event, tag, names), levada.note_tables(names) where names <> '{}';
   exception when others then
     if levada.reads_afresh() then
       perform levada.fail_to_note(sqlerrm);
     else
-      perform levada.report_command(tg_event, tg_tag, null);
+      perform levada.report_command(event, tag, null);
     end if;
   end;
 exception when serialization_failure then
-  perform levada.report_command(tg_event, tg_tag, null);
+  perform levada.report_command(event, tag, null);
 when others then
   -- The app's migration must not fail for our sake.
   raise warning 'levada could not check this schema change: %', sqlerrm;
 end $$;
+revoke all on function levada.on_event from public;
 
-do $$
+-- The event triggers call this where there is no gate. Package gate makes them.
+create or replace function levada.after_ddl() returns event_trigger
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp as $$
 begin
-  if not exists (select from pg_trigger where tgrelid = 'levada.detaching'::regclass) then
-    create constraint trigger at_commit after insert on levada.detaching initially deferred
-      for each row execute function levada.after_detach();
-    alter table levada.detaching enable always trigger at_commit;
-  end if;
+  perform levada.on_event(tg_event, tg_tag);
 end $$;
 
-do $$
-begin
-  if exists (select from pg_event_trigger where evtname = 'levada_start' and evttags is not null) then
-    drop event trigger levada_start; -- an earlier release's
-  end if;
-  if not exists (select from pg_event_trigger where evtname = 'levada_ddl') then
-    create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl();
-    alter event trigger levada_ddl enable always;
-  end if;
-  if not exists (select from pg_event_trigger where evtname = 'levada_drop') then
-    create event trigger levada_drop on sql_drop execute function levada.after_ddl();
-    alter event trigger levada_drop enable always;
-  end if;
-  if not exists (select from pg_event_trigger where evtname = 'levada_start') then
-    create event trigger levada_start on ddl_command_start execute function levada.after_ddl();
-    alter event trigger levada_start enable always;
-  end if;
-  if not exists (select from pg_event_trigger where evtname = 'levada_rewrite') then
-    create event trigger levada_rewrite on table_rewrite execute function levada.after_ddl();
-    alter event trigger levada_rewrite enable always;
-  end if;
-exception when insufficient_privilege then
-  null; -- levada.footing says so, and the tailers then call levada.vouch
-end $$;
