@@ -152,7 +152,7 @@ type Welcome struct {
 	GraceMS  int64           `json:"grace_ms"`
 	// QuickBeatMS is the longest silence after any frame but an idle Beat, and after a message of the client's.
 	QuickBeatMS int64 `json:"quick_beat_ms,omitempty"`
-	// TimeMS is the node's time, in milliseconds since 1970. A client names the origins of its writes by it.
+	// TimeMS is the node's time, in milliseconds since 1970. Only clients that name their runs by the time use it.
 	TimeMS int64 `json:"time_ms,omitempty"`
 	// Former has the ledger's last write under each of the hello's former ids. It leaves out an id that the ledger lacks.
 	Former map[string]uint64 `json:"former,omitempty"`

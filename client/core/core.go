@@ -79,7 +79,7 @@ type Core struct {
 	schema   schema
 	replica  *replica.Replica // nil before the first patch
 	salt     protocol.Salt    // of every content that it sends
-	run      run              // names the origins of its writes
+	run      string           // names the origins of its writes
 	claims   replica.Values   // that the replica's rows follow
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
@@ -103,7 +103,7 @@ type schema struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
-	c.link.EarlyHello = config.EarlyHello
+	c.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.salt), now)
 	c.token.refreshAt = now
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
 	return c

@@ -34,7 +34,6 @@ type harness struct {
 	epoch   string
 	history string
 	rewound bool
-	nodeMS  int64
 	client  string
 	former  map[string]uint64
 	notes   map[int64]string // that the client should hold
@@ -121,7 +120,7 @@ func (h *harness) connect() *protocol.Hello {
 	hello := h.take().Send[0].(*protocol.Hello)
 	h.say(&protocol.Welcome{
 		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound, Former: h.former,
-		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(), TimeMS: h.nodeMS,
+		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
 	})
 	return hello
 }

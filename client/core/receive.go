@@ -85,7 +85,6 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 		c.out.Save = true
 		c.replayWrites()
 	}
-	c.run.hear(w.TimeMS, c.now)
 	return nil
 }
 

@@ -35,7 +35,6 @@ type saved struct {
 	Lost    map[string][]int64 `json:"lost_ids,omitempty"`
 	User    string             `json:"user,omitempty"`
 	Untold  []untold           `json:"untold,omitempty"`
-	Clock   nodeClock          `json:"clock,omitzero"`
 	Check   uint32             `json:"check,omitempty"` // zero in the state of an older client
 }
 
@@ -75,7 +74,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
 		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Lost: c.writes.lost, Clock: c.run.clock,
+		Lost: c.writes.lost,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -104,7 +103,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		return nil, errors.New("the saved state is damaged; remove it to start as a new group")
 	}
 	c := New(config, now)
-	c.token.user, c.run.clock = s.User, s.Clock
+	c.token.user = s.User
 	for _, u := range s.Untold {
 		c.out.Settled = append(c.out.Settled, u.outcome())
 	}

@@ -128,7 +128,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
 	if c.config.Stored {
-		w.Origin = fmt.Sprintf("%s.%d", c.run.name(c.now, uint64(c.salt)), w.Ref)
+		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
 	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)

@@ -209,8 +209,8 @@ func (n *Node) openStores() (err error) {
 	})
 	n.writer, err = write.New(write.Config{
 		URL: o.Upstream, Connections: o.WriteConnections, Log: o.Logger,
-		SocketsPerUser: o.Config.Limits.SocketsPerUser,
-		MutatorURL:     o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
+		SocketsPerUser: o.Config.Limits.SocketsPerUser, RunsPerMinute: o.Config.Limits.RunsPerMinute,
+		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
 		History:   func() uint64 { return n.follower.History().ID },

@@ -65,7 +65,6 @@ func Install(ctx context.Context, url string) error {
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
-		"{{runs_per_client}}", strconv.Itoa(runsPerClient),
 		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
 		"{{history}}", upstream.HistorySQL,

@@ -109,7 +109,7 @@ END $$;
 
 -- A write that has waited on a device can come again under another client id, if the device's storage is restored.
 -- So it has an origin, "RUN.NUMBER": the run of the app that made it, and its place among that run's writes. This has the
--- last that was settled of each run.
+-- last that was settled of each run. No row is ever deleted, so a device may stay away for any time.
 CREATE TABLE IF NOT EXISTS levada.origin (owner text, run text COLLATE "C", last bigint NOT NULL, PRIMARY KEY (owner, run));
 
 -- An earlier build had two more columns. Only that table is altered, since the lock would wait behind a pg_dump.
@@ -121,21 +121,29 @@ BEGIN
   END IF;
 END $$;
 
--- The greatest name among the runs of a user whose rows were deleted. A run up to it that has no row may have had one, so
--- all its writes count as settled. Names begin with the device's time, which only decides whose rows go first.
+-- Installations up to 26 deleted runs, and this has the greatest name that each user lost so. It no longer changes. A run up
+-- to that name which has no row may have had one, so all its writes count as settled. None of those names began with "zz_".
 CREATE TABLE IF NOT EXISTS levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);
+DROP FUNCTION IF EXISTS levada.evict_runs(text, int, text);
 
--- evict_runs leaves a user with at most so many runs: the new one, and those with the greatest names. It is like evict.
-CREATE OR REPLACE FUNCTION levada.evict_runs(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
+-- A token bucket for each user's new runs. It was empty at this time, and has been filling since.
+CREATE TABLE IF NOT EXISTS levada.origin_pace (owner text PRIMARY KEY, emptied timestamptz NOT NULL);
+
+-- admit_run says whether a run may send its writes now. A new one takes a token, of which the bucket holds a burst, and gains
+-- one in each gap. Call it outside any write's transaction, since all of a user's devices share the row that it locks.
+CREATE OR REPLACE FUNCTION levada.admit_run(whose text, maker text, burst int, gap interval) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  filled CONSTANT timestamptz := now() - burst * gap;
 BEGIN
-  WITH gone AS (
-    DELETE FROM levada.origin WHERE (owner, run) IN (
-      SELECT owner, run FROM levada.origin WHERE owner = whose AND run <> spared AND run <= (
-        SELECT run FROM levada.origin WHERE owner = whose AND run <> spared ORDER BY run DESC OFFSET most - 1 LIMIT 1)
-      FOR UPDATE SKIP LOCKED)
-    RETURNING run)
-  INSERT INTO levada.origin_horizon AS h SELECT whose, max(run) FROM gone HAVING count(*) > 0
-  ON CONFLICT (owner) DO UPDATE SET run = greatest(h.run, excluded.run);
+  IF EXISTS (SELECT FROM levada.origin WHERE owner = whose AND run = maker) THEN
+    RETURN true;
+  END IF;
+  SET LOCAL synchronous_commit = off; -- a crash can only give the token back
+  INSERT INTO levada.origin_pace AS p VALUES (whose, filled + gap)
+  ON CONFLICT (owner) DO UPDATE SET emptied = least(greatest(p.emptied, filled) + gap, clock_timestamp())
+  WHERE p.emptied + gap <= clock_timestamp() OR p.emptied > clock_timestamp(); -- or the clock was put back
+  RETURN FOUND;
 END $$;
 
 -- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
@@ -154,10 +162,10 @@ BEGIN
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
-    -- One statement, so that whoever misses a deleted row sees the horizon that came with its deletion.
     SELECT coalesce(
       (SELECT last FROM levada.origin WHERE owner = whose AND run = maker),
-      (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker)) INTO reached;
+      (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker AND NOT starts_with(maker, 'zz_')))
+    INTO reached;
   END IF;
   IF number <= reached AND rejection IS NULL THEN
     RETURN 'restored';
@@ -169,9 +177,6 @@ BEGIN
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
     ON CONFLICT (owner, run) DO UPDATE SET last = number;
-    IF reached IS NULL AND most_rows > 0 THEN
-      PERFORM levada.evict_runs(whose, most_rows * {{runs_per_client}}, maker);
-    END IF;
   END IF;
   RETURN verdict;
 END $$;
@@ -729,4 +734,4 @@ BEGIN
   PERFORM levada.keep_result(parts[7], parts[1]::bigint, result);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.evict_runs, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;

@@ -42,35 +42,76 @@ func TestAnOriginIsSettledOnceUnderAnyID(t *testing.T) {
 	f.want(restored, "9")
 }
 
-// Here Postgres remembers 16 of a user's runs, in place of 16,384.
-func TestABackupWhoseRunWasForgottenRepeatsNoWrite(t *testing.T) {
+// sendFrom submits a new client's first write, which has an origin.
+func (f *fixture) sendFrom(w *Writer, user, client, origin string) *Queue {
+	q := w.Open(Socket{Client: client, User: user, Issued: time.Now(), Schema: ruled, Fail: func(e *protocol.Error) { f.Error(e) }})
+	f.Cleanup(q.Close)
+	write := event(1)
+	write.Origin = origin
+	q.Submit(write, personOne)
+	return q
+}
+
+// wantFrom sends such a write, and checks its outcome.
+func (f *fixture) wantFrom(w *Writer, user, origin, want string) {
+	f.Helper()
+	client := origin + " as client " + f.value("SELECT count(*) FROM levada.ledger")
+	f.sendFrom(w, user, client, origin)
+	f.untilLast(client, "1")
+	f.want("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger WHERE client = '"+client+"'", want)
+}
+
+func TestADeviceMayStayAwayForAnyNumberOfRuns(t *testing.T) {
 	f := newFixture(t)
 	w := f.node(Config{})
-	clients := 0
-	send := func(user, origin, want string) {
-		t.Helper()
-		clients++
-		issued := time.Now().Add(time.Duration(clients) * time.Minute) // after the ledger forgot the earlier clients
-		from := ticket{client: fmt.Sprint(clients), issued: issued, id: 1, owner: ownerOf(user), mostRows: 1, origin: origin}
-		if refusal := w.settle(f.Context(), from, pending{write: event(1), claims: personOne, schema: ruled}); refusal != nil {
-			t.Fatal(refusal)
-		}
-		f.want("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger WHERE client = '"+from.client+"'", want)
-	}
-	send("1", "zfastclock.1", "saved")
-	for i := range 20 {
-		send("1", fmt.Sprintf("run%02d.1", i), "saved")
-	}
-	f.want("SELECT count(*) || ' from ' || min(run) FROM levada.origin", "16 from run05")
+	f.exec("INSERT INTO levada.origin SELECT '" + ownerOf("1") + "', 'run' || n, 1 FROM generate_series(10001, 30000) n")
+	f.wantFrom(w, "1", "run30001.1", "saved")
+	f.wantFrom(w, "1", "run00000.1", "saved")
+	f.wantFrom(w, "1", "run00000.1", "restored")
+	f.wantFrom(w, "1", "run10001.1", "restored")
+	f.want("SELECT count(*) FROM levada.origin", "20002")
+}
 
-	for _, origin := range []string{"run00.1", "run04.1", "run05.1", "zfastclock.1"} {
-		send("1", origin, "restored")
-	}
-	f.want("SELECT count(*) FROM event", "21")
+func TestABackupWhoseRunWasForgottenRepeatsNoWrite(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);
+		INSERT INTO levada.origin_horizon VALUES ('`+ownerOf("1")+`', 'run04'), ('`+ownerOf("3")+`', 'zzzzzzzzfastcloc')`)
+	w := f.node(Config{})
+	f.wantFrom(w, "1", "run00.1", "restored")
+	f.wantFrom(w, "1", "run04.1", "restored")
+	f.wantFrom(w, "1", "run04.2", "restored")
+	f.want("SELECT count(*) FROM event", "0")
 
-	send("1", "run05.2", "saved")
-	send("1", "run04offline.1", "saved")
-	send("2", "run00.1", "saved")
+	f.wantFrom(w, "1", "run04offline.1", "saved")
+	f.wantFrom(w, "2", "run00.1", "saved")
+	f.wantFrom(w, "3", "zz_0000000000000.1", "saved")
+	f.wantFrom(w, "3", "zz_0000000000000.1", "restored")
+}
+
+func TestNewRunsBeyondAUsersRateWaitAndAreThenSaved(t *testing.T) {
+	f := newFixture(t)
+	one, other := f.node(Config{RunsPerMinute: 1}), f.node(Config{RunsPerMinute: 1})
+	f.wantFrom(one, "1", "a.1", "saved")
+	f.exec("UPDATE levada.origin_pace SET emptied = now() - interval '1 minute'") // one token is left
+	f.wantFrom(one, "1", "b.1", "saved")
+
+	waiting := f.sendFrom(other, "1", "waiting", "c.1")
+	f.until("the third run waits", func() bool { return other.paced.Load() > 0 })
+	f.wantFrom(other, "1", "a.2", "saved")
+	f.wantFrom(other, "1", "", "saved")
+	f.wantFrom(other, "2", "d.1", "saved")
+	f.want("SELECT count(*) FROM levada.ledger WHERE client = 'waiting'", "0")
+	waiting.Close()
+
+	quick := f.node(Config{RunsPerMinute: 120})
+	f.exec("UPDATE levada.origin_pace SET emptied = now()")
+	f.wantFrom(quick, "1", "c.1", "saved")
+	f.exec("UPDATE levada.origin_pace SET emptied = now() + interval '1 year'") // Postgres's clock was wrong
+	f.wantFrom(one, "1", "e.1", "saved")
+}
+
+func TestAUsersBurstOfNewRunsIsBounded(t *testing.T) {
+	f := newFixture(t)
+	f.want("SELECT count(*) FROM generate_series(1, 9) n WHERE levada.admit_run('user', n::text, 5, '1 day')", "5")
 }
 
 func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {

@@ -30,6 +30,8 @@ type Queue struct {
 	writer *Writer
 	socket Socket
 
+	admittedRun string // the last that awaitRun let in; only the goroutine that runs the writes uses it
+
 	mu      sync.Mutex
 	waiting []pending
 	bytes   int
@@ -43,6 +45,8 @@ type pending struct {
 	claims query.Values
 	schema func() *row.Schema
 	bytes  int
+
+	admittedRun *string // its queue's
 
 	earlier  shown
 	silences int // how often an attempt at it has been cut off as silent
@@ -64,7 +68,7 @@ func (w *Writer) Open(socket Socket) *Queue { return &Queue{writer: w, socket: s
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
-	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write)}
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), admittedRun: &q.admittedRun}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes

@@ -21,9 +21,6 @@ const (
 	// leastUserRows is how many clients of one user the ledger remembers, unless the user may have more sockets than a
 	// quarter of that. Beyond it, the client that wrote longest ago is forgotten, as it would be after the retention.
 	leastUserRows = 1024
-	// runsPerClient is how many runs of the app the ledger remembers for each such client. The queued writes of an
-	// older run are given up, so it is generous.
-	runsPerClient = 16
 
 	// Once a row's rejections take this much, further ones keep only their id and their code. With maxRejections, that
 	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, maxResultBytes.

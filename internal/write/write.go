@@ -41,6 +41,8 @@ type Config struct {
 	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
+	// RunsPerMinute is how fast one user may add runs to the ledger, after a burst; by default 6.
+	RunsPerMinute int
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
@@ -183,6 +185,9 @@ func describe(t ticket, p pending) string {
 func describer(t ticket, p pending) func() string { return func() string { return describe(t, p) } }
 
 func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
+	if err := w.awaitRun(ctx, t, p); err != nil {
+		return outcome{retry: err}
+	}
 	if !patient {
 		if err := w.payForRow(ctx, t, p.user()); err != nil {
 			return outcome{retry: err}

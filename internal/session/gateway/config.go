@@ -96,6 +96,8 @@ type Limits struct {
 
 	// WritesPerSecond is shared by the users who write more than their own 5 a second. Their sockets are read more slowly.
 	WritesPerSecond int `json:"writes_per_second,omitempty"`
+	// RunsPerMinute is how many new runs of the app may send one user's queued writes, after a burst. The ledger enforces it.
+	RunsPerMinute int `json:"runs_per_minute,omitempty"`
 }
 
 func (l Limits) withDefaults() Limits {

@@ -106,7 +106,7 @@ test.for([
   expect(failures).toEqual(["unknown"]);
 });
 
-test("a device with a slow clock may queue writes once it has been connected, and its backup repeats none", async () => {
+test("a device with a slow clock may queue writes, and its backup repeats none", async () => {
   const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
   onTestFinished(() => rig.stop());
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };

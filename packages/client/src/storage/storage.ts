@@ -47,8 +47,6 @@ export interface GroupState {
   inserts?: readonly Insert[];
   /** Set after a restore, until the writes that were made on the old rows are settled. */
   lost?: LostRows;
-  /** The node's time in the last welcome, and how far that was ahead of the device's. */
-  clock?: readonly [heard: number, ahead: number];
 }
 
 export const firstState: Readonly<GroupState> = {

@@ -63,7 +63,6 @@ interface Welcome {
   readonly schema?: object;
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
-  readonly time_ms?: number;
   readonly former?: Readonly<Record<string, number>>;
 }
 
@@ -388,7 +387,6 @@ export class Session {
       throw new Error("a welcome out of turn, or for another group");
     }
     this.#welcome = welcome;
-    if (welcome.time_ms) state.clock = [welcome.time_ms, welcome.time_ms - Date.now()];
     if (welcome.beat_ms) this.#link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     this.#link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, this.#link.beatMs);
     this.#flush();

@@ -232,7 +232,6 @@ export class Group {
     if (this.ended && adding.length === 0 && !unstored) return;
     if (first) adding = [];
     else if (adding.length > 0) adding = await this.#admit(adding);
-    for (const write of adding) this.#run.date(write, screen.state);
     const given = first || this.#given === givenSpans() ? undefined : (this.#given = givenSpans());
     if (first || given) shareSpansWithTab();
     const queued = this.#backlog.noted() ?? this.#last > screen.state.settled;

@@ -18,8 +18,6 @@ import { Watches } from "./watches.ts";
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
   json: string | undefined;
-  /** Its name is final, since it may be in storage. */
-  dated?: boolean;
   /** Storage failed while it was being stored, perhaps after the commit. A later start may find it there. */
   inDoubt?: boolean;
   /** Unset until it is stored. */
