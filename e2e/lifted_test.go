@@ -37,12 +37,17 @@ var appeals = app{`
 // disturbed sends a write of the app appeals, and commits something while each of its runs is at the gate: a ban during
 // the run with the given number. It returns how many runs came there.
 func (w *world) disturbed(u *user, banAt int, ops ...client.Op) (runs int, err error) {
+	return w.disturb(banAt, func() error { return u.write(ops...).Wait(w.ctx()) })
+}
+
+// disturb is disturbed for any way to write.
+func (w *world) disturb(banAt int, write func() error) (runs int, err error) {
 	gate := pgtest.Connect(w, w.Upstream)
 	defer gate.Close(w.ctx())
 	_, err = gate.Exec(w.ctx(), "ALTER SEQUENCE runs RESTART; SELECT pg_advisory_lock(n) FROM generate_series(1, 10) n")
 	w.must(err)
-	write, ended := u.write(ops...), make(chan error, 1)
-	go func() { ended <- write.Wait(w.ctx()) }()
+	ended := make(chan error, 1)
+	go func() { ended <- write() }()
 	for ; ; runs++ {
 		w.until("the write ends or is at the gate", func() bool {
 			return len(ended) > 0 || w.value(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted
@@ -60,18 +65,19 @@ func (w *world) disturbed(u *user, banAt int, ops ...client.Op) (runs int, err e
 	}
 }
 
+const resetAppeals = `LOCK post, reply; DELETE FROM post; DELETE FROM reply; DELETE FROM line; DELETE FROM entry;
+	DELETE FROM pardon; DELETE FROM ban; INSERT INTO ban VALUES (2)`
+
 // wantEachRunStopped shows that an insert is saved, and that it is not if a ban comes during any one of its runs.
 func (w *world) wantEachRunStopped(u *user, table, why string) {
-	const reset = `LOCK post, reply; DELETE FROM post; DELETE FROM reply; DELETE FROM line; DELETE FROM entry;
-		DELETE FROM pardon; DELETE FROM ban; INSERT INTO ban VALUES (2)`
 	insert := client.Insert(table, client.Values{"id": 1})
-	w.exec(reset)
+	w.exec(resetAppeals)
 	runs, err := w.disturbed(u, 0, insert)
 	if err != nil || runs == 0 {
 		w.Fatalf("%s, a write that met no ban gave %v after %d runs", why, err, runs)
 	}
 	for run := 1; run <= runs; run++ {
-		w.exec(reset)
+		w.exec(resetAppeals)
 		if _, err := w.disturbed(u, run, insert); codeOf(err) != protocol.Forbidden {
 			w.Errorf("%s, a write that met a ban in run %d of %d gave %v", why, run, runs, err)
 		}

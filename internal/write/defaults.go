@@ -67,8 +67,9 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 	b.add(" ELSE '", verdictUnchecked, "' END")
 }
 
-// okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. If they make it
-// fail, its user is a stranger, who must not be told of a constraint. Like checkOnceMade, this never refuses a row itself.
+// okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. Unless it is
+// seen to meet the rule after them too, its user may be a stranger, who must not be told of a constraint.
+// Like checkOnceMade, this never refuses a row itself.
 func (b *opBuilder) okUnlessOverwritten() {
 	if b.number != b.grants.doubtedOp {
 		b.add(sqlOK)
@@ -80,9 +81,9 @@ func (b *opBuilder) okUnlessOverwritten() {
 	}
 	b.add("CASE WHEN EXISTS (SELECT")
 	made := b.fromPacked(b.table, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
-	b.add(" WHERE (")
+	b.add(" WHERE ")
 	b.cond(b.fresh, made)
-	b.add(") IS NOT TRUE) THEN '", verdictUnchecked, "' ELSE ", sqlOK, " END")
+	b.add(") THEN ", sqlOK, " ELSE '", verdictUnchecked, "' END")
 }
 
 // mayOverwrite reports whether a trigger may set a column that the rule for an operation's new row reads.

@@ -182,3 +182,23 @@ func TestOneUsersMutatorsThatHangLeaveTurnsToOthersThatHaveHung(t *testing.T) {
 		return line.users["1"].writes == clients && len(line.users["1"].semaphore) == writesForUser
 	})
 }
+
+// The backend still reaches Postgres, and so passes its probes. Nothing but the status tells a passing fault from a lasting one.
+func TestAMutatorThatFailsOnADeadServiceIsGivenUpUnlessItAnswers503(t *testing.T) {
+	f := newFixture(t)
+	var mended atomic.Bool
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if mended.Load() || r.ID != 1 {
+			return false
+		}
+		status, _ := strconv.Atoi(r.Client)
+		w.WriteHeader(status)
+		return true
+	})
+	f.submitSQL(w, "503", "SELECT")
+	f.wantItToWait(w)
+	f.submitSQL(w, "500", "SELECT")
+	f.wantGivenUp("500", "the backend failed on it")
+	mended.Store(true)
+	f.wantBothSaved("503")
+}

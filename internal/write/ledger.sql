@@ -543,9 +543,11 @@ CREATE OR REPLACE FUNCTION levada.trigger_sets(target regclass, inserts boolean,
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT EXISTS (
     SELECT FROM levada.before_row(target, inserts), unnest(names) name,
-      concat(E'new(\\."?', regexp_replace(name, '[^[:alnum:]]', '.', 'g'), E'(?!\\w)"?|(?![\\w.]))') assigned
+      concat(E'(\\s|--[^\n]*\n|/\\*.*\\*/)*') gap,
+      concat(E'([\\w"]+\\s*\\.\\s*)?"?new\\M"?(', gap, E'\\.', gap, '"?', regexp_replace(name, '[^[:alnum:]]', '.', 'g'),
+        E'(?!\\w)"?|(?!"|\\s*\\.))') assigned
     WHERE language <> 'plpgsql' OR source ~* ANY(ARRAY[
-      E'([;\n/]|\\m(begin|then|else|loop))\\s*' || assigned || E'\\s*[=:.\\[]',
+      E'([;\n/]|\\m(begin|then|else|loop))\\s*' || assigned || gap || E'[=:.\\[]',
       E'\\m(into|for|foreach)\\s+(strict\\s+)?([\\w."]+\\s*,\\s*)*' || assigned,
       E'([;\n/]|\\m(begin|then|else|loop))\\s*(call|get)\\M[^;]*' || assigned,
       E'\\m(alias\\s+for|return)\\M(?!\\s+(new|null)\\s*;)']))
@@ -605,7 +607,7 @@ BEGIN
   PERFORM set_config('search_path', apps_path, true);
   EXECUTE command INTO made USING packed;
   RAISE no_data_found;
-EXCEPTION WHEN OTHERS THEN
+EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF made IS NOT NULL THEN
     RETURN NEXT made;
   END IF;
@@ -643,7 +645,7 @@ BEGIN
   END LOOP;
   complete := true;
   RAISE no_data_found; -- undoes what the defaults have done, such as counting in a table
-EXCEPTION WHEN OTHERS THEN
+EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF complete THEN
     RETURN NEXT packed - ARRAY(SELECT name FROM jsonb_object_keys(packed) name WHERE name <> ALL(wanted));
   END IF;

@@ -514,7 +514,9 @@ func (b *opBuilder) checkAfter() {
 	b.add("SELECT levada.expect(coalesce((SELECT ")
 	switch b.verb {
 	case insert:
+		b.add("CASE WHEN ", notedRow, eq, rowLeftAlone, " THEN ", sqlOK, " ELSE ")
 		b.verdict(b.fresh, b.row, sqlOK)
+		b.add(" END")
 	case update:
 		b.verdict(b.stored.After, b.row, sqlOK)
 	default:

@@ -51,7 +51,7 @@ func TestADuplicateTellsNoStrangerWhetherAnUpsertsRowIsHidden(t *testing.T) {
 }
 
 func TestAUserWhomATriggerLetsInIsStillToldOfAConstraint(t *testing.T) {
-	for _, statements := range []string{"NEW.owner := 'me';", "IF TG_RELID > 0 THEN NEW.owner := 'me'; END IF;", "NEW.name := lower(NEW.name);"} {
+	for _, statements := range []string{"NEW.owner := 'me';", "IF TG_RELID > 0 THEN NEW.name := lower(NEW.name); END IF;"} {
 		t.Run(statements, func(t *testing.T) {
 			f := newFixture(t, pagesWith(statements))
 			w := f.node(Config{})
@@ -71,4 +71,39 @@ func TestADuplicateRunsOnceIfNoTriggerSetsWhatItsRuleReads(t *testing.T) {
 	f := newFixture(t, pagesWith("NEW.name := lower(NEW.name);"))
 	f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`)
 	f.want("SELECT last_value FROM runs", "1")
+}
+
+// Each trigger lets the user write no row at all. The first two cannot run on a stand-in.
+func TestADuplicateTellsNoStrangerOfAHiddenKeyWhateverTheTrigger(t *testing.T) {
+	for _, statements := range []string{
+		"IF TG_RELID > 0 THEN NEW.owner := 'you'; END IF;",
+		"NEW.owner := 'you'; ASSERT pg_typeof(NEW) = 'page'::regtype;",
+		`"new"."owner" := 'you';`, "own.NEW.owner := 'you';", "NEW . owner /* not me */ := 'you';", "NEW.owner -- not me\n = 'you';",
+	} {
+		t.Run(statements, func(t *testing.T) {
+			f := newFixture(t, pagesWith(statements))
+			w := f.node(Config{})
+			for _, verb := range []string{"insert", "upsert"} {
+				for _, id := range []int{2, 3} {
+					op := fmt.Sprintf(`{%q: "page", "row": {"id": %d, "owner": "me", "name": "taken"}}`, verb, id)
+					if code := f.writePage(w, op); code != "forbidden" {
+						t.Errorf("%s was told %s", op, code)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestWithoutAStandInARowIsSavedOrForbidden(t *testing.T) {
+	f := newFixture(t, pagesWith("IF TG_RELID > 0 THEN NEW.owner := 'me'; END IF;"))
+	w := f.node(Config{})
+	for id, verb := range map[int]string{3: "insert", 4: "upsert"} {
+		for _, c := range [][2]string{{"taken", "forbidden"}, {"bad", "forbidden"}, {verb, "saved"}} {
+			op := fmt.Sprintf(`{%q: "page", "row": {"id": %d, "owner": "me", "name": %q}}`, verb, id, c[0])
+			if code := f.writePage(w, op); code != c[1] {
+				t.Errorf("%s was told %s", op, code)
+			}
+		}
+	}
 }

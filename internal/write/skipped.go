@@ -12,11 +12,12 @@ import (
 // An operation's statements tell these apart by a setting, which says how far the operation has come: it is empty while
 // no row has been found, then has the place of the stored row, and at last is rowWritten. It is rowUnchecked instead of
 // the place if only a trigger can make the row meet the rule, or freshUnchecked for a new row. A trigger that skips such a
-// row has not done so.
+// row has not done so. It ends as rowLeftAlone if an insert was skipped beside a row that no trigger has changed.
 const (
 	rowSetting     = "'levada.row'"
 	rowWritten     = "'written'"
 	rowUnchecked   = "'unchecked'"
+	rowLeftAlone   = "'left alone'"
 	freshUnchecked = "'fresh'"
 	notedRow       = "pg_catalog.current_setting(" + rowSetting + ")"
 	rowPlace       = "r.ctid::text"
@@ -60,7 +61,7 @@ func (b *opBuilder) noteStart() {
 }
 
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
-// row in its place. The row must then pass the rule.
+// row in its place. The row must then pass the rule. An insert asks only that a row has its key.
 func (b *opBuilder) checkSkipped() {
 	b.add("SELECT levada.expect(CASE")
 	if b.verb == upsert {
@@ -92,6 +93,12 @@ func (b *opBuilder) judgeSkippedFresh() {
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
 	case slices.ContainsFunc(b.table.Key, b.lacks):
 		b.add(sqlSkipped)
+	case b.verb == insert: // the row may be a hidden one, so it is read only if a trigger has changed it for this user
+		b.add("coalesce((SELECT CASE WHEN ", rowTouched, " THEN ")
+		b.verdict(b.fresh, b.row, sqlOK)
+		b.add(" WHEN ", noteRow(rowLeftAlone), ne, "'' THEN ", sqlOK, " END")
+		b.fromRow()
+		b.add("), ", sqlSkipped, ")")
 	default:
 		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
 	}

@@ -84,3 +84,23 @@ func TestAWidenedColumnWidensATriggersVariable(t *testing.T) {
 		})
 	}
 }
+
+// PL/pgSQL resolves %TYPE once for each session, and a value that is only rounded gives no error by which to notice.
+func TestATriggersVariableKeepsNoFewerDigitsThanOnTheAppsOwnConnection(t *testing.T) {
+	const function = `CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$
+		DECLARE n audit.n%TYPE := NEW.n / 100.0; BEGIN INSERT INTO audit VALUES (NEW.id, n); RETURN NEW; END $$`
+	f := newFixture(t, "CREATE TABLE audit (id int8, n numeric(5, 1))", function,
+		"CREATE TRIGGER audit AFTER INSERT ON event FOR EACH ROW EXECUTE FUNCTION audit()")
+	w := f.node(Config{})
+	for i, step := range []struct{ migration, plain string }{
+		{"SELECT", "1.2"}, {"ALTER TABLE audit ALTER n TYPE numeric(6, 2)", "1.20"}, {function, "1.23"},
+	} {
+		f.exec("DELETE FROM event; DELETE FROM audit; " + step.migration)
+		f.exec("INSERT INTO event VALUES (1, 123)")
+		f.settle(w, "a", time.Now(), ops(uint64(i+1), `{"insert": "event", "row": {"id": 2, "n": 123}}`))
+		f.want("SELECT n FROM audit WHERE id = 1", step.plain)
+		if got := f.value("SELECT n FROM audit WHERE id = 2"); got != step.plain && got != "1.23" {
+			t.Errorf("after %s, a write stored %s, and the app's own connection %s", step.migration, got, step.plain)
+		}
+	}
+}

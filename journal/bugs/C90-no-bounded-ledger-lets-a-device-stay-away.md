@@ -1,6 +1,8 @@
 # C90. No bounded ledger lets a device stay away for any number of runs
 
-This bug is open. It cannot be fixed while what Postgres keeps for one user has a bound, and this entry shows why.
+Closed: [the ledger no longer forgets a run](../926-never-forget-a-run.md). The rest of this entry is from before that.
+
+It cannot be fixed while what Postgres keeps for one user has a bound, and this entry shows why.
 
 **How it shows.** A device queues writes and stays offline, while its user sends queued writes from over 16,384 later runs of the app. The device's writes are then not run. The app gets them as `unknown`, with their contents.
 

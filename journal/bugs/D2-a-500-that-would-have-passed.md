@@ -1,6 +1,8 @@
 # D2. A write is given up for a 500 whose cause would have passed
 
-This stays open. No node can mend it without breaking another promise.
+What is left is now a limit, and an ordinary test shows what happens. The rest of this entry is from before that.
+
+No node can mend it without breaking another promise.
 
 **How it showed.** A mutator calls a service that is down, and its backend answers 500. The backend still reaches Postgres, and so passes its probes. The write is rejected as `gave_up`, although it would have been saved later.
 

@@ -1,5 +1,7 @@
 # D5. The bound on a write tells the length of what is hidden in its rows
 
+What is left is now a limit, and an ordinary test shows what happens. The rest of this entry is from before that.
+
 This is narrowed, and stays open.
 
 **How it showed.** The rows that a write leaves behind may take 16 MiB. A user who may update a row pads a write until it is rejected, and so weighs that row: a hidden column in whole KiB, and a hidden row to the byte.

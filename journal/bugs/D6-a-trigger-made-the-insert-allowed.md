@@ -1,5 +1,7 @@
 # D6. An insert that a trigger made allowed was told `forbidden` for a constraint
 
+What is left is now a limit, and an ordinary test shows what happens. The rest of this entry is from before that.
+
 This is mended for ordinary triggers, and open for some unusual cases.
 
 **How it showed.** A `BEFORE INSERT` trigger put a post in the user's room, which the rule read. A post that repeated a unique value was told `forbidden`. So it was if the client could have given the room, but left it to the trigger.

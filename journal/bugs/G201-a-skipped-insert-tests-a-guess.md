@@ -1,4 +1,6 @@
-# G201. A skipped insert tests a guess at a hidden row (open)
+# G201. A skipped insert tests a guess at a hidden row
+
+Closed by [entry 927](../927-forbidden-when-the-rule-is-unsure.md). The rest of this entry is from before that.
 
 **How it shows.** Anybody may insert, only the owner may read, and a `BEFORE INSERT` trigger ignores duplicates. An insert of a hidden row's key is saved if its values are that row's, and `constraint` if not.
 It is `forbidden` if the hidden row fails the rule for inserts.
