@@ -194,6 +194,9 @@ func (c *Config) checkBounds() error {
 	if longest := write.LongestRetention.Seconds(); c.LedgerS != 0 && (c.LedgerS < shortestLedgerS || c.LedgerS > longest) {
 		return c.file.mistake("ledger_s", "give from %d to %.0f seconds", shortestLedgerS, longest)
 	}
+	if c.Limits.RunsPerMinute < 0 {
+		return c.file.mistake("limits.runs_per_minute", "give 1 or more")
+	}
 	if c.GraceS > longestGraceS {
 		return c.file.mistake("grace_s", "give at most %d seconds", longestGraceS)
 	}
