@@ -3,15 +3,14 @@ package write
 import (
 	"encoding/json"
 	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/tabletest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -51,28 +50,9 @@ const testRules = `{
 	"notice": {"read": true, ` + allColumns + `, "write": ["author", "=", {"auth": "sub"}]},
 	"event": {` + allColumns + `, "write": true}, "Other.a\"b": {` + allColumns + `, "write": true}, "fixed": {"read": true}}`
 
-var testTypes = map[string]row.Type{
-	"int8": {Kind: row.Int, Name: "int8"}, "text": {Kind: row.Text, Name: "text"},
-	"float8": {Kind: row.Float, Name: "float8"}, "numeric": {Kind: row.Numeric, Name: "numeric"},
-	"json": {Kind: row.JSON, Name: "json"},
-	"int2": {Kind: row.Int, Name: "int2"}, "char(8)": {Kind: row.Text, Name: "bpchar", Width: 8},
-	"citext":    {Kind: row.Text, Name: "citext", Fold: row.FoldFull, Namespace: "extensions"},
-	"timestamp": {Kind: row.Timestamp, Name: "timestamp"}, "timestamptz": {Kind: row.Timestamp, Name: "timestamptz"},
-	"mood": {Kind: row.Enum, Name: "mood", Labels: []string{"sad", "fine", "happy"}},
-}
+var table = tabletest.New
 
-// table takes its columns as "name type", the key's first.
-func table(name string, keys int, columns ...string) *row.Table {
-	t := &row.Table{Name: name}
-	for i, column := range columns {
-		name, kind, _ := strings.Cut(column, " ")
-		t.Columns = append(t.Columns, row.Column{Name: name, Type: testTypes[kind], Nullable: i >= keys})
-		if i < keys {
-			t.Key = append(t.Key, i)
-		}
-	}
-	return t
-}
+func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 func init() { testSchema.Rules = json.RawMessage(testRules) }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -88,7 +89,7 @@ func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
 	inserts := func(id uint64, rows int) *protocol.Write {
 		var list []string
 		for i := range rows {
-			list = append(list, fmt.Sprintf(`{"insert": "thread", "serial": "id", "row": {"id": %d, "author": 1}}`, leastClientID+i))
+			list = append(list, fmt.Sprintf(`{"insert": "thread", "serial": "id", "row": {"id": %d, "author": 1}}`, sqlgen.LeastClientID+i))
 		}
 		return ops(id, strings.Join(list, ","))
 	}
@@ -125,7 +126,7 @@ func TestABackendReportsOneResultForTheWriteThatItClaimed(t *testing.T) {
 		t.Error("a result was taken for a write that was not claimed")
 	}
 	f.want(fmt.Sprintf("SELECT levada.claim('%s')", mine), "true")
-	for _, bad := range []string{"7", "{", `{"value": "` + strings.Repeat("x", maxResultBytes) + `"}`} {
+	for _, bad := range []string{"7", "{", `{"value": "` + strings.Repeat("x", sqlgen.MaxResultBytes) + `"}`} {
 		if report(bad) == nil {
 			t.Errorf("%.20s was taken", bad)
 		}

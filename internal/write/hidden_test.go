@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
 // A sequence is not rolled back, so a user sees in its own rows how often a trigger or a default has drawn from one.
@@ -74,7 +75,7 @@ func TestAnUpsertRunsNoInsertTriggerIfItsRowComesDuringItsCheck(t *testing.T) {
 		CREATE TRIGGER tally BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION tally()`)
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table("staff", 1, "id int8"), table("page", 1, "id int8", "author int8", "body text")})
 	schema.Rules = []byte(`{"page": {` + allColumns + `, "write": {"exists": {"from": "staff", "on": {"id": "author"}}}}}`)
-	f.upsertBehind(manner{patient: true}, "SELECT FROM staff FOR UPDATE; INSERT INTO page VALUES (1, 1, 'first')",
+	f.upsertBehind(sqlgen.Manner{Patient: true}, "SELECT FROM staff FOR UPDATE; INSERT INTO page VALUES (1, 1, 'first')",
 		schema, `{"upsert": "page", "row": {"id": 1, "author": 1, "body": "second"}}`)
 	f.want("SELECT body FROM page", "second")
 	f.want("SELECT count(*) FROM tally", "1")

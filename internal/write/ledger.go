@@ -18,8 +18,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -49,6 +49,13 @@ const (
 	installLock  = 0x6c6576_777269
 )
 
+// The ledger's verdicts on a write's id, besides the protocol's codes.
+const (
+	verdictOK     = sqlgen.VerdictOK
+	verdictRepeat = "repeat"
+	verdictStale  = "stale"
+)
+
 //go:embed ledger.sql
 var ledgerSQL string
 
@@ -61,9 +68,9 @@ func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
 		"{{longest_days}}", strconv.Itoa(longestDays),
-		"{{most_written}}", strconv.Itoa(maxWrittenBytes),
+		"{{most_written}}", strconv.Itoa(sqlgen.MaxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
-		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
+		"{{most_result_bytes}}", strconv.Itoa(sqlgen.MaxResultBytes),
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
 		"{{restored_message}}", errRestored.Message,
 		"{{verdict_state}}", verdictState,
@@ -117,11 +124,11 @@ type ticket struct {
 	client      string
 	issued      time.Time
 	id, settled uint64
-	origin      string // empty, or as protocol.Write has it
-	applied     []byte // names the configuration by which the write is judged; nil for a mutator
-	manner             // in which its row operations are judged
-	history     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
-	ledger      uint32 // in which alone it may be claimed; 0 for any
+	origin      string        // empty, or as protocol.Write has it
+	applied     []byte        // names the configuration by which the write is judged; nil for a mutator
+	manner      sqlgen.Manner // in which its row operations are judged
+	history     uint64        // the run of Postgres in which a mutator may claim it; 0 for any
+	ledger      uint32        // in which alone it may be claimed; 0 for any
 
 	owner    string // names the client's user
 	mostRows int    // that the owner may have in the ledger
@@ -162,8 +169,9 @@ func (t ticket) arguments(rejection []byte) [][]byte {
 }
 
 // claim opens the transaction of a write, and ends it if the id is not the client's next.
-func (t ticket) claim() statement {
-	return statement{sql: "SELECT levada.expect(" + advanceSQL + ")", args: t.arguments(nil)}
+func (t ticket) claim() sqlgen.Claim {
+	opening := sqlgen.Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
+	return sqlgen.Claim{Statement: opening, Client: t.client, ID: t.id}
 }
 
 // reject uses up the id for a rejection, unless the write was settled in the meantime.

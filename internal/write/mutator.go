@@ -68,7 +68,7 @@ func (w *Writer) syncedColumns(p pending) map[string][]string {
 	}
 	synced := map[string][]string{}
 	for name, hint := range p.write.Hints {
-		t := policy.schema.Table(name)
+		t := policy.Schema.Table(name)
 		if t == nil || len(hint.Unchanged)+len(hint.Related) == 0 {
 			continue
 		}
@@ -162,7 +162,7 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 	if err != nil {
 		return outcome{retry: err}
 	}
-	if u.isSynced(policy.schema) {
+	if u.isSynced(policy.Schema) {
 		return outcome{retry: u}
 	}
 	if err := w.confirm(ctx, p, policy); err != nil {

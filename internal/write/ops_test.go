@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -160,7 +161,7 @@ func FuzzCompile(f *testing.F) {
 		if json.Unmarshal([]byte(text), &list) != nil {
 			return
 		}
-		if _, rejection := p.compile(ticket{}, &protocol.Write{Ops: list}, personOne); rejection != nil {
+		if _, rejection := p.Compile(ticket{}.claim(), sqlgen.Manner{}, &protocol.Write{Ops: list}, personOne); rejection != nil {
 			stored := ticket{}.reject(rejection).args[4]
 			if !json.Valid(stored) || len(stored) > 8*maxRejectionRunes {
 				t.Fatalf("cannot store the rejection %s", stored)
@@ -174,7 +175,7 @@ func BenchmarkCompile(b *testing.B) {
 	write := ops(1, `{"update": "doc", "row": {"id": 1, "title": "x", "parent": 7}}`)
 	b.ReportAllocs()
 	for b.Loop() {
-		p.compile(ticket{client: "c", id: 1}, write, personOne)
+		p.Compile(ticket{client: "c", id: 1}.claim(), sqlgen.Manner{}, write, personOne)
 	}
 }
 

@@ -2,13 +2,11 @@ package write
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,19 +17,12 @@ type outcome struct {
 	ledger    string          // the id was not claimed, and this is the ledger's verdict
 }
 
-func rejectOp(number int, code protocol.Code, format string, args ...any) *protocol.Error {
-	if number == 0 {
-		return protocol.Errorf(code, format, args...)
-	}
-	return protocol.Errorf(code, "op %d: %s", number, fmt.Sprintf(format, args...))
-}
-
 func forbidden(number int) *protocol.Error {
-	return rejectOp(number, protocol.Forbidden, "the table's write rule does not allow it")
+	return sqlgen.RejectOp(number, protocol.Forbidden, "the table's write rule does not allow it")
 }
 
 // judge reads the result of a write's statements.
-func judge(statements []statement, r result) outcome {
+func judge(statements []sqlgen.Statement, r result) outcome {
 	var failure *pgconn.PgError
 	if r.err == nil {
 		return outcome{}
@@ -61,27 +52,25 @@ func judge(statements []statement, r result) outcome {
 	}
 	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
 	if r.failed < len(statements) {
-		op = statements[r.failed].op
-		if statements[r.failed].enters && failure.Code == "42501" {
+		op = statements[r.failed].Op
+		if statements[r.failed].Enters && failure.Code == "42501" {
 			return outcome{retry: errNotOwner}
 		}
-	}
-	if place, ok := strings.CutPrefix(verdict, verdictRefusal); ok && op > 0 {
-		if i, err := strconv.ParseUint(place, 10, 16); err == nil && int(i) < len(statements[r.failed].refusals) {
-			return outcome{rejection: statements[r.failed].refusals[i]}
+		if why := statements[r.failed].Refusal(verdict); why != nil {
+			return outcome{rejection: why}
 		}
 	}
 	switch {
-	case verdict == string(protocol.Forbidden), verdict == verdictBlind, r.verdict == verdictUnchecked:
+	case verdict == string(protocol.Forbidden), verdict == sqlgen.VerdictBlind, r.verdict == sqlgen.VerdictUnchecked:
 		return outcome{rejection: forbidden(op)}
 	case r.hidden && collides(r.err) && !nested(failure): // where ON CONFLICT would have met that row
 		return outcome{rejection: forbidden(op)}
-	case verdict == verdictSkipped:
-		return outcome{rejection: rejectOp(op, protocol.Constraint, "a trigger skipped it")}
-	case verdict == verdictTooLarge:
-		return outcome{rejection: tooLarge(op)}
+	case verdict == sqlgen.VerdictSkipped:
+		return outcome{rejection: sqlgen.RejectOp(op, protocol.Constraint, "a trigger skipped it")}
+	case verdict == sqlgen.VerdictTooLarge:
+		return outcome{rejection: sqlgen.TooLarge(op)}
 	case verdict == string(protocol.NotFound):
-		return outcome{rejection: rejectOp(op, protocol.NotFound, "there is no such row")}
+		return outcome{rejection: sqlgen.RejectOp(op, protocol.NotFound, "there is no such row")}
 	}
 	return outcome{rejection: explain(op, failure)}
 }
@@ -159,19 +148,46 @@ func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(fai
 func explain(op int, failure *pgconn.PgError) *protocol.Error {
 	switch {
 	case failure.Code == "23502" && failure.ColumnName != "":
-		return rejectOp(op, protocol.Constraint, "column %q needs a value", failure.ColumnName)
+		return sqlgen.RejectOp(op, protocol.Constraint, "column %q needs a value", failure.ColumnName)
 	case class(failure) == "23" && failure.ConstraintName != "":
-		return rejectOp(op, protocol.Constraint, "it violates the constraint %q", failure.ConstraintName)
+		return sqlgen.RejectOp(op, protocol.Constraint, "it violates the constraint %q", failure.ConstraintName)
 	case failure.Code == "42501":
-		return rejectOp(op, protocol.Forbidden, "Postgres does not let Levada's role do it: see GRANT and row security")
+		return sqlgen.RejectOp(op, protocol.Forbidden, "Postgres does not let Levada's role do it: see GRANT and row security")
 	case failure.Code == "428C9":
-		return rejectOp(op, protocol.BadWrite, "a generated column cannot be written")
+		return sqlgen.RejectOp(op, protocol.BadWrite, "a generated column cannot be written")
 	}
 	switch class(failure) {
 	case "22", "54":
-		return rejectOp(op, protocol.BadWrite, "a value does not fit its column (SQLSTATE %s)", failure.Code)
+		return sqlgen.RejectOp(op, protocol.BadWrite, "a value does not fit its column (SQLSTATE %s)", failure.Code)
 	case "0A", "3F", "42":
-		return rejectOp(op, protocol.BadWrite, "Postgres cannot run it (SQLSTATE %s); its log says why", failure.Code)
+		return sqlgen.RejectOp(op, protocol.BadWrite, "Postgres cannot run it (SQLSTATE %s); its log says why", failure.Code)
 	}
-	return rejectOp(op, protocol.Constraint, "a constraint or a trigger refused it (SQLSTATE %s)", failure.Code)
+	return sqlgen.RejectOp(op, protocol.Constraint, "a constraint or a trigger refused it (SQLSTATE %s)", failure.Code)
+}
+
+var errLapsed = errors.New("another commit took away its right while it was under way")
+
+var errNotOwner = errors.New("a table that the write or its rule needs is denied to Levada's role: " +
+	"GRANT the table's owner to that role")
+
+// passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
+var passingVerdicts = map[string]error{
+	sqlgen.VerdictRaced:  errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
+	sqlgen.VerdictLapsed: errLapsed,
+	sqlgen.VerdictClosed: errors.New("its delete cascades into a table that a migration has closed to writes for now"),
+	"retyped":            errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
+	"not_owner":          errNotOwner,
+	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
+		"give Levada's role BYPASSRLS, and let the rules hide them"),
+}
+
+// refusesForm reports whether Postgres would not run one of the write's own statements in the form that it has.
+func refusesForm(r result) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](r.err)
+	if !ok || nested(failure) {
+		return false
+	}
+	// The second error comes only if no row has the key, which a further run would tell a stranger.
+	return failure.Code == "0A000" && failure.Routine == "RewriteQuery" ||
+		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && r.verdict != sqlgen.VerdictUnchecked
 }

@@ -123,7 +123,7 @@ func TestWritesWaitWhileARuleThatReadsTheirTableIsBroken(t *testing.T) {
 		`{"update": {"before": true, "columns": ["person", "dropped"]}}}`:      false,
 	} {
 		p, _ := new(Writer).policyFor(postSchema(broken + rules))
-		if err := p.awaits(promote); errors.Is(err, row.ErrMigrating) != waits {
+		if err := p.Awaits(promote); errors.Is(err, row.ErrMigrating) != waits {
 			t.Errorf("under %s: %v", rules, err)
 		}
 	}
@@ -132,7 +132,7 @@ func TestWritesWaitWhileARuleThatReadsTheirTableIsBroken(t *testing.T) {
 // An older release stored such rules. Until others are applied, they neither allow a write nor reject it.
 func TestWritesWaitUnderAStoredRuleWithNoColumns(t *testing.T) {
 	p, _ := new(Writer).policyFor(postSchema(`{"seat": {"write": true}}`))
-	if err := p.awaits(ops(1, `{"update": "seat", "row": {"id": 1, "role": "admin"}}`).Ops); !errors.Is(err, row.ErrMigrating) {
+	if err := p.Awaits(ops(1, `{"update": "seat", "row": {"id": 1, "role": "admin"}}`).Ops); !errors.Is(err, row.ErrMigrating) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -14,15 +14,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/protocol"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
 const (
-	applicationName = "levada-write"
-
 	attemptTimeout = 20 * time.Second
 	connectTimeout = 3 * time.Second
 	idleTime       = time.Minute
@@ -47,17 +44,9 @@ var sessionSettings = map[string]string{
 
 // statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
 type statement struct {
-	sql  string
-	args [][]byte
-	op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
-
-	refusals []*protocol.Error // that its verdict may name
-	early    bool              // it runs the deferred triggers before the commit
-	enters   bool              // it comes from operation.enter
-	upserts  bool              // it is an upsert's change
-	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
-	table    *row.Table        // the operation's, if it is its check, its change or a look at that
-	partial  bool              // the change goes on in the next statement, so the check's verdict stands
+	sql     string
+	args    [][]byte
+	partial bool // the change goes on in the next statement, so the check's verdict stands
 }
 
 // attempt is one transaction.
@@ -133,11 +122,11 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	pghosts.ChoosePrimary(&config.Config)
 	pghosts.KeepAlive(&config.Config, false)
-	config.RuntimeParams["application_name"] = applicationName
+	config.RuntimeParams["application_name"] = sqlgen.ApplicationName
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
 		ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout) // which pgconn applies only to the login
 		defer cancel()
-		return c.Exec(ctx, "SET search_path = "+trustedPath).Close()
+		return c.Exec(ctx, "SET search_path = "+sqlgen.TrustedPath).Close()
 	}
 	return config, nil
 }
@@ -324,7 +313,7 @@ func (p *pool) exec(f *flight, statements []statement) result {
 			break
 		}
 		if statements[r.failed].partial {
-			r.hidden = r.hidden || verdict == verdictBlind
+			r.hidden = r.hidden || verdict == sqlgen.VerdictBlind
 		} else {
 			r.verdict, r.hidden = verdict, false
 		}

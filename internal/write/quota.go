@@ -23,7 +23,7 @@ const (
 	leastUserRows = 1024
 
 	// Once a row's rejections take this much, further ones keep only their id and their code. With maxRejections, that
-	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, maxResultBytes.
+	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, sqlgen.MaxResultBytes.
 	maxMessageBytes = 8 << 10
 
 	// Each byte of rejections that is logged counts as so many against the user's logBytesPerSecond, since no honest client

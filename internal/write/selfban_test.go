@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
 // randomRule returns a condition on a row with the columns a and b, and the same in SQL.
@@ -62,7 +63,7 @@ func TestAWritesLastRunIsNotStoppedByItsOwnTrigger(t *testing.T) {
 			t.Fatal(err)
 		}
 		allowed := f.value("SELECT "+sql+" FROM (SELECT 1 AS a, 2 AS b) p") == "true"
-		last := manner{firm: true, bansItself: true, atCommit: id%2 == 0}
+		last := sqlgen.Manner{Firm: true, BansItself: true, AtCommit: id%2 == 0}
 		from := ticket{client: fmt.Sprint(id), issued: time.Now(), id: 1, manner: last}
 		write := ops(1, fmt.Sprintf(`{"insert": "post", "row": {"id": %d, "a": 1, "b": 2}}`, id))
 		o, _ := w.runOps(f.Context(), from, pending{write: write, claims: personOne}, policy, false)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -40,7 +41,7 @@ func TestAnUpsertThatLosesARaceForItsRowUpdatesThatRow(t *testing.T) {
 }
 
 // upsertBehind sends an upsert that meets its row only as a conflict, which the SQL inserts. It returns the rejection's code.
-func (f *fixture) upsertBehind(m manner, sql string, schema *row.Schema, op string) string {
+func (f *fixture) upsertBehind(m sqlgen.Manner, sql string, schema *row.Schema, op string) string {
 	w := f.node(Config{})
 	w.pool.config.RuntimeParams["lock_timeout"] = "0"
 	commit := f.begin(sql)
@@ -64,7 +65,7 @@ func eventsUpdatedIf(before, after string) *row.Schema {
 func TestAnUpsertThatLosesARaceSeesWhatCameWithItsRow(t *testing.T) {
 	const member = `{"exists": {"from": "member", "on": {"team": "id"}, "where": ["person", "=", {"auth": "sub"}]}}`
 	f := newFixture(t)
-	if code := f.upsertBehind(manner{}, "INSERT INTO event VALUES (7, 0); INSERT INTO member VALUES (7, 1)",
+	if code := f.upsertBehind(sqlgen.Manner{}, "INSERT INTO event VALUES (7, 0); INSERT INTO member VALUES (7, 1)",
 		eventsUpdatedIf(member, member), `{"upsert": "event", "row": {"id": 7, "n": 1}}`); code != "" {
 		t.Errorf("a member's upsert was told %s", code)
 	}
@@ -74,7 +75,7 @@ func TestAnUpsertThatLosesARaceSeesWhatCameWithItsRow(t *testing.T) {
 func TestAnUpsertThatLosesARaceMustMeetItsRuleWithTheChangeInTheTable(t *testing.T) {
 	f := newFixture(t)
 	schema := eventsUpdatedIf("true", `{"not": {"exists": {"from": "event", "where": ["n", "=", 1]}}}`)
-	if code := f.upsertBehind(manner{firm: true}, "INSERT INTO event VALUES (7, 0)", schema,
+	if code := f.upsertBehind(sqlgen.Manner{Firm: true}, "INSERT INTO event VALUES (7, 0)", schema,
 		`{"upsert": "event", "row": {"id": 7, "n": 1}}`); code != "forbidden" {
 		t.Errorf("an update that breaks its rule got %q", code)
 	}

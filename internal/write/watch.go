@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
 const (
@@ -250,7 +251,7 @@ func (d *watchdog) end(ctx context.Context, f *flight) {
 	d.pool.replaced.Add(1)
 	if d.conn != nil {
 		_, _ = d.query(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = "+f.pid+
-			" AND application_name = '"+applicationName+"'") // TCP's keep-alives end it otherwise
+			" AND application_name = '"+sqlgen.ApplicationName+"'") // TCP's keep-alives end it otherwise
 	}
 }
 

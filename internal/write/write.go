@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -65,7 +65,7 @@ type Writer struct {
 	log     *slog.Logger
 	pool    *pool
 	backend *backend
-	policy  atomic.Pointer[policy]
+	policy  atomic.Pointer[sqlgen.Policy]
 	warn    rate.Sometimes
 
 	succeeded   latestStart // of the writes that were saved
@@ -199,7 +199,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	case p.write.Mutator != "" && w.backend == nil:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, `the node's configuration has no "mutators"`)}
 	case p.write.Mutator != "":
-		if rejection := checkArgs(p.write.Args); rejection != nil {
+		if rejection := sqlgen.CheckArgs(p.write.Args); rejection != nil {
 			return outcome{rejection: rejection}
 		}
 		if err := w.checkHistory(ctx, p.user(), patient); err != nil {
@@ -213,7 +213,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	}
 	policy, err := w.policyFor(schema)
 	if err == nil {
-		err = policy.awaits(p.write.Ops)
+		err = policy.Awaits(p.write.Ops)
 	}
 	if err != nil {
 		return outcome{retry: err}
@@ -228,57 +228,57 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 }
 
 // runOps runs a write's row operations, and again at once if another manner would tell more.
-func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *policy, patient bool) (o outcome, misfit bool) {
+func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
 	wasDenied := false
-	for t.patient = patient; ; {
-		statements, rejection := policy.compile(t, p.write, p.claims)
+	for t.manner.Patient = patient; ; {
+		statements, rejection := policy.Compile(t.claim(), t.manner, p.write, p.claims)
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}
 		if wasDenied {
-			expectOwnership(statements)
+			sqlgen.ExpectOwnership(statements)
 		}
 		r := w.runPaced(ctx, t, attempt{
-			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
-			wears: t.failedOp > 0 || t.doubtedOp > 0,
+			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
+			wears: t.manner.FailedOp > 0 || t.manner.DoubtedOp > 0,
 		})
 		o = judge(statements, r)
-		var failed statement
+		var failed sqlgen.Statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]
 		}
-		if failed.table != nil && refusesForm(r) && !slices.Contains(t.plain, failed.table) {
-			t.plain = append(t.plain, failed.table)
+		if failed.Table != nil && refusesForm(r) && !slices.Contains(t.manner.Plain, failed.Table) {
+			t.manner.Plain = append(t.manner.Plain, failed.Table)
 			continue
 		}
-		if failed.op > t.doubtedOp && r.verdict != verdictUnchecked {
-			doubted, err := w.mayOverwrite(ctx, failed.inserts, attempt{patient: patient, user: p.user()})
+		if failed.Op > t.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked {
+			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
 			if err != nil {
 				return outcome{retry: err}, false
 			}
 			if doubted {
-				t.doubtedOp = failed.op
+				t.manner.DoubtedOp = failed.Op
 				continue
 			}
 		}
 		refused := o.rejection != nil && o.rejection.Code == protocol.Forbidden
 		switch {
-		case o.retry == errLapsed && !t.firm:
-			t.firm = true
-		case o.retry == errLapsed && !t.bansItself:
-			t.bansItself = true
+		case o.retry == errLapsed && !t.manner.Firm:
+			t.manner.Firm = true
+		case o.retry == errLapsed && !t.manner.BansItself:
+			t.manner.BansItself = true
 		case o.rejection != nil && lacksPrivilege(r.err) && !wasDenied:
 			wasDenied = true
-		case failed.upserts && r.verdict != verdictUnchecked && collides(r.err) && collisions[failed.op] < mostCollisions:
-			collisions[failed.op]++
-		case failed.early:
-			t.atCommit = true
-		case failed.op > 0 && t.failedOp == 0 && (r.verdict == verdictUnchecked || raisedVerdict(r.err) == verdictBlind):
-			t.failedOp = failed.op
+		case failed.Upserts && r.verdict != sqlgen.VerdictUnchecked && collides(r.err) && collisions[failed.Op] < mostCollisions:
+			collisions[failed.Op]++
+		case failed.Early:
+			t.manner.AtCommit = true
+		case failed.Op > 0 && t.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
+			t.manner.FailedOp = failed.Op
 		default:
-			return o, refused && t.failedOp > 0 || o.rejection != nil && misfits(r.err)
+			return o, refused && t.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)
 		}
 	}
 }

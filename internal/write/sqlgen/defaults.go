@@ -1,7 +1,6 @@
-package write
+package sqlgen
 
 import (
-	"context"
 	"slices"
 	"strconv"
 
@@ -18,14 +17,14 @@ const appsPath = "pg_catalog.current_setting('search_path')"
 //
 // Defaults may have effects, so they are computed only for a write that has already failed. Running the triggers as well
 // takes a temporary table, so that is done only for the operation at which it failed.
-func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(column int) bool, inserts bool) {
+func (b *checkBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(column int) bool, inserts bool) {
 	var names []string
 	for _, column := range columnsRead(rule, b.table) {
 		names = append(append(names, b.table.Columns[column].Name), b.table.Columns[column].Sources...)
 	}
 	unsynced := func(name string) bool { return b.table.Column(name) < 0 } // in a stored row, it need not have its default
-	if b.grants.failedOp == 0 || b.verb != insert && slices.ContainsFunc(names, unsynced) {
-		b.add("'", verdictUnchecked, "'")
+	if b.grants.FailedOp == 0 || b.verb != insert && slices.ContainsFunc(names, unsynced) {
+		b.add("'", VerdictUnchecked, "'")
 		return
 	}
 	var wanted []row.Cell
@@ -56,7 +55,7 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 		b.add(sqlOK)
 	}
 	switch {
-	case b.number != b.grants.failedOp || !b.checking:
+	case b.number != b.grants.FailedOp || !b.checking:
 	case inserts:
 		whenHolds("levada.with_triggers", given, appsPath)
 		b.add(sqlOK)
@@ -64,14 +63,14 @@ func (b *opBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(col
 		whenHolds("levada.with_triggers", given, appsPath+", "+textOf("r.*"))
 		b.add(sqlOK)
 	}
-	b.add(" ELSE '", verdictUnchecked, "' END")
+	b.add(" ELSE '", VerdictUnchecked, "' END")
 }
 
 // okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. Unless it is
 // seen to meet the rule after them too, its user may be a stranger, who must not be told of a constraint.
 // Like checkOnceMade, this never refuses a row itself.
-func (b *opBuilder) okUnlessOverwritten() {
-	if b.number != b.grants.doubtedOp {
+func (b *checkBuilder) okUnlessOverwritten() {
+	if b.number != b.grants.DoubtedOp {
 		b.add(sqlOK)
 		return
 	}
@@ -83,32 +82,20 @@ func (b *opBuilder) okUnlessOverwritten() {
 	made := b.fromPacked(b.table, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
 	b.add(" WHERE ")
 	b.cond(b.fresh, made)
-	b.add(") THEN ", sqlOK, " ELSE '", verdictUnchecked, "' END")
-}
-
-// mayOverwrite reports whether a trigger may set a column that the rule for an operation's new row reads.
-func (w *Writer) mayOverwrite(ctx context.Context, o *operation, a attempt) (bool, error) {
-	if o == nil || len(columnsRead(o.fresh, o.table)) == 0 {
-		return false, nil
-	}
-	b := o.newBuilder()
-	sql := "SELECT " + b.triggerSets(o.fresh, true)
-	a.statements = []statement{{sql: sql, args: b.args}}
-	r := w.pool.run(ctx, a)
-	return r.verdict == "t", r.err
+	b.add(") THEN ", sqlOK, " ELSE '", VerdictUnchecked, "' END")
 }
 
 // target returns the SQL of the operation's table, as a regclass.
-func (b *opBuilder) target() string { return b.arg([]byte(b.name)) + "::text::regclass" }
+func (b *rowBuilder) target() string { return b.arg([]byte(b.name)) + "::text::regclass" }
 
 // triggerSets returns the test of whether a BEFORE trigger may set a column that a rule reads. An operation that is left
 // to its triggers meets the table's constraints before its rule, so a given value is left only to one that may change it.
-func (b *opBuilder) triggerSets(rule *query.Cond, inserts bool) string {
+func (b *rowBuilder) triggerSets(rule *query.Cond, inserts bool) string {
 	return "levada.trigger_sets(" + b.target() + ", " + strconv.FormatBool(inserts) + ", " + b.namesRead(rule) + ")"
 }
 
 // namesRead returns the SQL of an array with the names of the columns that a rule reads.
-func (b *opBuilder) namesRead(rule *query.Cond) string {
+func (b *rowBuilder) namesRead(rule *query.Cond) string {
 	var names []row.Cell
 	for _, column := range columnsRead(rule, b.table) {
 		names = append(names, row.Cell(b.table.Columns[column].Name))
@@ -118,7 +105,7 @@ func (b *opBuilder) namesRead(rule *query.Cond) string {
 
 // leaveToTriggers adds the arm of a CASE for a row that fails its rule as proposed, if the test says that a trigger may
 // mend that. The note is for checkSkipped.
-func (b *opBuilder) leaveToTriggers(test, note string, verdict func()) {
+func (b *checkBuilder) leaveToTriggers(test, note string, verdict func()) {
 	b.add(" WHEN ", test, " THEN CASE WHEN ", noteRow(note), ne, "'' THEN ")
 	verdict()
 	b.add(" END")
@@ -126,8 +113,20 @@ func (b *opBuilder) leaveToTriggers(test, note string, verdict func()) {
 
 // givable reports whether a client could give each column that an insert leaves out and its rule reads. It then learns
 // nothing from the defaults that it could not learn by giving them, whatever a trigger makes of the row.
-func (p *policy) givable(o *operation) bool {
+func (p *Policy) givable(o *operation) bool {
 	return !slices.ContainsFunc(columnsRead(o.fresh, o.table), func(column int) bool {
 		return o.lacks(column) && (o.table.Columns[column].Serial || !p.rules.Writes.Writable(o.table, query.Insert, column))
 	})
+}
+
+// OverwriteTest returns, for a statement that may make a row, the query of whether a trigger may set a column that the
+// row's rule reads. It reports false if there is nothing to ask.
+func (s Statement) OverwriteTest() (Statement, bool) {
+	o := s.inserts
+	if o == nil || len(columnsRead(o.fresh, o.table)) == 0 {
+		return Statement{}, false
+	}
+	b := o.newRowBuilder()
+	sql := "SELECT " + b.triggerSets(o.fresh, true)
+	return Statement{SQL: sql, Args: b.args}, true
 }

@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"slices"
@@ -7,8 +7,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// verdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
-const verdictLapsed = "lapsed"
+// VerdictLapsed says that a rule which held for an operation no longer holds at the end of the write.
+const VerdictLapsed = "lapsed"
 
 // While the snapshot is the one that was noted, nobody has committed since, and so nobody has revoked anything.
 const (
@@ -22,47 +22,47 @@ const (
 // The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
 // nothing is left that takes time, and a last look sees the revocations that no lock keeps out. The triggers are run
 // early for that, unless they have failed so. The last look is then left to the commit, which costs planning it each time.
-func (g *grants) appendEnd(statements []statement) []statement {
+func (g *grants) appendEnd(statements []Statement) []Statement {
 	if len(g.relied) == 0 {
 		return statements
 	}
 	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
-		note := statement{sql: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
+		note := Statement{SQL: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
 		statements = slices.Insert(statements, 1, note) // after the claim
 	}
 	if slices.ContainsFunc(g.relied, g.looksBack) {
-		statements = slices.Insert(statements, 1, statement{sql: "SELECT" + mark + "levada.look_back()"})
+		statements = slices.Insert(statements, 1, Statement{SQL: "SELECT" + mark + "levada.look_back()"})
 	}
-	var last []statement
+	var last []Statement
 	for place := range g.relied {
 		last = append(last, g.judge(place))
 	}
 	revokes := strconv.FormatBool(g.revokes)
-	if g.atCommit {
-		turn := statement{sql: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
+	if g.AtCommit {
+		turn := Statement{SQL: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
 		return append(statements, leaveToCommit(slices.Insert(last, 0, turn)))
 	}
-	finish := statement{sql: "SELECT" + mark + "levada.finish(" + revokes + ")", early: true}
+	finish := Statement{SQL: "SELECT" + mark + "levada.finish(" + revokes + ")", Early: true}
 	return append(append(statements, finish), last...)
 }
 
 // leaveToCommit returns a statement that has the commit run others, which have no arguments, as the last of its work.
-func leaveToCommit(statements []statement) statement {
+func leaveToCommit(statements []Statement) Statement {
 	var texts []row.Cell
 	for _, s := range statements {
-		texts = append(texts, row.Cell(s.sql))
+		texts = append(texts, row.Cell(s.SQL))
 	}
-	return statement{sql: "SELECT" + mark + "levada.finish_at_commit($1)", args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}}
+	return Statement{SQL: "SELECT" + mark + "levada.finish_at_commit($1)", Args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}}
 }
 
 // judge returns the statement that tests a rule again for each row that was noted.
-func (g *grants) judge(place int) statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.bansItself, inline: g.atCommit}
+func (g *grants) judge(place int) Statement {
+	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.AtCommit}
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")", columnsRead(r.rule, r.table)...)
 	b.add(" WHERE ")
 	b.cond(r.rule, s)
-	b.add(" IS NOT TRUE) THEN '", verdictLapsed, "' ELSE ", sqlOK, " END)")
-	return statement{sql: string(b.text), args: b.args, op: r.op}
+	b.add(" IS NOT TRUE) THEN '", VerdictLapsed, "' ELSE ", sqlOK, " END)")
+	return Statement{SQL: string(b.text), Args: b.args, Op: r.op}
 }

@@ -1,44 +1,27 @@
-package write
-
-import (
-	"errors"
-
-	"github.com/jackc/pgx/v5/pgconn"
-)
+package sqlgen
 
 // On a table that has a RULE, Postgres may refuse an upsert's WITH and ON CONFLICT, and a delete's RETURNING. It also
 // refuses ON CONFLICT if the key's columns have a deferrable constraint. The write then runs again, and that table's
 // upserts and deletes are made of plain statements. Those change no stored row but the one that the check has locked.
 
-// refusesForm reports whether Postgres would not run one of the write's own statements in the form that it has.
-func refusesForm(r result) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](r.err)
-	if !ok || nested(failure) {
-		return false
-	}
-	// The second error comes only if no row has the key, which a further run would tell a stranger.
-	return failure.Code == "0A000" && failure.Routine == "RewriteQuery" ||
-		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && r.verdict != verdictUnchecked
-}
-
 // plainSteps returns the statements that take the place of an upsert's or a delete's change.
-func (o *operation) plainSteps() []func(*opBuilder) {
+func (o *operation) plainSteps() []func(*changeBuilder) {
 	if o.verb == remove {
-		return []func(*opBuilder){(*opBuilder).lockDoomed, (*opBuilder).judgeDoomed, (*opBuilder).removePlainly}
+		return []func(*changeBuilder){(*changeBuilder).lockDoomed, (*changeBuilder).judgeDoomed, (*changeBuilder).removePlainly}
 	}
-	steps := []func(*opBuilder){(*opBuilder).chooseBranch}
+	steps := []func(*changeBuilder){(*changeBuilder).chooseBranch}
 	if o.changes() {
-		steps = append(steps, (*opBuilder).updateIfFound)
+		steps = append(steps, (*changeBuilder).updateIfFound)
 	}
 	if o.mayInsert() {
-		steps = append(steps, (*opBuilder).insertUnlessFound)
+		steps = append(steps, (*changeBuilder).insertUnlessFound)
 	}
 	return steps
 }
 
 // chooseBranch notes whether an upsert's check has found its row. A rule's action repeats its statement's WHERE, perhaps
 // after the change, so that must test a setting which no RETURNING alters.
-func (b *opBuilder) chooseBranch() {
+func (b *changeBuilder) chooseBranch() {
 	b.partial = true
 	b.add("SELECT CASE WHEN ", rowHidden, " THEN ", sqlBlind, " END, pg_catalog.set_config(", updatedSetting,
 		", CASE WHEN ", noRowFound, " THEN '' ELSE ", b.numberArg(), " END, true)")
@@ -46,7 +29,7 @@ func (b *opBuilder) chooseBranch() {
 
 const notedUpdate = "pg_catalog.current_setting(" + updatedSetting + ")"
 
-func (b *opBuilder) updateIfFound() {
+func (b *changeBuilder) updateIfFound() {
 	b.partial = b.mayInsert()
 	b.add("UPDATE ", b.name, " AS r")
 	b.set()
@@ -56,7 +39,7 @@ func (b *opBuilder) updateIfFound() {
 }
 
 // insertUnlessFound fails on the key for a hidden row, and for one that has come since the check. A further run finds that.
-func (b *opBuilder) insertUnlessFound() {
+func (b *changeBuilder) insertUnlessFound() {
 	b.upserts = true
 	b.insertValues()
 	b.add(" WHERE ", notedUpdate, eq, "''")
@@ -64,26 +47,26 @@ func (b *opBuilder) insertUnlessFound() {
 }
 
 // fromChecked is fromRow for a delete, which leaves alone a row that has come since its check.
-func (b *opBuilder) fromChecked() {
+func (b *changeBuilder) fromChecked() {
 	b.fromRow()
 	b.add(" AND ", notedRow, ne, "''")
 }
 
 // lockDoomed takes the lock of a DELETE, so that no row can come to refer to this one once it has been judged.
-func (b *opBuilder) lockDoomed() {
+func (b *changeBuilder) lockDoomed() {
 	b.add("SELECT NULL")
 	b.fromChecked()
 	b.add(" FOR UPDATE")
 }
 
-func (b *opBuilder) judgeDoomed() {
+func (b *changeBuilder) judgeDoomed() {
 	b.add("SELECT levada.expect(")
 	b.verdict(b.stored.Before, b.row, b.withinBounds())
 	b.add(")")
 	b.fromChecked()
 }
 
-func (b *opBuilder) removePlainly() {
+func (b *changeBuilder) removePlainly() {
 	b.add("DELETE")
 	b.fromChecked()
 }

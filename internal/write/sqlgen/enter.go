@@ -1,33 +1,16 @@
-package write
+package sqlgen
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
 
-var errLapsed = errors.New("another commit took away its right while it was under way")
-
-var errNotOwner = errors.New("a table that the write or its rule needs is denied to Levada's role: " +
-	"GRANT the table's owner to that role")
-
-// passingVerdicts are those that make a write wait and run again, with the reason that the operator is told.
-var passingVerdicts = map[string]error{
-	verdictRaced:  errors.New("another commit took away its row or one that its rule read, and may have inserted another"),
-	verdictLapsed: errLapsed,
-	verdictClosed: errors.New("its delete cascades into a table that a migration has closed to writes for now"),
-	"retyped":     errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
-	"not_owner":   errNotOwner,
-	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +
-		"give Levada's role BYPASSRLS, and let the rules hide them"),
-}
-
 // enter returns the statement that comes before a run of operations with one verb on the same tables. It makes sure that
 // those are as the node takes them to be, and gives the first one's triggers the search path that they have in the app.
-func (o *operation) enter(tables []*row.Table) statement {
+func (o *operation) enter(tables []*row.Table) Statement {
 	types := map[string]string{}
 	for _, c := range o.table.Columns {
 		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
@@ -47,18 +30,18 @@ func (o *operation) enter(tables []*row.Table) statement {
 	typesJSON, _ := json.Marshal(types) // none can fail
 	namesJSON, _ := json.Marshal(names)
 	columnsJSON, _ := json.Marshal(columns)
-	return statement{
-		sql:  "SELECT" + mark + "levada.enter($1, $2), levada.hold_columns($3)",
-		args: [][]byte{namesJSON, typesJSON, columnsJSON}, op: o.number, enters: true,
+	return Statement{
+		SQL:  "SELECT" + mark + "levada.enter($1, $2), levada.hold_columns($3)",
+		Args: [][]byte{namesJSON, typesJSON, columnsJSON}, Op: o.number, Enters: true,
 	}
 }
 
-// expectOwnership makes a write wait unless Levada's role has the rights of its tables' owners. It is for the attempt after
+// ExpectOwnership makes a write wait unless Levada's role has the rights of its tables' owners. It is for the attempt after
 // one that Postgres has denied, since a role that has other grants instead may go on writing.
-func expectOwnership(statements []statement) {
+func ExpectOwnership(statements []Statement) {
 	for i := range statements {
-		if statements[i].enters {
-			statements[i].sql += `, levada.expect((
+		if statements[i].Enters {
+			statements[i].SQL += `, levada.expect((
 				SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END
 				FROM pg_catalog.jsonb_array_elements_text($1) AS t (name)
 				JOIN pg_catalog.pg_class ON oid OPERATOR(pg_catalog.=) t.name::pg_catalog.regclass))`

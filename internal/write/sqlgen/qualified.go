@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"regexp"
@@ -6,12 +6,12 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A session's search path is trustedPath. From levada.enter until the commit it is the app's, for the sake of the app's
+// A session's search path is TrustedPath. From levada.enter until the commit it is the app's, for the sake of the app's
 // triggers. Any role that may create objects in one of those schemas could then put its own function or operator in the way
 // of a built-in one, and have it run as Levada's role. So those statements name the schema of every function and operator.
 // Postgres gives all operators that are spelled so one precedence, from left to right and above that of IS, NOT and AND.
 const (
-	trustedPath = "pg_catalog, pg_temp"
+	TrustedPath = "pg_catalog, pg_temp"
 
 	eq = " OPERATOR(pg_catalog.=) "
 	ne = " OPERATOR(pg_catalog.<>) "
@@ -53,10 +53,10 @@ func unqualified(sql string) string {
 	return needsPath.FindString(needsNoPath.ReplaceAllString(sql, " "))
 }
 
-func mustBeQualified(statements []statement) {
+func mustBeQualified(statements []Statement) {
 	for _, s := range statements {
-		if part := unqualified(s.sql); part != "" {
-			panic("the search path would decide what " + part + " is in " + s.sql)
+		if part := unqualified(s.SQL); part != "" {
+			panic("the search path would decide what " + part + " is in " + s.SQL)
 		}
 	}
 }

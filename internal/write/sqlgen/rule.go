@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"slices"
@@ -38,6 +38,15 @@ type subject struct {
 func (b *sqlBuilder) add(parts ...string) {
 	for _, part := range parts {
 		b.text = append(b.text, part...)
+	}
+}
+
+func (b *sqlBuilder) list(columns []int, separator string, item func(column int) string) {
+	for i, column := range columns {
+		if i > 0 {
+			b.add(separator)
+		}
+		b.add(item(column))
 	}
 }
 

@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ var isJSONNull = "::text" + builtin("~") + "'^[[:space:]]*null'"
 // Such a value stays if it reads as the given one, so that saving a row back does not change it.
 // If the operation has the column under "keep", so does a JSON null, and JSON that is only spelled differently.
 // packages/server/src/change.ts has the like for mutators.
-func (b *opBuilder) assigned(column int) string {
+func (b *rowBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	var same string
 	switch t := b.table.Type(column); {
@@ -39,7 +39,7 @@ func (b *opBuilder) assigned(column int) string {
 }
 
 // listsTheSame returns the test of whether a stored array of JSON reads as the plain list that is given for it.
-func (b *opBuilder) listsTheSame(column int) string {
+func (b *rowBuilder) listsTheSame(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	element := b.table.Type(column).Elem.Name
 	if !slices.Contains(b.keep, b.table.Columns[column].Name) {
@@ -56,7 +56,7 @@ func (b *opBuilder) listsTheSame(column int) string {
 
 // refuseUnsure adds the arms of a CASE that refuse to change an array of JSON by a plain list, if a null in the list could
 // be one of the array's JSON nulls, or a list in it one of its dimensions. A user who may not read the array means neither.
-func (b *opBuilder) refuseUnsure() {
+func (b *checkBuilder) refuseUnsure() {
 	has := func(array, test string) string {
 		return "EXISTS (SELECT FROM pg_catalog.unnest(" + array + ") e WHERE e" + test + ")"
 	}
@@ -66,7 +66,7 @@ func (b *opBuilder) refuseUnsure() {
 			" OR pg_catalog.array_ndims(", stored, ")", builtin(">"), "1 AND ", has(given, "::text"+builtin("~~")+"'[%'"), ")",
 			" AND (", b.listsTheSame(unsure.column), ") IS NOT TRUE AND ")
 		b.cond(unsure.readable, b.row)
-		b.add(" THEN ", b.refusal(rejectOp(b.number, protocol.BadWrite, "column %q has a JSON null or several dimensions, "+
+		b.add(" THEN ", b.refusal(RejectOp(b.number, protocol.BadWrite, "column %q has a JSON null or several dimensions, "+
 			"which the given list does not show: read the row on this device, and change the array that you have read",
 			b.table.Columns[unsure.column].Name)))
 	}

@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"encoding/json"
@@ -25,13 +25,13 @@ type cascades struct {
 	closed    []byte // those among them into which a cascade waits for a later schema; nil if there are none
 }
 
-// verdictClosed makes a delete wait, since it cascades into one of cascades.closed.
-const verdictClosed = "closed"
+// VerdictClosed makes a delete wait, since it cascades into one of cascades.closed.
+const VerdictClosed = "closed"
 
 const anyColumns = math.MaxInt16
 
 // boundDelete gives a delete its bounds, or rejects it if the node can already tell that it would pass them.
-func (p *policy) boundDelete(o *operation) *protocol.Error {
+func (p *Policy) boundDelete(o *operation) *protocol.Error {
 	if p.rules.Writes.HasOwnRule(o.table, query.Delete) {
 		return nil
 	}
@@ -81,12 +81,12 @@ func cascadesOf(schema *row.Schema, rules *query.WriteRules) (c cascades) {
 }
 
 func (o *operation) overreaches(how string) *protocol.Error {
-	return rejectOp(o.number, protocol.Forbidden,
+	return RejectOp(o.number, protocol.Forbidden,
 		"%s, which the write rule does not allow: say who may do that in rules.%s.delete", how, o.table.Name)
 }
 
 // withinBounds returns the SQL of the verdict on a delete that its rule allows.
-func (b *opBuilder) withinBounds() string {
+func (b *changeBuilder) withinBounds() string {
 	if b.bounds == nil {
 		return sqlOK
 	}
@@ -110,7 +110,7 @@ func (b *opBuilder) withinBounds() string {
 	verdict += whenReached + "NOT " + among(b.bounds.deletable) + ") THEN " +
 		b.refusal(b.overreaches("the delete cascades into a table from which clients may not delete, or would reset its columns"))
 	if b.bounds.closed != nil {
-		verdict += whenReached + among(b.bounds.closed) + ") THEN '" + verdictClosed + "'"
+		verdict += whenReached + among(b.bounds.closed) + ") THEN '" + VerdictClosed + "'"
 	}
 	return verdict + " ELSE " + sqlOK + " END"
 }

@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ const (
 	freshUnchecked = "'fresh'"
 	notedRow       = "pg_catalog.current_setting(" + rowSetting + ")"
 	rowPlace       = "r.ctid::text"
-	sqlSkipped     = "'" + verdictSkipped + "'"
+	sqlSkipped     = "'" + VerdictSkipped + "'"
 
 	// noRowFound tests whether the operation has met no stored row, or only one that its check took for missing.
 	noRowFound = notedRow + eq + "ANY(ARRAY['', " + freshUnchecked + "])"
@@ -43,14 +43,14 @@ func noteRow(value string) string {
 }
 
 // onceNoted adds a verdict on the stored row r, and notes that row's place first.
-func (b *opBuilder) onceNoted(verdict func()) {
+func (b *rowBuilder) onceNoted(verdict func()) {
 	b.add("CASE WHEN ", noteRow(rowPlace), ne, "'' THEN ")
 	verdict()
 	b.add(" END")
 }
 
 // noteStart adds a test that always holds. It clears the setting, or for an insert notes the row that already has its key.
-func (b *opBuilder) noteStart() {
+func (b *rowBuilder) noteStart() {
 	if b.verb != insert || slices.ContainsFunc(b.table.Key, b.lacks) {
 		b.add(noteRow("''"), eq, "''")
 		return
@@ -62,7 +62,7 @@ func (b *opBuilder) noteStart() {
 
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
 // row in its place. The row must then pass the rule. An insert asks only that a row has its key.
-func (b *opBuilder) checkSkipped() {
+func (b *checkBuilder) checkSkipped() {
 	b.add("SELECT levada.expect(CASE")
 	if b.verb == upsert {
 		b.add(" WHEN ", rowHidden, " THEN ", sqlBlind)
@@ -87,7 +87,7 @@ func (b *opBuilder) checkSkipped() {
 	b.add(" END)")
 }
 
-func (b *opBuilder) judgeSkippedFresh() {
+func (b *checkBuilder) judgeSkippedFresh() {
 	switch {
 	case needs(b.fresh, b.lacks):
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
@@ -105,7 +105,7 @@ func (b *opBuilder) judgeSkippedFresh() {
 }
 
 // judgeSkipped adds the verdict on the row that has the operation's key, or else the verdict missing.
-func (b *opBuilder) judgeSkipped(rule *query.Cond, columns []int, missing string) {
+func (b *checkBuilder) judgeSkipped(rule *query.Cond, columns []int, missing string) {
 	lacksChange := "false"
 	for _, column := range columns {
 		lacksChange += " OR " + b.differsOnceRounded(column)
@@ -117,7 +117,7 @@ func (b *opBuilder) judgeSkipped(rule *query.Cond, columns []int, missing string
 }
 
 // differsOnceRounded is differs for the value that the column's precision would make of the given one.
-func (b *opBuilder) differsOnceRounded(column int) string {
+func (b *rowBuilder) differsOnceRounded(column int) string {
 	if kind := b.table.Type(column).Kind; kind != row.Numeric && kind != row.Timestamp {
 		return b.differs(column)
 	}

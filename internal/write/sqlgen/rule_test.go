@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"encoding/json"
@@ -7,9 +7,24 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/tabletest"
 )
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+type fixture struct {
+	*testing.T
+	conn *pgx.Conn
+}
+
+func newFixture(t *testing.T, ddl ...string) *fixture {
+	t.Parallel()
+	return &fixture{T: t, conn: pgtest.Connect(t, pgtest.Database(t, ddl...))}
+}
 
 // No text column compares by its bytes in Postgres, and the operators of citext are not in the search path.
 const awkwardDDL = `
@@ -22,7 +37,7 @@ CREATE TABLE t (id int8 PRIMARY KEY, folded extensions.citext, sorted text COLLA
 CREATE INDEX ON t (folded);`
 
 var (
-	awkward = row.NewSchema([]*row.Table{row.Ledger(), withTraits(table("t", 1,
+	awkward = row.NewSchema([]*row.Table{row.Ledger(), withTraits(tabletest.New("t", 1,
 		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood", "human text"))})
 	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
 	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", "A_______", "% ", `\%`, `_\\`, "", "[a]", "%"}
@@ -174,7 +189,7 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 			}
 		}
 		sql, args := selectIDs(c)
-		mustBeQualified([]statement{{sql: sql}})
+		mustBeQualified([]Statement{{SQL: sql}})
 		if got := f.rows(sql+" ORDER BY id", args); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Fatalf("%s %q\ngives %v\nwant  %v", sql, args, got, want)
 		}
@@ -207,7 +222,7 @@ func TestRulesDependOnNeitherTheSessionsZoneNorAColumnsWidth(t *testing.T) {
 	f := newFixture(t, "CREATE TABLE t (id int2 PRIMARY KEY, naive timestamp, zoned timestamptz)",
 		"INSERT INTO t VALUES (1, '2026-01-01 12:00', '2026-01-01 12:00Z')")
 	f.rows("SET timezone = 'Asia/Kathmandu'", nil)
-	schema := row.NewSchema([]*row.Table{row.Ledger(), table("t", 1, "id int2", "naive timestamp", "zoned timestamptz")})
+	schema := row.NewSchema([]*row.Table{row.Ledger(), tabletest.New("t", 1, "id int2", "naive timestamp", "zoned timestamptz")})
 	for _, cond := range []string{
 		`{"exists": {"from": "t", "on": {"naive": "zoned"}}}`, `{"exists": {"from": "t", "on": {"zoned": "naive"}}}`,
 		`["id", "<", 100000]`, `["id", "in", [1, 100000]]`,

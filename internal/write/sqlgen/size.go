@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"fmt"
@@ -17,14 +17,14 @@ const (
 	spareGrowth = 4 << 10
 	// In Postgres, the rows that it leaves behind may take this much together, as text. That covers padding, defaults,
 	// triggers, and a short update of a long row. It is half of the longest value that can be synced.
-	maxWrittenBytes = 16 << 20
+	MaxWrittenBytes = 16 << 20
 	// A client can pad a write until it is rejected, and so learn exactly what its rows weigh. Any value that an operation
 	// does not give may be hidden, if only with its row. It therefore weighs the power of two below its length, and at
 	// least leastUngiven, also if it is NULL. So does any value that its column's own rule may hide, from leastGuarded.
 	leastUngiven = 32
 	leastGuarded = 1 << 10
 
-	verdictTooLarge = "too_large"
+	VerdictTooLarge = "too_large"
 )
 
 // growth returns at most how many digits the numbers in some JSON gain when their exponents are written out.
@@ -114,27 +114,28 @@ var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 func countStrings(text []byte) int { return len(jsonString.FindAllIndex(text, -1)) }
 
 func (e *expansion) check(op int) *protocol.Error {
-	if e.padded > maxWrittenBytes {
-		return tooLarge(op)
+	if e.padded > MaxWrittenBytes {
+		return TooLarge(op)
 	}
 	if e.grown <= e.sent+spareGrowth {
 		return nil
 	}
-	return rejectOp(op, protocol.BadWrite, "its numbers are too long once their exponents are written out")
+	return RejectOp(op, protocol.BadWrite, "its numbers are too long once their exponents are written out")
 }
 
-// checkArgs protects a backend that passes a mutator's arguments to Postgres as they are.
-func checkArgs(args []byte) *protocol.Error {
+// CheckArgs protects a backend that passes a mutator's arguments to Postgres as they are.
+func CheckArgs(args []byte) *protocol.Error {
 	return (&expansion{sent: len(args), grown: growth(args)}).check(0)
 }
 
-func tooLarge(op int) *protocol.Error {
-	return rejectOp(op, protocol.BadWrite, "the rows of one write may take %d MiB together", maxWrittenBytes>>20)
+// TooLarge is the rejection of a write whose rows are too large together.
+func TooLarge(op int) *protocol.Error {
+	return RejectOp(op, protocol.BadWrite, "the rows of one write may take %d MiB together", MaxWrittenBytes>>20)
 }
 
-// weigh adds to a RETURNING list the call that counts the row against maxWrittenBytes. Postgres knows the length of a
+// weigh adds to a RETURNING list the call that counts the row against MaxWrittenBytes. Postgres knows the length of a
 // text or a bytea without reading it.
-func (b *opBuilder) weigh() {
+func (b *changeBuilder) weigh() {
 	var lengths []string
 	for i, c := range b.table.Columns {
 		var length string

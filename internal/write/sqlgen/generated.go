@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"encoding/json"
@@ -16,9 +16,9 @@ import (
 //
 // A node knows nothing of the temporary ids of earlier writes. Their client replaces those before it sends a write.
 
-// maxResultBytes bounds one write's result in the ledger. Once the results that a client has not acknowledged take half
+// MaxResultBytes bounds one write's result in the ledger. Once the results that a client has not acknowledged take half
 // of this, its next write waits for the acknowledgement.
-const maxResultBytes = 128 << 10
+const MaxResultBytes = 128 << 10
 
 // clientIDDigits is the length of the temporary ids of our own clients. A shorter one would occur among digits by chance.
 const clientIDDigits = 16
@@ -29,7 +29,7 @@ type temporaryIDs struct {
 	inserted [][2]string // a table and a temporary id, in the order of the inserts
 }
 
-// longNumber matches at least every number from leastClientID on.
+// longNumber matches at least every number from LeastClientID on.
 var longNumber = regexp.MustCompile(`\d{13,}`)
 
 // occurIn reports whether a value has one of the ids. An id may touch other digits there, as in an encoded URL.
@@ -51,7 +51,7 @@ func (ids *temporaryIDs) occurIn(value []byte) bool {
 // column, if it names one, as a new temporary id.
 func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	bad := func(format string, args ...any) *protocol.Error {
-		return rejectOp(o.number, protocol.BadWrite, format, args...)
+		return RejectOp(o.number, protocol.BadWrite, format, args...)
 	}
 	for i := 0; i < len(o.columns) && len(ids.known) > 0; i++ {
 		switch c := &o.table.Columns[o.columns[i]]; {
@@ -72,7 +72,7 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 		return bad("only an insert can have Postgres make an id, and only for a serial or identity column of the key")
 	}
 	temporary := string(o.values[place])
-	if id, _ := strconv.ParseInt(temporary, 10, 64); id < leastClientID || ids.known[temporary] {
+	if id, _ := strconv.ParseInt(temporary, 10, 64); id < LeastClientID || ids.known[temporary] {
 		return bad("column %q needs a temporary id of 2^40 or more, and another for each row", generated)
 	}
 	if len(ids.inserted) == protocol.MaxGeneratedIDs {
@@ -98,20 +98,20 @@ func (o *operation) generates(column int) bool {
 }
 
 // noteID adds to the RETURNING list of an insert the call that keeps its real id.
-func (b *opBuilder) noteID() {
+func (b *changeBuilder) noteID() {
 	if g := b.generated; g != nil {
 		b.add(", levada.note_id(", b.arg(g.temporary), ", ", b.row.column(g.column), ")")
 	}
 }
 
 // report is the last statement of a write that has made ids. It puts them in the ledger, as a protocol.Result.
-func (ids *temporaryIDs) report(t ticket) statement {
+func (ids *temporaryIDs) report(claim Claim) Statement {
 	inserted, _ := json.Marshal(ids.inserted) // cannot fail
-	return statement{
-		sql: `SELECT` + mark + `levada.keep_result($1, $2, pg_catalog.json_build_object('ids',
+	return Statement{
+		SQL: `SELECT` + mark + `levada.keep_result($1, $2, pg_catalog.json_build_object('ids',
 			pg_catalog.json_agg(pg_catalog.json_build_array(name, levada.real_id(temporary)::text) ORDER BY place))::text)
 			FROM pg_catalog.json_array_elements($3) WITH ORDINALITY AS inserted (pair, place),
 				pg_catalog.json_array_element_text(pair, 0) name, pg_catalog.json_array_element_text(pair, 1) temporary`,
-		args: [][]byte{[]byte(t.client), strconv.AppendUint(nil, t.id, 10), inserted},
+		Args: [][]byte{[]byte(claim.Client), strconv.AppendUint(nil, claim.ID, 10), inserted},
 	}
 }

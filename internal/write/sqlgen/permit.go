@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"slices"
@@ -8,15 +8,15 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// leastClientID is the smallest number that a client may give a column that has a sequence. A smaller one would make
+// LeastClientID is the smallest number that a client may give a column that has a sequence. A smaller one would make
 // the app's own insert fail on the day that the sequence reaches it.
-const leastClientID = 1 << 40
+const LeastClientID = 1 << 40
 
 // nobody is the condition of a verb that an operation does not use.
 var nobody = &query.Cond{Op: query.False}
 
 // permit gives an operation its rules and sorts its columns. It rejects what is forbidden whatever the database holds.
-func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
+func (p *Policy) permit(o *operation, claims query.Values) *protocol.Error {
 	o.stored, o.fresh = query.Permission{Before: nobody, After: nobody}, nobody
 	if o.verb == remove {
 		o.stored = p.rules.Writes.Permission(o.table, query.Delete, claims)
@@ -36,7 +36,7 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 		}
 	}
 	if o.stored.Before.Op == query.False && o.fresh.Op == query.False {
-		return rejectOp(o.number, protocol.Forbidden, "no write rule of %s allows it", o.table.Name)
+		return RejectOp(o.number, protocol.Forbidden, "no write rule of %s allows it", o.table.Name)
 	}
 	if o.verb == insert {
 		return o.unwanted
@@ -57,7 +57,7 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 }
 
 // checkInsert returns why a new row may not be given the operation's columns, or nil.
-func (p *policy) checkInsert(o *operation) *protocol.Error {
+func (p *Policy) checkInsert(o *operation) *protocol.Error {
 	refused := func(column int) bool { return !p.rules.Writes.Writable(o.table, query.Insert, column) }
 	if i := slices.IndexFunc(o.columns, refused); i >= 0 {
 		return o.unwritable(query.Insert, o.columns[i])
@@ -68,8 +68,8 @@ func (p *policy) checkInsert(o *operation) *protocol.Error {
 			continue
 		}
 		id, err := strconv.ParseInt(string(o.values[i]), 10, 64)
-		if err != nil || id > 0 && id < leastClientID || slices.Contains(o.references, column) {
-			return rejectOp(o.number, protocol.Forbidden,
+		if err != nil || id > 0 && id < LeastClientID || slices.Contains(o.references, column) {
+			return RejectOp(o.number, protocol.Forbidden,
 				"column %q has a sequence: leave it out, give 2^40 or more, or list it in rules.%s.insert.columns",
 				c.Name, o.table.Name)
 		}
@@ -79,8 +79,8 @@ func (p *policy) checkInsert(o *operation) *protocol.Error {
 
 func (o *operation) unwritable(verb query.Verb, column int) *protocol.Error {
 	if c := o.table.Columns[column]; c.ReadOnly() {
-		return rejectOp(o.number, protocol.BadWrite, "column %q is generated, so it cannot be written", c.Name)
+		return RejectOp(o.number, protocol.BadWrite, "column %q is generated, so it cannot be written", c.Name)
 	}
-	return rejectOp(o.number, protocol.Forbidden, "clients may not write column %q unless rules.%s.%s.columns lists it",
+	return RejectOp(o.number, protocol.Forbidden, "clients may not write column %q unless rules.%s.%s.columns lists it",
 		o.table.Columns[column].Name, o.table.Name, verb)
 }

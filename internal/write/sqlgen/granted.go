@@ -1,4 +1,4 @@
-package write
+package sqlgen
 
 import (
 	"bytes"
@@ -22,21 +22,21 @@ import (
 // A write that fails even so, and then passes its checks, has banned itself. In its third run only others' rows count.
 // The end of a write is in ending.go.
 
-// manner is what an attempt at row operations does differently, because of how earlier ones ended.
-type manner struct {
-	patient    bool // it has failed before
-	firm       bool // a rule did not hold to its end
-	bansItself bool // a not exists did not hold to the end of a firm run
-	atCommit   bool // its deferred triggers failed when they were run early; see ending.go
-	failedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
-	doubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
+// Manner is what an attempt at row operations does differently, because of how earlier ones ended.
+type Manner struct {
+	Patient    bool // it has failed before
+	Firm       bool // a rule did not hold to its end
+	BansItself bool // a not exists did not hold to the end of a firm run
+	AtCommit   bool // its deferred triggers failed when they were run early; see ending.go
+	FailedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
+	DoubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
 
-	plain []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
+	Plain []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
 }
 
 // grants is what one attempt at a write relies on.
 type grants struct {
-	manner
+	Manner
 	relied  []reliance
 	pardons []string // the keys of the conditions that find pardons; see notExists
 	revokes bool     // one of its operations may take away another write's right
@@ -53,7 +53,7 @@ type reliance struct {
 func hasSubquery(c *query.Cond) bool { return len(appendTablesRead(nil, c)) > 0 }
 
 // whenGranted adds the arm of a CASE for a rule that holds, and sees to it that the rule holds to the end of the write.
-func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
+func (b *checkBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 	b.add(" WHEN ")
 	if !hasSubquery(rule) {
 		b.cond(rule, s)
@@ -62,7 +62,7 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 		return
 	}
 	test := func() { b.briefly(func() { b.lockingCond(rule, s) }) }
-	if b.grants.firm {
+	if b.grants.Firm {
 		test()
 	} else {
 		b.relyOn(rule, s, test)
@@ -71,7 +71,7 @@ func (b *opBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 	then()
 	b.add(" WHEN ") // another transaction has just changed what the snapshot shows, and another row may have come in its place
 	b.cond(rule, s)
-	b.add(" THEN '", verdictRaced, "'")
+	b.add(" THEN '", VerdictRaced, "'")
 }
 
 func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
@@ -82,7 +82,7 @@ func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
 
 // briefly adds a test whose locks a first attempt hardly waits for, since their holder may be waiting for one of its own.
 func (b *sqlBuilder) briefly(test func()) {
-	if b.grants.patient {
+	if b.grants.Patient {
 		test()
 		return
 	}
@@ -94,7 +94,7 @@ func (b *sqlBuilder) briefly(test func()) {
 
 // lockRowFirst adds an arm of a CASE that is never taken. It locks the operation's row before those that grant it, which is
 // the order of any transaction whose trigger counts in a parent row.
-func (b *opBuilder) lockRowFirst() {
+func (b *checkBuilder) lockRowFirst() {
 	if b.verb == insert || !hasSubquery(b.stored.Before) && !hasSubquery(b.stored.After) {
 		return
 	}
@@ -196,14 +196,14 @@ func baseType(t *row.Type) string {
 func (b *sqlBuilder) notExists(c *query.Cond, s subject) {
 	defer func(doubts, under bool) { b.doubtsOwn, b.underBan = doubts, under }(b.doubtsOwn, b.underBan)
 	findsPardon := b.underBan
-	b.doubtsOwn, b.underBan = false, !findsPardon && (b.othersOnly || b.locking && b.grants.bansItself)
+	b.doubtsOwn, b.underBan = false, !findsPardon && (b.othersOnly || b.locking && b.grants.BansItself)
 	test := func() {
 		b.add("NOT EXISTS (")
 		b.subquery("", c.Query, s)
 		b.add(")")
 	}
 	switch {
-	case b.locking && b.grants.firm:
+	case b.locking && b.grants.Firm:
 		b.relyOn(c, s, test)
 	case findsPardon && b.othersOnly:
 		test()
@@ -227,22 +227,22 @@ func (b *sqlBuilder) pardoned(c *query.Cond, s subject) string {
 }
 
 // revokes reports whether an operation may make another write's rule fail, in a way that no lock of that write's prevents.
-func (p *policy) revokes(o *operation) bool {
+func (p *Policy) revokes(o *operation) bool {
 	return p.lookups.Absent[o.table.ID] || p.changesLookup(o)
 }
 
-func (p *policy) changesLookup(o *operation) bool {
+func (p *Policy) changesLookup(o *operation) bool {
 	return slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
 		return slices.Contains(o.changed, column) || o.regenerates(column)
 	})
 }
 
 // doubtsOwn reports whether a rule must hold at the end without the write's own rows.
-func (g *grants) doubtsOwn(r reliance) bool { return !g.firm && replaceable(r.rule) }
+func (g *grants) doubtsOwn(r reliance) bool { return !g.Firm && replaceable(r.rule) }
 
 // looksBack reports whether the end must tell the write's own rows from frozen ones, whose writer can have had the same id.
 // A frozen row that is a ban by itself has failed the first check, so this matters only if it takes several rows to make one.
-func (g *grants) looksBack(r reliance) bool { return g.bansItself && hasSubquery(r.rule.Query.Where) }
+func (g *grants) looksBack(r reliance) bool { return g.BansItself && hasSubquery(r.rule.Query.Where) }
 
 // replaceable reports whether a part of a rule can fail despite its locks, and a row of the write's own then make it hold.
 func replaceable(c *query.Cond) bool {
@@ -289,7 +289,7 @@ func (b *sqlBuilder) lockingSubquery(q *query.Query, parent subject) {
 // FOR SHARE would do for neither. Writes whose triggers count in that row would deadlock, and a user's overlapping
 // writes could keep a revocation waiting for ever.
 func (b *sqlBuilder) grantLock(where *query.Cond) string {
-	if b.grants.firm || namesUser(where) {
+	if b.grants.Firm || namesUser(where) {
 		return " FOR NO KEY UPDATE"
 	}
 	return " FOR KEY SHARE"

@@ -1,0 +1,128 @@
+package sqlgen
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+type verb uint8
+
+// operation is a row operation that names only what exists.
+type operation struct {
+	number  int
+	verb    verb
+	table   *row.Table
+	columns []int    // those given, ascending
+	values  [][]byte // for each of columns
+	keep    []string // as in protocol.Op
+	listed  []int    // the given arrays of JSON that are plain lists, which say neither their dimensions nor their JSON nulls
+	unsure  []unsureArray
+
+	generated  *generatedID // of an insert; its column is not among those given
+	references []int        // the given columns whose values are temporary ids of earlier operations
+
+	stored query.Permission // for a row that exists: that of an update or of a delete
+	fresh  *query.Cond      // for a new row
+	read   *query.Cond
+	bounds *deleteBounds // of a delete that has no rule of its own
+	// readFixed is read, and that the user may read the fixed columns, which a rule of their own may hide.
+	readFixed *query.Cond
+	relies    *grants // of the whole write
+	// givable says that the client could itself have given each column that it left out and that fresh reads.
+	givable bool
+
+	changed  []int           // the given columns that an update sets
+	fixed    []int           // those outside the key that it may not change, which must be given as they are
+	unwanted *protocol.Error // why the given columns do not suit an insert, if they do not
+}
+
+// unsureArray is a listed column that an update sets, and whether the user may read it.
+type unsureArray struct {
+	column   int
+	readable *query.Cond
+}
+
+func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation, *protocol.Error) {
+	bad := func(format string, args ...any) (*operation, *protocol.Error) {
+		return nil, RejectOp(number, protocol.BadWrite, format, args...)
+	}
+	o, name, verbs := &operation{number: number, keep: op.Keep}, "", 0
+	for v, table := range [...]string{insert: op.Insert, update: op.Update, upsert: op.Upsert, remove: op.Delete} {
+		if table != "" {
+			o.verb, name, verbs = verb(v), table, verbs+1
+		}
+	}
+	if verbs != 1 {
+		return bad("give exactly one of insert, update, upsert and delete")
+	}
+	if o.table = p.Schema.Table(name); o.table == nil {
+		return bad("%v", p.Schema.Lacks[name].Explain(fmt.Errorf("no table %q is synced", name)))
+	}
+	for column := range op.Row {
+		if o.table.Column(column) < 0 {
+			return bad("%v", o.table.Lacks[column].Explain(fmt.Errorf("table %q has no synced column %q", name, column)))
+		}
+	}
+	for i := range o.table.Columns {
+		column := &o.table.Columns[i]
+		raw, given := op.Row[column.Name]
+		if !given || o.verb == remove && !o.isKey(i) {
+			continue
+		}
+		raw = column.Type.Written(raw)
+		cell, err := column.Type.ParseJSON(raw)
+		if err != nil {
+			return bad("column %q: %v", column.Name, err)
+		}
+		if t := &column.Type; t.Kind == row.Array && t.Elem.Kind == row.JSON {
+			if _, _, spelled := row.SpelledArray(raw); !spelled {
+				o.listed = append(o.listed, i)
+			}
+		}
+		text := cellText(&column.Type, cell)
+		size.add(&column.Type, unwrapped(&column.Type, raw, cell), text)
+		o.columns, o.values = append(o.columns, i), append(o.values, text)
+	}
+	return o, size.check(number)
+}
+
+// checkKey rejects an operation that has to find its row, and does not say which that is.
+func (o *operation) checkKey() *protocol.Error {
+	if o.verb == insert && !o.readsOwnTable() {
+		return nil
+	}
+	for _, column := range o.table.Key {
+		if o.lacks(column) && !o.generates(column) {
+			return RejectOp(o.number, protocol.BadWrite, "the row needs its key column %q", o.table.Columns[column].Name)
+		}
+	}
+	return nil
+}
+
+func (o *operation) isKey(column int) bool { return slices.Contains(o.table.Key, column) }
+func (o *operation) lacks(column int) bool { return !slices.Contains(o.columns, column) }
+func (o *operation) changes() bool         { return len(o.changed) > 0 }
+
+// regenerates reports whether a column is generated from one that the operation changes.
+func (o *operation) regenerates(column int) bool {
+	sources := o.table.Columns[column].Sources
+	return slices.ContainsFunc(o.changed, func(c int) bool { return slices.Contains(sources, o.table.Columns[c].Name) })
+}
+
+func (o *operation) readsOwnTable() bool {
+	return o.verb != remove && (reads(o.stored.After, o.table) || reads(o.fresh, o.table))
+}
+
+const (
+	sqlOK        = "'" + VerdictOK + "'"
+	sqlBlind     = "'" + VerdictBlind + "'"
+	sqlForbidden = "'" + string(protocol.Forbidden) + "'"
+	sqlNotFound  = "'" + string(protocol.NotFound) + "'"
+)
+
+// mayInsert reports whether an upsert could insert its row. If not, it passes its check only by a row that exists.
+func (o *operation) mayInsert() bool { return o.unwanted == nil && o.fresh.Op != query.False }

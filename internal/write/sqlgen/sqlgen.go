@@ -1,0 +1,163 @@
+// Package sqlgen turns a write's row operations, and the rules that govern them, into the SQL of one transaction.
+//
+// The statements can all be sent at once: each check ends the transaction if its rule fails, and comes before any
+// constraint could tell a stranger about other rows. Values only ever become arguments, and no name depends on the search
+// path. The package does no I/O. A Policy never changes, so any goroutine may use it.
+package sqlgen
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Policy is a schema as writes have it, and its rules. Writes run in Postgres, so they need not wait for a backfill.
+type Policy struct {
+	Of     *row.Schema // from which it was made
+	Schema *row.Schema // as it will be after its backfills
+
+	rules    *query.Rules
+	lookups  query.Lookups
+	cascades cascades
+}
+
+// NewPolicy returns the policy of a node's schema.
+func NewPolicy(schema *row.Schema) *Policy {
+	p := &Policy{Of: schema, Schema: schema.Backfilled()}
+	p.rules, _ = query.RulesOf(p.Schema) // the engine tells the operator of any that do not fit
+	p.cascades, p.lookups = cascadesOf(p.Schema, p.rules.Writes), p.rules.Writes.Lookups()
+	return p
+}
+
+// Claim is the statement that opens a write's transaction, and the id that it takes in the ledger.
+type Claim struct {
+	Statement Statement
+	Client    string
+	ID        uint64
+}
+
+// Statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
+type Statement struct {
+	SQL  string
+	Args [][]byte
+	Op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
+
+	Early   bool       // it runs the deferred triggers before the commit
+	Enters  bool       // it comes from operation.enter
+	Upserts bool       // it is an upsert's change
+	Table   *row.Table // the operation's, if it is its check, its change or a look at that
+	Partial bool       // the change goes on in the next statement, so the check's verdict stands
+
+	refusals []*protocol.Error // that its verdict may name
+	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
+}
+
+// Refusal returns the reason that one of the statement's verdicts stands for, or nil if that names none.
+func (s Statement) Refusal(verdict string) *protocol.Error {
+	place, ok := strings.CutPrefix(verdict, verdictRefusal)
+	if i, err := strconv.ParseUint(place, 10, 16); ok && err == nil && int(i) < len(s.refusals) {
+		return s.refusals[i]
+	}
+	return nil
+}
+
+// Verdicts of statements, besides the protocol's codes.
+const (
+	VerdictOK = "ok"
+	// The row that the statement's snapshot shows, or one that granted the write, was gone once its lock was free.
+	VerdictRaced = "raced"
+	// A BEFORE trigger returned NULL, and left the row without the change.
+	VerdictSkipped = "skipped"
+	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
+	// Until then the user may be anybody, and no error may say more than a failed rule would.
+	VerdictUnchecked = "unchecked"
+	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one, or has kept an upsert from
+	// meeting its hidden row.
+	VerdictBlind = "blind"
+	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
+	verdictRefusal = "refusal "
+)
+
+// ApplicationName is the name under which a node's writes connect.
+const ApplicationName = "levada-write"
+
+// mark tells our statements from the app's in pg_stat_statements, which drops a comment that comes first.
+const mark = " /* " + ApplicationName + " */ "
+
+// Awaits returns why a write must wait for a later schema, if it must. A rejection would lose it for good.
+func (p *Policy) Awaits(ops []protocol.Op) error {
+	for _, op := range ops {
+		name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
+		t := p.Schema.Table(name)
+		if t == nil {
+			if absence := p.Schema.Lacks[name]; absence.Passing {
+				return absence.Explain(fmt.Errorf("no table %q is synced", name))
+			}
+			return nil // it is rejected in any case
+		}
+		for column := range op.Row {
+			if absence := t.Lacks[column]; absence.Passing {
+				return absence.Explain(fmt.Errorf("table %q has no synced column %q", name, column))
+			}
+		}
+		if err := p.rules.Writes.Migrating(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Compile returns the statements of a write's transaction, or why it is rejected whatever the database holds.
+func (p *Policy) Compile(claim Claim, how Manner, write *protocol.Write, claims query.Values) ([]Statement, *protocol.Error) {
+	ops := write.Ops
+	if len(ops) == 0 && !write.Barrier {
+		return nil, protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
+	}
+	statements := append(make([]Statement, 0, 2+3*len(ops)), claim.Statement)
+	var size expansion
+	var ids temporaryIDs
+	var last *operation
+	var entered []*row.Table
+	grants := &grants{Manner: how}
+	for i, op := range ops {
+		o, rejection := p.parse(i+1, op, &size)
+		if rejection == nil {
+			rejection = ids.resolve(o, op)
+		}
+		if rejection == nil {
+			rejection = cmp.Or(p.permit(o, claims), o.checkKey())
+		}
+		if rejection != nil {
+			return nil, rejection
+		}
+		o.givable = how.FailedOp > 0 && p.givable(o)
+		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
+		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
+			statements, entered = append(statements, o.enter(tables)), tables
+		}
+		statements, last = o.appendStatements(statements), o
+	}
+	if len(ids.inserted) > 0 {
+		statements = append(statements, ids.report(claim))
+	}
+	statements = grants.appendEnd(statements)
+	if invariants.Enabled {
+		mustBeQualified(statements[1:])
+	}
+	return statements, nil
+}
+
+// RejectOp returns a rejection that names an operation by its number, unless that is 0.
+func RejectOp(number int, code protocol.Code, format string, args ...any) *protocol.Error {
+	if number == 0 {
+		return protocol.Errorf(code, format, args...)
+	}
+	return protocol.Errorf(code, "op %d: %s", number, fmt.Sprintf(format, args...))
+}
