@@ -144,6 +144,8 @@ func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
 	a.sees("customer", "rows: 2 ")
 
 	pgtest.Exec(t, url, "ALTER TABLE customer ADD number int; UPDATE customer SET number = id")
+	dev.readUntil("Run: levada columns sync customer.number")
+	a.run("levada columns sync customer.number").want(0)
 	dev.readUntil("All is well again")
 	a.read("levada/schema.ts").want(0, "number")
 	a.sees("customer", "rows: 1 ")
@@ -233,6 +235,8 @@ func TestDevRunsAPrivatePostgresFromMigrations(t *testing.T) {
 	dev, greeting := a.dev("")
 	pgtest.Exec(t, find(greeting, `postgres +(\S+)`)[0], "INSERT INTO customer VALUES (9, 'Typed by hand')")
 	a.write("migrations/02_city.sql", "ALTER TABLE customer ADD city text DEFAULT 'Funchal'")
+	dev.readUntil("Run: levada columns sync customer.city")
+	a.run("levada columns sync customer.city").want(0)
 	a.sees("customer", "Funchal")
 	a.stop(dev, syscall.SIGINT)
 

@@ -17,7 +17,7 @@ func TestAnExcludedColumnStaysUnsyncedWhenItIsRenamed(t *testing.T) {
 	t.Parallel()
 	logins := app{
 		ddl:    `CREATE TABLE login (id int PRIMARY KEY, hash text); INSERT INTO login VALUES (1, 'secret')`,
-		config: `{"tables": {"login": {"exclude": ["hash"]}}, "rules": {"login": {"read": true}}}`,
+		config: `{"tables": {"login": {"exclude": ["hash"], "sync_new_columns": true}}, "rules": {"login": {"read": true}}}`,
 	}
 	w := start(t, logins, devcluster.Options{})
 	u := w.connect(1, client.Options{})
@@ -45,7 +45,7 @@ func TestAnExcludedColumnStaysUnsyncedWhenItIsRenamed(t *testing.T) {
 
 func TestAColumnThatIsComputedFromAHiddenOneIsHiddenWithIt(t *testing.T) {
 	t.Parallel()
-	taxed := newsroom
+	taxed := newsroom.syncingNewColumns("staff")
 	taxed.ddl += "; ALTER TABLE staff ADD tax int GENERATED ALWAYS AS (salary / 2) STORED"
 	w := start(t, taxed, devcluster.Options{})
 	u := w.connect(1, client.Options{})

@@ -48,7 +48,7 @@ type severable struct {
 
 func startSeverable(t *testing.T, behindHAProxy bool) *severable {
 	s := new(severable)
-	w := start(t, bank, devcluster.Options{
+	w := start(t, growingBank, devcluster.Options{
 		LogServers: 1, Tailers: 1, Nodes: 3,
 		Tune: func(p *devcluster.Process) {
 			if p.Name != "node0" {

@@ -54,7 +54,7 @@ func (w *world) settled(nodes ...*devcluster.Process) {
 
 func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
+	w := start(t, growingBank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
 	c := w.gather(8, nil)
 	sockets, u := c.sockets(), c.people[0]
 	all := func(ddl string) {
@@ -250,7 +250,7 @@ func TestARuleThatAMigrationBreaksFailsClosedUntilItIsMended(t *testing.T) {
 
 func TestAClientThatWasAwayIsSentOnlyTheTablesThatChanged(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
+	w := start(t, growingBank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
 	stored := client.Options{Storage: client.File(filepath.Join(t.TempDir(), "state")), Addrs: w.Addrs()[:1]}
 	come := func(options client.Options) (*user, *client.Query) {
 		ready := make(chan struct{})
@@ -290,7 +290,7 @@ func TestKillingAnythingDuringAFillCostsOnlyTime(t *testing.T) {
 			p.Args = append(p.Args, "--backfill-rate", "1500")
 		}
 	}
-	w := start(t, bank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1, Tune: slowly})
+	w := start(t, growingBank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1, Tune: slowly})
 	w.exec("INSERT INTO note SELECT n, 9, 'more' FROM generate_series(401, 15000) n")
 	c := w.gather(6, nil)
 	u := c.people[0]
@@ -324,7 +324,7 @@ func TestKillingAnythingDuringAFillCostsOnlyTime(t *testing.T) {
 // The clients' own requests race with their moves from one schema to the next.
 func TestARunOfMigrationsWhileClientsOpenCloseAndChangeTokens(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
+	w := start(t, growingBank, devcluster.Options{})
 	c := w.gather(12, nil)
 	sockets, guest := c.sockets(), new(atomic.Int64)
 	u := w.connect(100, client.Options{Token: func(context.Context) (string, error) {

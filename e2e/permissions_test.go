@@ -82,6 +82,7 @@ func TestAUserCannotWriteWhatARuleOrAKeyDependsOn(t *testing.T) {
 		t.Errorf("the user reads %v", rows)
 	}
 
+	w.apply(company.syncingNewColumns("doc"))
 	w.exec("ALTER TABLE doc ADD approver int; UPDATE person SET is_admin = true")
 	u.agree(salaries, "SELECT * FROM salary") // so the node has passed the migration
 	u.refuse(protocol.Forbidden, `"approver"`, client.Update("doc", client.Values{"id": 1, "approver": 2}))

@@ -15,7 +15,7 @@ func TestAGeneratedColumnLeavesUpdatesWorkingOnPostgres18(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a := openTables("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a');"+c.before, "t")
+			a := openTables("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a');"+c.before, "t").syncingNewColumns("t")
 			w := startInDatabase(t, a, postgresOfVersion(t, c.major), "", true)
 			w.exec(c.migration)
 			_, atOnce := w.db.Exec(w.ctx(), "UPDATE t SET v = 'b'")

@@ -170,7 +170,7 @@ func TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits(t *testing.T)
 	primary := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
 	pgtest.Exec(t, primary.URL("postgres"), bank.ddl)
 	standby := pgtest.Standby(t, primary, "standby", localpg.Options{})
-	w := start(t, app{config: bank.with("failover_may_lose_writes", "true").config},
+	w := start(t, app{config: growingBank.with("failover_may_lose_writes", "true").config},
 		devcluster.Options{Upstream: eitherOf(standby, primary), LogServers: 1, Tailers: 1, Nodes: 1})
 	u := w.connect(1, client.Options{})
 	notes := u.complete(teamNotes, u.team())

@@ -30,7 +30,7 @@ func TestAHiddenColumnsValuesAreNotShownUnderAnotherName(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a := newsroom.but(ownSalary, c.families)
+			a := newsroom.but(ownSalary, c.families).syncingNewColumns("staff")
 			a.ddl += c.ddl
 			w := start(t, a, devcluster.Options{})
 			u := w.connect(1, client.Options{})

@@ -49,7 +49,7 @@ func main() {
 	root.AddCommand(setupCommand(), serveCommand(), tailerCommand(), logCommand(), applyCommand(), uninstallCommand())
 	root.AddCommand(statusCommand(), doctorCommand(), explainCommand())
 	root.AddCommand(initCommand(), devCommand(), demoCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
-	root.AddCommand(sandboxCommand())
+	root.AddCommand(columnsCommand(), sandboxCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
 		if err != errReported {
 			fmt.Fprintln(os.Stderr, "levada:", redact.Error(err))

@@ -34,6 +34,8 @@ const RUNS = [
   ["--scene feed --seconds 40"],
   ["--scene words --seconds 25 --locale icu"],
   ["--scene words --seconds 25 --locale libc"],
+  ["--scene columns --seconds 30 --trigger yes"],
+  ["--scene columns --seconds 30 --trigger no"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = ["--clients 200 --workers 5 --seconds 45 --calm 15 --in-order --faults kill-node,drain-node,wipe-node,kill-all-nodes"];
@@ -51,6 +53,7 @@ const SCENE_PLANTS = {
   "byte-order": ["words --locale icu --seconds 4", "one-version"], "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"], "half-commit": ["writes --seconds 4", "whole-or-nothing"],
   "rounded-json": ["writes --seconds 4", "untouched-stays"], "give-up": ["writes --seconds 4 --faults brief-outage", "right-outcome"], "stale-read": ["writes --seconds 6", "no-lost-update"],
   "silent-quota": ["tabs --seconds 10", "queued-is-sent"], "lost-mark": ["feed --seconds 6", "one-version"], "late-detach": ["shapes --seconds 15", "one-version"],
+  "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
   "open-diary": ["hostile --faults trespass", "only-readable-rows"], stalled: ["hostile --faults trespass", "delays-only-itself"],
 };
 
@@ -62,6 +65,7 @@ const COVERS = {
   "only-readable-rows": "17 24 61 D11 D12", aggregates: "79", pages: "60", "real-ids": "75 D4 D5", "catch-up": "76", "hands-over": "34", "caught-up-first": "B15 D22", convergence: "22 26 41 65 D14 D16 D17 D18 D21",
   "says-so": "34 44", "majority-goes-on": "41", "whole-or-nothing": "3 31", "upsert-takes-effect": "3 21", "no-lost-update": "D9", "untouched-stays": "33", "queued-is-sent": "26 57 59 D29",
   "delays-only-itself": "40 D52", "bounded-memory": "40 68",
+  "only-named-columns": "D40 83", "named-columns-arrive": "83",
   "no-crash": "B15", storage: "59", harness: "none: the check doubts its own record",
 };
 

@@ -100,6 +100,8 @@ func (c *column) drop() change {
 		strings.Join(append(move("lab_kept", c.name), c.rebuild...), "; ")}
 }
 
+const dropStep = "drop a query's column"
+
 // ownSteps change columns that the workload's queries and rules read, drawn by the seed. A write rule's values are
 // never changed, since a write that must be rejected might then be allowed.
 func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
@@ -124,7 +126,7 @@ func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
 		{"retype a rule's column", readers.ReadRules, all, (*column).newType},
 		{"rename a rule's column", readers.ReadRules, renamable, (*column).newName},
 		{"rename a query's column", readers.Queries, renamable, (*column).newName},
-		{"drop a query's column", readers.Queries, func(c *column) bool { return free(c) && !m.inOrder(c.Table) },
+		{dropStep, readers.Queries, func(c *column) bool { return free(c) && !m.inOrder(c.Table) },
 			(*column).drop},
 	} {
 		c, err := m.draw(ctx, s.among, func(c *column) change {
@@ -136,8 +138,13 @@ func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
 		if err != nil {
 			return nil, err
 		} else if c != nil {
+			there, back := m.ddl(ctx, s.change(c).there), m.ddl(ctx, s.change(c).back)
+			if s.name == dropStep { // the column comes back as a new one, so the configuration must name it
+				there = inTurn(m.apply(ctx, m.config(c.Table, false, false, nil)), there)
+				back = inTurn(back, m.apply(ctx, m.first))
+			}
 			steps = append(steps, step{s.name + " and undo it (" + c.Table + "." + c.Name + ")", []move{
-				{do: m.ddl(ctx, s.change(c).there)}, {do: m.ddl(ctx, s.change(c).back)},
+				{do: there}, {do: back},
 			}})
 		}
 	}

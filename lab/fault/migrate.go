@@ -26,6 +26,7 @@ type migration struct {
 	name, table string                             // that gets further columns; the second is quoted
 	first       []byte                             // the configuration
 	listed      map[string]struct{ Columns []any } // by it, for each table
+	synced      map[string][]any                   // at first, for each table whose new columns must be named
 	made        int                                // DDL so far
 }
 
@@ -114,6 +115,15 @@ func (m *migration) apply(ctx context.Context, config []byte) func() error {
 	}
 }
 
+func inTurn(parts ...func() error) func() error {
+	return func() (err error) {
+		for i := 0; i < len(parts) && err == nil; i++ {
+			err = parts[i]()
+		}
+		return err
+	}
+}
+
 func (m *migration) addedSteps(ctx context.Context) []step {
 	ddl := func(format string) func() error { return m.ddl(ctx, fmt.Sprintf(format, m.table)) }
 	sql := func(statements ...string) func() error { // which may run twice
@@ -127,15 +137,10 @@ func (m *migration) addedSteps(ctx context.Context) []step {
 		}
 	}
 	apply := func(rule, table bool, columns ...any) func() error {
-		return m.apply(ctx, m.config(rule, table, columns))
+		return m.apply(ctx, m.config(m.name, rule, table, columns))
 	}
 	one := func(name, columns string, parts ...func() error) step {
-		return step{name + " (" + m.name + ")", []move{{columns: columns, do: func() (err error) {
-			for i := 0; i < len(parts) && err == nil; i++ {
-				err = parts[i]()
-			}
-			return err
-		}}}}
+		return step{name + " (" + m.name + ")", []move{{columns: columns, do: inTurn(parts...)}}}
 	}
 	update := sql(fmt.Sprintf("UPDATE %s SET lab_a = lab_a + 1 WHERE lab_b < 0.02", m.table))
 	return []step{
@@ -176,17 +181,18 @@ func chooseTable(ctx context.Context, s *Stage) (_ *migration, err error) {
 	}
 	err = errors.Join(err, json.Unmarshal(m.first, &config))
 	m.listed = config.Tables
-	return m, err
+	return m, errors.Join(err, query(ctx, s.url, `SELECT jsonb_object_agg(name, ARRAY(SELECT jsonb_object_keys(note->'admitted')))
+		FROM levada.synced WHERE note ? 'admitted' AND NOT note->'wanted' ? 'sync_new_columns'`, &m.synced))
 }
 
-// config returns the first configuration with further columns, if it lists the table's; and perhaps with the new table,
-// a read rule that reads it and hides a tenth of the rows, and a write rule that allows nothing.
-func (m *migration) config(rule, table bool, columns []any) []byte {
+// config returns the first configuration with a list of one table's columns and further ones; and perhaps with the new
+// table, a read rule that reads it and hides a tenth of the rows, and a write rule that allows nothing.
+func (m *migration) config(name string, rule, table bool, columns []any) []byte {
 	var config map[string]any
 	_ = json.Unmarshal(m.first, &config) // chooseTable has read it
 	tables, rules := config["tables"].(map[string]any), config["rules"].(map[string]any)
-	if listed := m.listed[m.name].Columns; listed != nil {
-		tables[m.name].(map[string]any)["columns"] = slices.Concat(listed, columns)
+	if listed := m.synced[name]; listed != nil {
+		tables[name].(map[string]any)["columns"] = slices.Concat(listed, columns)
 	}
 	if table {
 		tables["lab_table"] = map[string]any{}

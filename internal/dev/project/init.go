@@ -62,9 +62,10 @@ type InitOptions struct {
 // table is a table that the new project syncs.
 type table struct {
 	Name    string
-	AppName string   // what the modules call it
-	Exclude []string // columns
-	Owner   string   // a column for the example of a rule, or ""
+	AppName string // what the modules call it
+	Columns []string
+	Exclude []string
+	Owner   string // a column for the example of a rule, or ""
 }
 
 // Init makes the working directory a project, and says what it did. In Postgres it installs only the event triggers,
@@ -145,13 +146,18 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 		for _, column := range c.LeftOut {
 			notes = append(notes, fmt.Sprintf("Left out %s.%s, which Levada cannot sync.", c.Name, column))
 		}
-		for _, column := range c.Columns {
+		for _, column := range slices.Concat(c.Columns, c.Waiting) {
 			if credential.MatchString(column) && !slices.Contains(c.Key, column) {
 				notes = append(notes, fmt.Sprintf("Left out %s.%s, which looks like a secret.", c.Name, column))
 				t.Exclude = append(t.Exclude, column)
-			} else if t.Owner == "" && owner.MatchString(column) {
-				t.Owner = column
+			} else if slices.Contains(c.Waiting, column) {
+				notes = append(notes, fmt.Sprintf("Left out %s.%s, which this database does not sync yet.", c.Name, column))
+			} else {
+				t.Columns = append(t.Columns, column)
 			}
+		}
+		if i := slices.IndexFunc(t.Columns, owner.MatchString); i >= 0 {
+			t.Owner = t.Columns[i]
 		}
 		if users.MatchString(c.Name) && len(c.Key) == 1 {
 			t.Owner = c.Key[0]
@@ -170,7 +176,7 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table, poll
 	var synced []upstream.Table
 	for i, t := range tables {
 		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
-		synced = append(synced, upstream.Table{Name: t.Name, Exclude: t.Exclude, LevadaOrder: true})
+		synced = append(synced, upstream.Table{Name: t.Name, Columns: t.Columns, Exclude: t.Exclude, LevadaOrder: true})
 	}
 	types, err := Describe(ctx, o.Upstream, synced, names)
 	if err != nil {
@@ -201,15 +207,19 @@ func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) 
 
 // Describe returns the TypeScript types of some tables.
 func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle) ([]byte, error) {
-	db, err := upstream.New(url, tables, quiet)
-	if err != nil {
-		return nil, err
-	}
-	catalog, err := db.Describe(ctx)
+	catalog, err := readCatalog(ctx, url, tables)
 	if err != nil {
 		return nil, err
 	}
 	return typescript.Schema(catalog, names)
+}
+
+func readCatalog(ctx context.Context, url string, tables []upstream.Table) (*upstream.Catalog, error) {
+	db, err := upstream.New(url, tables, quiet)
+	if err != nil {
+		return nil, err
+	}
+	return db.Describe(ctx)
 }
 
 var (

@@ -31,6 +31,7 @@ type Reloader struct {
 	names                          *typescript.Drizzle // the outcome of drizzle
 	tables                         map[string]int64    // the OIDs of those that Postgres had at the last look; nil before the first
 	unreadable                     []string            // what noticeUnreadable found last
+	columns                        []string            // what columnNotices did
 }
 
 // watched is the outcome of some work, with the files that it read as they were then.
@@ -126,7 +127,16 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 	if err != nil {
 		return err
 	}
-	types, err := Describe(ctx, r.Upstream, c.UpstreamTables(), r.names)
+	catalog, err := readCatalog(ctx, r.Upstream, c.UpstreamTables())
+	if err != nil {
+		return err
+	}
+	flags := ""
+	if r.Private { // the environment does not lead to it
+		flags = " --upstream '" + r.Upstream + "'"
+	}
+	r.sayOnce(&r.columns, columnNotices(catalog.Columns, flags))
+	types, err := typescript.Schema(catalog, r.names)
 	if err != nil || p.Types == "" {
 		return err
 	}
@@ -155,7 +165,8 @@ func (r *Reloader) noticeNewTables(ctx context.Context, c *config.Config) error 
 		case synced:
 			r.applied = watched{}
 		case r.tables[name] == 0 && !bookkeeping.MatchString(name):
-			r.Say(fmt.Sprintf(`The table %s is new. To sync it, add %q: {} to "tables" in %s.`, name, name, ConfigFile))
+			r.Say(fmt.Sprintf(`The table %s is new. To sync it, add %q: {} to "tables" in %s, and run levada columns update.`,
+				name, name, ConfigFile))
 		}
 	}
 	r.tables = tables
@@ -209,13 +220,17 @@ func (r *Reloader) noticeUnreadable() {
 	if err != nil {
 		return // generate reports it
 	}
-	warnings := unreadableRelations(c)
+	r.sayOnce(&r.unreadable, unreadableRelations(c))
+}
+
+// sayOnce says those of the present warnings that were not among the last.
+func (r *Reloader) sayOnce(last *[]string, warnings []string) {
 	for _, warning := range warnings {
-		if !slices.Contains(r.unreadable, warning) {
+		if !slices.Contains(*last, warning) {
 			r.Say(warning)
 		}
 	}
-	r.unreadable = warnings
+	*last = warnings
 }
 
 // unreadableRelations warns of each declared query that starts at a table which some user may read, and goes on to one

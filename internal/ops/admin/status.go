@@ -67,7 +67,7 @@ type Status struct {
 	Slot     *upstream.Slot     `json:"slot"`
 	Standbys *upstream.Standbys `json:"standbys"`
 	Stream   *changelog.Stream  `json:"stream"`
-	Needs    []upstream.Need    `json:"needs"` // these are among the problems too
+	Needs    []upstream.Need    `json:"needs"` // all but the warnings are among the problems too
 	Problems []string           `json:"problems"`
 }
 
@@ -150,7 +150,9 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		status.problem("%v", obstacle)
 	}
 	for _, need := range status.Needs {
-		status.problem("%v", need)
+		if !need.Warning {
+			status.problem("%v", need)
+		}
 	}
 	status.judgeTables(tablesErr, s.config.Engine.State().Epoch.Schema)
 	status.judgeNodes()

@@ -48,7 +48,14 @@ func (s *Status) String() string {
 	for _, problem := range s.Problems {
 		fmt.Fprintf(&b, "\n! %s", problem)
 	}
-	if len(s.Problems) == 0 {
+	for _, need := range s.Needs {
+		if need.Warning {
+			b.WriteString("\nWarning: " + need.String())
+		}
+	}
+	if len(s.Problems) == 0 && len(s.Needs) > 0 {
+		b.WriteString("\nAll is well otherwise.")
+	} else if len(s.Problems) == 0 {
 		b.WriteString("\nAll is well.")
 	}
 	return b.String() + "\n"

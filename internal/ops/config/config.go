@@ -84,6 +84,12 @@ type Table struct {
 	Exclude   []string     `json:"exclude"`    // columns that are not synced
 	ByteOrder []string     `json:"byte_order"` // text columns that are ordered by their bytes, whatever their collation
 	Indexes   [][][]string `json:"indexes"`    // each a list of [column, direction]
+
+	// SyncNewColumns syncs a column as soon as a migration adds it. That spares you levada columns sync and an apply, and
+	// spares the nodes a backfill if the column's default is a constant. It is off because a secret that a migration adds
+	// then goes to everybody who may read the row. Turn it on for a table that will never hold one. See
+	// journal/915-a-column-is-synced-only-if-named.md.
+	SyncNewColumns bool `json:"sync_new_columns"`
 }
 
 // Mutators is the app's backend for named mutators.
@@ -214,10 +220,16 @@ func (c *Config) checkTables() error {
 			mistakes = append(mistakes, c.file.mistake(path, "Levada's own tables cannot be synced: take it out"))
 		}
 		if t.Columns != nil && len(t.Columns) == 0 {
-			mistakes = append(mistakes, c.file.mistake(path+".columns", "list some, or leave this out to sync all"))
+			mistakes = append(mistakes, c.file.mistake(path+".columns", "list some, or leave this out to sync those that the table has now"))
 		}
-		if t.Columns != nil && t.Exclude != nil {
-			mistakes = append(mistakes, c.file.mistake(path+".exclude", `give either this or "columns"`))
+		if t.Columns != nil && t.SyncNewColumns {
+			mistakes = append(mistakes, c.file.mistake(path+".sync_new_columns",
+				`this syncs every column that "exclude" does not name: give either this or "columns"`))
+		}
+		for _, column := range t.Exclude {
+			if slices.Contains(t.Columns, column) {
+				mistakes = append(mistakes, c.file.mistake(path+".exclude", `%q is under "columns" too: keep one`, column))
+			}
 		}
 		for i, index := range t.Indexes {
 			if len(index) == 0 || slices.ContainsFunc(index, badSort) {
@@ -287,7 +299,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
 		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
-		table.LevadaOrder = c.TextOrder == levadaOrder
+		table.LevadaOrder, table.SyncNewColumns = c.TextOrder == levadaOrder, t.SyncNewColumns
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {

@@ -53,7 +53,11 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
 	needs, err := db.Needs(ctx)
 	for _, need := range needs {
-		d.fail("%s\nrun: %s", need.Why, need.Command)
+		say := d.fail
+		if need.Warning {
+			say = d.warn
+		}
+		say("%s\nrun: %s", need.Why, need.Command)
 	}
 	if err != nil {
 		d.fail("could not find out whether Levada waits for you: %s", admin.OneLine(err))

@@ -107,7 +107,8 @@ type description struct {
 // readShapes reads the shapes of some tables from the catalog, and whether the event trigger is there.
 func readShapes(ctx context.Context, conn *pgx.Conn, sources []wantedTable) (notes []note, triggered bool, err error) {
 	err = conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool, jsonb_agg(jsonb_build_object(
-			'wanted', wanted, 'shape', shape, 'predicates', levada.predicates((shape->>'oid')::oid)) order by place)
+			'wanted', wanted, 'shape', shape, 'predicates', levada.predicates((shape->>'oid')::oid))
+			|| levada.admit((select note from levada.synced where name = wanted->>'name'), wanted, shape) order by place)
 		from jsonb_array_elements($1) with ordinality t(wanted, place), levada.table_shape(wanted) shape`,
 		sources).Scan(&triggered, &notes)
 	return notes, triggered, err
@@ -125,6 +126,12 @@ func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error
 	owners := map[uint32]string{}
 	for _, n := range notes {
 		r := n.prepared().read(nil)
+		for _, column := range n.columns().Waiting { // for the refusal of a rule or a query that uses it
+			if r.table.Lacks == nil {
+				r.table.Lacks = map[string]row.Absence{}
+			}
+			r.table.Lacks[column] = row.Absence{Reason: whyWaiting(n.Wanted.Name, column)}
+		}
 		d.notes = append(d.notes, n)
 		d.tables, tables = append(d.tables, n.Shape), append(tables, r.table)
 		all = slices.Concat(all, r.fatal, r.mistakes)
@@ -151,9 +158,8 @@ type tableReader struct {
 	wanted     wantedTable
 	shape      tableShape
 	predicates map[string]string // by hash
-	renamed    []string          // as in note
-	strayed    []strayed         // as in note
-	without    []int             // the numbers of columns to pass over
+	admission
+	without []int // the numbers of columns to pass over
 
 	table    *row.Table
 	fatal    problems // with any of these the table is of no use
@@ -165,7 +171,7 @@ type tableReader struct {
 
 func (n *note) read(without []int) *tableReader {
 	r := &tableReader{
-		wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, renamed: n.Renamed, strayed: n.Strayed, without: without,
+		wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, admission: n.admission, without: without,
 	}
 	r.read()
 	return r
@@ -196,11 +202,8 @@ func (r *tableReader) readColumns() {
 	const fix = `to silence this, name it under "exclude" in the configuration`
 	for _, c := range r.shape.Columns {
 		switch {
-		case !r.wanted.lists(c.Name) || slices.Contains(r.without, c.Number):
-		case slices.Contains(r.renamed, c.Name):
-			r.leftOut.add("column %q of %q is left out, since it may be an excluded one under another name: "+
-				`correct the table's "exclude" in the configuration, and run levada apply`, c.Name, r.wanted.Name)
-		case slices.ContainsFunc(r.strayed, func(s strayed) bool { return s.exposes(c, &r.shape) }):
+		case !r.admits(c.Name) || slices.Contains(r.without, c.Number):
+		case slices.ContainsFunc(r.Strayed, func(s strayed) bool { return s.exposes(c, &r.shape) }):
 			r.leftOut.add("column %q of %q is left out, since it may have the values of a column that a rule hides: "+
 				`list it in that column's family or under "exclude", and run levada apply`, c.Name, r.wanted.Name)
 		case c.Virtual:
@@ -223,9 +226,9 @@ func (r *tableReader) readColumns() {
 		}
 	}
 	for _, name := range slices.Concat(r.wanted.Columns, r.wanted.Exclude, r.wanted.ByteOrder) {
-		if r.shape.named(name).Number == 0 {
-			r.mistakes.add(`%q has no column %q: take it out of "columns", "exclude" or "byte_order" in the configuration`,
-				r.wanted.Name, name)
+		if !r.knowsAs(name, &r.shape) || slices.Contains(r.wanted.ByteOrder, name) && r.shape.named(name).Number == 0 {
+			r.mistakes.add(`%q has no column %q: run the migration that adds it, or take it out of "columns", "exclude" or `+
+				`"byte_order" in the configuration; levada columns update does that for the first two`, r.wanted.Name, name)
 		}
 	}
 }
@@ -233,7 +236,9 @@ func (r *tableReader) readColumns() {
 func (r *tableReader) readKey() {
 	for _, name := range r.shape.Key {
 		column := r.table.Column(name)
-		if column < 0 || !r.table.Type(column).Ordered() || r.table.Columns[column].Generated {
+		if r.waits(name) {
+			r.fatal.add("key column %q of %q must be synced, but %s", name, r.wanted.Name, whyWaiting(r.wanted.Name, name))
+		} else if column < 0 || !r.table.Type(column).Ordered() || r.table.Columns[column].Generated {
 			r.fatal.add(`key column %q of %q must be synced, and not be JSON, an array or generated: `+
 				`sync it in the configuration, or change the primary key`, name, r.wanted.Name)
 		}

@@ -15,7 +15,9 @@ func fuzzSchema() (*row.Schema, *state) {
 		for i, t := range types {
 			shape.Columns = append(shape.Columns, columnShape{Name: columns[i], Number: i + 1, Type: t})
 		}
-		return note{Wanted: &wantedTable{Table: Table{Name: name}}, Shape: shape}
+		n := note{Wanted: &wantedTable{Table: Table{Name: name}}, Shape: shape}
+		n.inferAdmitted()
+		return n
 	}
 	s := firstState([]note{
 		describe("levada.ledger", 2, []string{"client", "last", "rejected"}, base("text"), base("int8"), base("jsonb")),

@@ -15,6 +15,7 @@ type Catalog struct {
 	Defaults    map[uint32]map[string]string // by column, the SQL of its default: "" for an identity
 	Triggered   map[uint32]bool              // an insert fires a trigger or a rule, which may set any column of the new row
 	ForeignKeys []ForeignKey                 // between synced tables, though perhaps on columns that are not synced
+	Columns     []TableColumns
 }
 
 // ForeignKey says that Columns of Table name the row of Target whose TargetColumns equal them.
@@ -64,7 +65,7 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*
 	for _, t := range described.tables {
 		oids = append(oids, t.OID)
 	}
-	c := &Catalog{Schema: described.schema}
+	c := &Catalog{Schema: described.schema, Columns: appColumns(described.notes)}
 	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.Defaults, &c.Triggered, &c.ForeignKeys)
 	return c, err
 }

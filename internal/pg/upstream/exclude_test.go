@@ -21,7 +21,7 @@ func TestNoColumnThatMayHaveAnExcludedOnesValuesIsServed(t *testing.T) {
 			"id v"},
 		"the column is replaced": {[]string{"alter table t drop hash, add digest text default 'secret'"}, "id v"},
 		"the table is replaced by one with the column": {
-			[]string{"drop table t", "select levada.note()", "create table t (id int primary key, hash text, n int)"}, "id n"},
+			[]string{"drop table t", "select levada.note()", "create table t (id int primary key, hash text, n int)"}, "id"},
 		"the table is restored after a rename": {
 			[]string{"alter table t rename hash to digest; alter table t add hash text", "select levada.note()", "drop table t",
 				"select levada.note()", "create table t (id int primary key, v text, digest text, hash text)"}, "id v"},
@@ -29,7 +29,7 @@ func TestNoColumnThatMayHaveAnExcludedOnesValuesIsServed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := follow(t, pgtest.Database(t, "create table t (id int primary key, v text, hash text);"+
-				"insert into t values (1, 'a', 'secret')"), []Table{{Name: "t", Exclude: []string{"hash"}}})
+				"insert into t values (1, 'a', 'secret')"), []Table{{Name: "t", Exclude: []string{"hash"}, SyncNewColumns: true}})
 			f.exec(c.migrations...)
 			f.verify()
 			served := columnsOf(f.schema.Table("t"))
@@ -46,7 +46,7 @@ func TestNoColumnThatMayHaveAnExcludedOnesValuesIsServed(t *testing.T) {
 func TestAnExcludedColumnIsFollowedWhenTheNamesMoveOnByOne(t *testing.T) {
 	t.Parallel()
 	f := followAs(t, pgtest.Database(t), false, "create table t (id int primary key, v text, hash text);"+
-		"insert into t values (1, 'a', 'secret')", []Table{{Name: "t", Exclude: []string{"hash"}}})
+		"insert into t values (1, 'a', 'secret')", []Table{{Name: "t", Exclude: []string{"hash"}, SyncNewColumns: true}})
 	f.exec("alter table t drop v; alter table t rename hash to v; alter table t add hash text")
 	f.verify()
 	if served := columnsOf(f.schema.Table("t")); served != "id" {
@@ -57,7 +57,7 @@ func TestAnExcludedColumnIsFollowedWhenTheNamesMoveOnByOne(t *testing.T) {
 func TestAnExcludedColumnIsFollowedWhileItsTableHasAnotherName(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, "create table t (id int primary key, v text, hash text);"+
-		"insert into t values (1, 'a', 'secret')"), []Table{{Name: "t", Exclude: []string{"hash"}}})
+		"insert into t values (1, 'a', 'secret')"), []Table{{Name: "t", Exclude: []string{"hash"}, SyncNewColumns: true}})
 	f.exec("alter table t rename to away", "alter table away rename hash to old_hash", "alter table away add hash text",
 		"alter table away rename to t")
 	f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })

@@ -44,7 +44,7 @@ func (t *tableShape) emits(column string) bool {
 // triggerColumns returns the columns that the table's trigger should send, or nil if it needs none.
 func (n *note) triggerColumns() (columns []string) {
 	for _, c := range n.Shape.Columns {
-		if c.Generated && !c.Virtual && !c.Type.printsNames() && n.Wanted.lists(c.Name) && !slices.Contains(n.Renamed, c.Name) {
+		if c.Generated && !c.Virtual && !c.Type.printsNames() && n.admits(c.Name) {
 			columns = append(columns, c.Name)
 		}
 	}

@@ -368,7 +368,7 @@ func (m *migration) whyGone(old columnShape, whole *row.Table) row.Absence {
 		return row.Absence{Reason: fmt.Sprintf("it was renamed to %q", now.Name)}
 	case now.Name != old.Name:
 		return row.Absence{Reason: "it was renamed"}
-	case !m.next.Wanted.lists(now.Name):
+	case !m.next.admits(now.Name):
 		return row.Absence{Reason: "it was taken out of the configuration", Withdrawn: true}
 	}
 	return row.Absence{Reason: "it was changed to a type that cannot be synced"}

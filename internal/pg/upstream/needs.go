@@ -13,6 +13,8 @@ type Need struct {
 	Kind    string `json:"kind"`    // one of NeedKinds
 	Why     string `json:"why"`     // what has happened, and what waits because of it
 	Command string `json:"command"` // ends the wait
+	// Warning says that nothing else is held up, so levada status and levada doctor do not fail for it.
+	Warning bool `json:"warning,omitempty"`
 }
 
 func (n Need) String() string { return n.Why + ". Run: " + n.Command }
@@ -23,6 +25,7 @@ var needFinders = []struct {
 	kind string
 	find func(context.Context, *pgx.Conn) ([]Need, error)
 }{
+	{"columns", waitingColumnsNeed},
 	{"rules", closedTablesNeed},
 }
 

@@ -76,6 +76,9 @@ func (db *DB) CloseIfGoneBack(ctx context.Context, database string, had *row.Sch
 		}
 		back, err := goneBack() // an apply may have had the lock
 		if back {
+			if err := rememberColumns(ctx, conn, had); err != nil {
+				return err
+			}
 			differs, err = c.closeDiffering(ctx, conn)
 		}
 		return err

@@ -67,26 +67,6 @@ func (db *DB) Reinstall(ctx context.Context, latest bool) (done bool, _ error) {
 	return err == nil, err
 }
 
-// formerNote is what a note knew of the columns that clients must not get. The restored table may have those under older
-// names, so levada.renote treats it as it does a table that a migration has dropped and made again.
-type formerNote struct {
-	Wanted  *wantedTable `json:"wanted"`
-	Cleared []string     `json:"cleared"` // as levada.cleared, which matters only if a column is excluded
-	Renamed []string     `json:"renamed,omitempty"`
-	Strayed []strayed    `json:"strayed,omitempty"`
-	Dropped []string     `json:"dropped,omitempty"`
-}
-
-func (n *note) former() formerNote {
-	f := formerNote{Wanted: n.Wanted, Cleared: []string{}, Renamed: n.Renamed, Strayed: n.Strayed, Dropped: n.Dropped}
-	for _, c := range n.Shape.Columns {
-		if len(n.Wanted.Exclude) > 0 && n.Wanted.lists(c.Name) && !slices.Contains(n.Renamed, c.Name) {
-			f.Cleared = append(f.Cleared, c.Name)
-		}
-	}
-	return f
-}
-
 // storeAgain needs levada.synced to be empty. The mark makes levada.want take each note for a change.
 //
 // A table is closed if it has come back with a column that the state does not know. Its rules were not made for that
@@ -122,6 +102,9 @@ func (s *state) storeAgain(ctx context.Context, tx pgx.Tx) error {
 func (db *DB) closeUnfamiliar(ctx context.Context, conn *pgx.Conn) error {
 	described, err := db.describe(ctx, conn)
 	if err != nil {
+		return err
+	}
+	if err := rememberColumns(ctx, conn, db.Had); err != nil {
 		return err
 	}
 	var differing []string // none if the copy is from before schemas had their configuration

@@ -34,27 +34,7 @@ type note struct {
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
 	Spoiled map[int]uint64 `json:",omitempty"`
-	// Renamed has the present names of the columns that were, or may have been, excluded under others. They stay
-	// unsynced until another list of exclusions is applied, so that renaming "password_hash" does not publish it.
-	Renamed []string `json:",omitempty"`
-	// Strayed has the same for the column families that have a read rule.
-	Strayed []strayed `json:",omitempty"`
-	// Dropped has the names that have been excluded and that the table lacks. One that a restore brings back joins Renamed.
-	Dropped []string `json:",omitempty"`
-}
-
-// strayed names the columns that have a family's hidden values, although the family does not list them.
-type strayed struct {
-	Family []string `json:"family"`
-	Names  []string `json:"names"`
-}
-
-// exposes reports whether a column has such values, or is computed from them. That does not matter while the table lacks
-// one of the family's columns, since it is closed then.
-func (s strayed) exposes(c columnShape, t *tableShape) bool {
-	hasValues := func(name string) bool { return slices.Contains(s.Names, name) }
-	isGone := func(name string) bool { return t.named(name).Number == 0 }
-	return (hasValues(c.Name) || slices.ContainsFunc(c.Sources, hasValues)) && !slices.ContainsFunc(s.Family, isGone)
+	admission
 }
 
 // readNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.
@@ -143,6 +123,7 @@ func parseState(text []byte) (*state, error) {
 		return nil, setupError("levada.revision is damaged: run DELETE FROM levada.epoch, which starts a new epoch")
 	}
 	for _, e := range s.Entries {
+		e.Note.inferAdmitted()
 		for _, t := range e.tables() {
 			t.Complete()
 		}

@@ -15,6 +15,7 @@ type Candidate struct {
 	Problem string   // why it cannot be synced, with the fix; empty if it can
 	Columns []string // those that can be synced
 	Key     []string
+	Waiting []string // columns that an installation in this database does not sync
 	LeftOut []string // the other columns
 }
 
@@ -49,7 +50,9 @@ func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
 			c.Columns = append(c.Columns, column.Name)
 		}
 		for _, column := range n.Shape.Columns {
-			if !slices.Contains(c.Columns, column.Name) {
+			if n.waits(column.Name) {
+				c.Waiting = append(c.Waiting, column.Name)
+			} else if !slices.Contains(c.Columns, column.Name) {
 				c.LeftOut = append(c.LeftOut, column.Name)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-func TestOnlyAColumnThatWasUnlistedAndDroppedIsWithheldFromAnotherTable(t *testing.T) {
+func TestSyncNewColumnsTakesNoHiddenColumnThatAnotherTableBringsBack(t *testing.T) {
 	t.Parallel()
 	const (
 		create = "create table t (id int primary key, pin text)"
@@ -23,7 +23,7 @@ func TestOnlyAColumnThatWasUnlistedAndDroppedIsWithheldFromAnotherTable(t *testi
 		"a backup brings it back":        {drop, nil, remake, false},
 		"it went with its table":         {"drop table t; create table t (id int primary key)", nil, remake, false},
 		"a migration adds that name":     {drop, nil, "alter table t add pin text", true},
-		"it was only renamed":            {"alter table t rename pin to code", nil, remake, true},
+		"it was only renamed":            {"alter table t rename pin to code", nil, remake, false},
 		"it was never dropped":           {remake, nil, remake, true},
 		"it is listed once it is back":   {drop + "; " + remake, []string{"id", "pin"}, "select", true},
 		"the list goes after its return": {drop + "; " + remake, nil, remake, true},
@@ -33,7 +33,7 @@ func TestOnlyAColumnThatWasUnlistedAndDroppedIsWithheldFromAnotherTable(t *testi
 			f := follow(t, pgtest.Database(t, create), []Table{{Name: "t", Columns: []string{"id"}}})
 			f.tail.Close() // or it could deadlock with the migrations
 			f.exec(c.before)
-			_, err := newFixture(t, f.url, []Table{{Name: "t", Columns: c.columns}}).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+			_, err := newFixture(t, f.url, []Table{{Name: "t", Columns: c.columns, SyncNewColumns: c.columns == nil}}).db.Apply(f.ctx, func(*row.Schema) error { return nil })
 			f.must(err)
 			f.exec(c.after)
 			f.wantSameEpoch()

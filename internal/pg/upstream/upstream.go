@@ -45,8 +45,10 @@ var (
 // Table is a table to sync.
 type Table struct {
 	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
-	Columns []string `json:"columns,omitempty"` // all, if empty
+	Columns []string `json:"columns,omitempty"` // if empty, those that it has when it is first configured
 	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
+	// SyncNewColumns admits a column that a migration adds, although no configuration names it.
+	SyncNewColumns bool `json:"sync_new_columns,omitempty"`
 	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
 	ByteOrder []string `json:"byte_order,omitempty"`
 	// LevadaOrder asks for Levada's order of text in the columns whose own order it cannot reproduce.
@@ -80,10 +82,6 @@ func newWantedTable(t Table) wantedTable {
 	}
 	t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
 	return wantedTable{Table: t, Namespace: namespace, Relation: relation}
-}
-
-func (s wantedTable) lists(column string) bool {
-	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
 }
 
 // typeOf returns the type that a column is synced as. The receiver may be nil.

@@ -1,74 +1,141 @@
--- The columns of a note's shape that are kept from clients, by the name that they have or by one that they had.
-create or replace function levada.withheld(note jsonb) returns setof jsonb
-language sql immutable set search_path = pg_catalog, pg_temp as $$
-  select c from jsonb_path_query(note, '$.shape.columns[*]') c
-  where note->'wanted'->'exclude' ? (c->>'name') or note->'renamed' ? (c->>'name')
-$$;
+-- A column is synced only if its table's note admits it. These are the note's fields, by the columns' present names:
+--   admitted  for each column that may be synced, the name by which the configuration knows it
+--   excluded  the same for each column that the configuration keeps from clients
+--   strayed   see levada.strayed
+--   guarded   whether the table has ever had a column that was not admitted
+--   renamed   the columns that are not admitted, under the name by which installation 26's tailers withhold them
+-- A column that is neither admitted nor excluded waits for a configuration to name it.
 
--- If an excluded column has gone, with its table or alone, any new column may have taken over its values. Until the table
--- again has every excluded name, only the columns that were synced before are cleared. It is null if all are.
-create or replace function levada.cleared(note jsonb, shape jsonb) returns jsonb
-language sql immutable set search_path = pg_catalog, pg_temp
-return case
-  when jsonb_path_query_array(shape, '$.columns[*].name') @> coalesce(note->'wanted'->'exclude', '[]') then null
-  when note->'cleared' <> 'null' then note->'cleared'
-  when exists (
-    select from levada.withheld(note) c where note->'shape'->'oid' is distinct from shape->'oid'
-      or not shape->'columns' @> jsonb_build_array(jsonb_build_object('number', c->'number')))
-  then jsonb_path_query_array(note, '$.shape.columns[*].name') - array(select c->>'name' from levada.withheld(note) c) end;
+-- What is known of the columns of tables that have no configuration, so that one which gets it back is not taken for new.
+create table if not exists levada.shelved (
+  name text primary key,
+  note jsonb not null
+);
 
--- The names that a table's excluded columns have, or may have, in its next shape. A column is followed by its number,
--- unless the table is another or may have been restored, which leaves its names in their order and can lower the numbers.
--- Another table may also have brought back a dropped column that was excluded, or left out of a list that has since gone.
-drop function if exists levada.renamed;
-create function levada.renamed(note jsonb, shape jsonb, cleared jsonb) returns jsonb
-language sql immutable set search_path = pg_catalog, pg_temp
-return case when not shape ? 'columns' then note->'renamed' else (
-  select jsonb_agg(later->'name') from jsonb_path_query(shape, '$.columns[*]') later
-  where (note->'wanted'->'exclude' ? (later->>'name')) is not true and (not cleared ? (later->>'name') or case
-    when note->'shape'->'oid' = shape->'oid'
-      and (jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
-        or note->'shape'->'columns'->-1->'number' < shape->'columns'->-1->'number')
-    then later->'number' in (select c->'number' from levada.withheld(note) c)
-    else note->'renamed' ? (later->>'name') end
-    or (note->'dropped' ? (later->>'name') or note->'unlisted' ? (later->>'name') and not note->'wanted' ? 'columns')
-      and note->'shape'->'oid' is distinct from shape->'oid')) end;
+drop function if exists levada.strayed, levada.unlisted, levada.dropped, levada.renamed, levada.cleared, levada.withheld;
 
--- The names that have been excluded, and that a table's next shape lacks. A backup may still have those columns.
-create or replace function levada.dropped(note jsonb, shape jsonb) returns jsonb
+-- An object with these names as both its keys and its values.
+create or replace function levada.name_map(names jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return (
-  select jsonb_agg(distinct name)
-  from unnest(array[note->'dropped', note->'renamed', note->'wanted'->'exclude']) names,
-    jsonb_path_query(names, '$[*] ? (@ != null)') name
-  where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
+return (select coalesce(jsonb_object_agg(name, name), '{}') from jsonb_array_elements_text(names) name);
 
--- The same for the names that a list of columns has left out. A table that is away has not lost those, nor does a rename lose one.
-create or replace function levada.unlisted(note jsonb, shape jsonb) returns jsonb
+-- Takes an object whose keys are columns of one shape, and gives each entry its column's name in the next. A column is
+-- followed by its number. It goes by its name if the table is another, or may have been restored under the same OID,
+-- which leaves its names in their order and can lower the numbers.
+create or replace function levada.follow(entries jsonb, was jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return (
-  select jsonb_agg(distinct name) from (
-    select jsonb_path_query(note, '$.unlisted[*] ? (@ != null)')
-    union all select c->'name' from jsonb_path_query(note, '$.shape.columns[*]') c
-    where shape ? 'columns' and not note->'wanted'->'columns' @> (c->'name')
-      and not shape @> jsonb_build_object('oid', note->'shape'->'oid',
-        'columns', jsonb_build_array(jsonb_build_object('number', c->'number')))) names(name)
-  where not jsonb_path_query_array(shape, '$.columns[*].name') @> name);
+return coalesce(case
+  when was->'oid' = shape->'oid'
+    and (jsonb_path_query_array(was, '$.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
+      or was->'columns'->-1->'number' < shape->'columns'->-1->'number')
+  then (
+    select jsonb_object_agg(later->>'name', entries->(earlier->>'name'))
+    from jsonb_path_query(was, '$.columns[*]') earlier
+    join jsonb_path_query(shape, '$.columns[*]') later on later->'number' = earlier->'number'
+    where entries ? (earlier->>'name'))
+  else (
+    select jsonb_object_agg(c->>'name', entries->(c->>'name')) from jsonb_path_query(shape, '$.columns[*]') c
+    where entries ? (c->>'name')) end, '{}');
 
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the
--- table's next shape. Its columns are followed as excluded ones are. So is a column that was computed from them, and no longer is.
-create or replace function levada.strayed(note jsonb, wanted jsonb, shape jsonb) returns jsonb
+-- table's next shape: those of its renamed columns, and of a column that was computed from them and no longer is.
+create function levada.strayed(last jsonb, was jsonb, wanted jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp as $$
   select jsonb_agg(jsonb_build_object('family', family, 'names', names))
-  from jsonb_path_query(note, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
-    levada.renamed(note - '{dropped,unlisted}'::text[] || jsonb_build_object('wanted', jsonb_build_object('exclude', family), 'renamed',
-      coalesce((select s->'names' from jsonb_path_query(note, '$.strayed[*]') s
-        where s->'family' = family), '[]') || (
-        select coalesce(jsonb_agg(c->'name'), '[]') from jsonb_path_query(note, '$.shape.columns[*]') c
-        where c->'sources' ?| array(select jsonb_array_elements_text(family))
-          and not jsonb_path_query_array(note, '$.wanted.rules.families[*].columns[*]') ? (c->>'name')
-          and shape->'columns' @> jsonb_build_array(jsonb_build_object('number', c->'number', 'generated', false)))),
-      shape, null) names
-  where names <> 'null' and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
+  from jsonb_path_query(last, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
+    lateral (
+      select jsonb_agg(name) from jsonb_object_keys(levada.follow(levada.name_map(family
+        || coalesce((select s->'names' from jsonb_path_query(last, '$.strayed[*]') s where s->'family' = family), '[]')
+        || (select coalesce(jsonb_agg(c->'name'), '[]') from jsonb_path_query(was, '$.columns[*]') c
+          where c->'sources' ?| array(select jsonb_array_elements_text(family))
+            and not jsonb_path_query_array(last, '$.wanted.rules.families[*].columns[*]') ? (c->>'name')
+            and shape->'columns' @> jsonb_build_array(jsonb_build_object('number', c->'number', 'generated', false)))),
+        was, shape)) name
+      where not family ? name) found(names)
+  where names is not null and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
 $$;
+
+-- Those fields for a table's next note, given its last note, if any, and its next configuration and shape.
+create or replace function levada.admit(last jsonb, wanted jsonb, shape jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  listed jsonb := wanted->'columns';
+  unwanted jsonb := coalesce(wanted->'exclude', '[]');
+  present jsonb := jsonb_path_query_array(shape, '$.columns[*].name');
+  admitted jsonb := '{}';
+  excluded jsonb;
+  strayed jsonb;
+  was jsonb;      -- the last shape that had columns
+  old jsonb;      -- those of its columns that are left,
+  kept jsonb;     -- those of them that were admitted,
+  barred jsonb;   -- and those that were excluded
+  named jsonb;    -- the names that the list has gained
+  taken jsonb;    -- the names in the list that stand for a column which has been renamed
+  exposed text[]; -- the columns with a family's hidden values that no family answers for any more
+  takes_all boolean;
+  takes_new boolean;
+  withheld jsonb;
+  c text;
+begin
+  if not shape ? 'columns' then
+    return '{}'; -- the last note's fields stand while the table is away
+  end if;
+  if coalesce(last->'wanted', 'null') = 'null' or not last ? 'admitted' then
+    last := (select note from levada.shelved where name = wanted->>'name');
+  end if;
+  was := coalesce(nullif(last->'shape', '{}'), last->'known');
+  old := levada.follow(levada.name_map(jsonb_path_query_array(was, '$.columns[*].name')), was, shape);
+  kept := levada.follow(last->'admitted', was, shape);
+  barred := levada.follow(last->'excluded', was, shape);
+  named := coalesce(listed, '[]') - array(select jsonb_array_elements_text(last->'wanted'->'columns'));
+  strayed := levada.strayed(last, was, wanted, shape);
+
+  select coalesce(jsonb_object_agg(name, case when unwanted ? name then name else barred->>name end), '{}') into excluded
+  from jsonb_array_elements_text(present) name where unwanted ? name or unwanted ? (barred->>name) and not named ? name;
+
+  if last->'strayed' <> 'null' then
+    exposed := array(
+      select name from jsonb_object_keys(
+        levada.follow(levada.name_map(jsonb_path_query_array(last, '$.strayed[*].names[*]')), was, shape)) name
+      where not (jsonb_path_query_array(coalesce(strayed, '[]'), '$[*].names[*]')
+        || jsonb_path_query_array(wanted, '$.rules.families[*].columns[*]')) ? name);
+    kept := kept - exposed
+      - array(select x->>'name' from jsonb_array_elements(shape->'columns') x where x->'sources' ?| exposed);
+  end if;
+  select coalesce(jsonb_agg(value), '[]') into taken from jsonb_each(kept) where not listed ? key and not excluded ? key;
+
+  -- A table that is configured for the first time, and without a list, is named with the columns that it then has.
+  takes_all := last is null or wanted ? 'sync_new_columns' and (last->'wanted' ? 'sync_new_columns') is false;
+  -- A new column may have the values of an excluded one that has gone. Another table may be a backup that has it still.
+  takes_new := wanted ? 'sync_new_columns' and jsonb_path_query_array(excluded, '$.*') @> unwanted
+    and (was->'oid' = shape->'oid' or last->'guarded' = 'false');
+
+  for c in select name from jsonb_array_elements_text(present) name where not excluded ? name loop
+    if (case when listed is null
+      then kept ? c or takes_all or takes_new and (not old ? c or barred ? c)
+      else listed ? c and (kept ? c or named ? c or not old ? c or not taken ? c) end)
+    then
+      admitted := admitted || jsonb_build_object(c, c);
+    elsif listed ? (kept->>c) then
+      admitted := admitted || jsonb_build_object(c, kept->c);
+    end if;
+  end loop;
+  withheld := present - array(select jsonb_object_keys(admitted));
+  return jsonb_build_object('admitted', admitted, 'excluded', excluded, 'strayed', strayed, 'renamed', withheld,
+    'guarded', (last->'guarded' = 'true') is true or withheld <> '[]');
+end $$;
+
+-- Installations before 27 noted the columns to withhold. Every other column that they list is synced, and stays so.
+update levada.synced set note = note - '{cleared,dropped,unlisted}'::text[] || (
+  select jsonb_build_object(
+    'admitted', levada.name_map(jsonb_agg(c) filter (where synced)),
+    'excluded', coalesce(jsonb_object_agg(c, excluded_as) filter (where excluded_as is not null), '{}'),
+    'guarded', (not bool_and(synced) or note->'dropped' <> 'null' or note->'unlisted' <> 'null') is true)
+  from jsonb_array_elements_text(
+      jsonb_path_query_array(coalesce(nullif(note->'shape', '{}'), note->'known'), '$.columns[*].name')) c,
+    lateral (select
+      (not note->'wanted'->'columns' ? c or note->'wanted'->'exclude' ? c or note->'renamed' ? c) is not true,
+      case when note->'wanted'->'exclude' ? c then c when note->'renamed' ? c then note->'wanted'->'exclude'->>0 end
+    ) status(synced, excluded_as))
+where not note ? 'admitted' and (note->'shape' ? 'columns' or note->'known' ? 'columns');
 

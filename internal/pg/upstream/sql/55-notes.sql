@@ -25,8 +25,6 @@ declare
   was jsonb;
   shape jsonb;
   predicates jsonb;
-  cleared jsonb;
-  renamed jsonb;
   known jsonb; -- the last shape that had columns, since the table may have had another name for a while
   late boolean;
 begin
@@ -42,17 +40,14 @@ begin
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   known := coalesce(nullif(last->'shape', '{}'), last->'known');
-  if was->'wanted'->'exclude' is not distinct from last->'wanted'->'exclude' then
-    cleared := levada.cleared(last || jsonb_build_object('shape', known), shape);
-    renamed := levada.renamed(last || jsonb_build_object('shape', known), shape, cleared);
+  if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
+    insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  update levada.synced set note = was || jsonb_build_object(
+  update levada.synced set note = was || levada.admit(last, was->'wanted', shape) || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'writer', pg_current_xact_id()::text::bigint,
-    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed, 'known', case when shape = '{}' then known end,
+    'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
-    'dropped', levada.dropped(last, shape), 'unlisted', levada.unlisted(last || jsonb_build_object('shape', known), shape),
-    'strayed', levada.strayed(last || jsonb_build_object('shape', known), was->'wanted', shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'rewritten', (
       select jsonb_agg(file) from jsonb_path_query(last, '$.shape.leaves[*].file') file

@@ -1,0 +1,188 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// admission is the part of a note that says which columns may be synced. Only levada.admit decides that, and
+// sql/50-columns.sql describes the fields.
+type admission struct {
+	Admitted map[string]string `json:"admitted,omitzero"`
+	Excluded map[string]string `json:"excluded,omitempty"`
+	Strayed  []strayed         `json:"strayed,omitempty"`
+	Guarded  bool              `json:"guarded"`
+	Withheld []string          `json:"renamed,omitempty"`
+}
+
+// inferAdmitted completes the note in a state that a tailer of installation 26 has stored. Such tailers take turns with
+// ours during a rolling upgrade, and keep only Withheld.
+func (n *note) inferAdmitted() {
+	if n.Admitted != nil || n.Wanted == nil {
+		return
+	}
+	n.Admitted, n.Guarded = map[string]string{}, true
+	for _, c := range n.Shape.Columns {
+		listed := n.Wanted.Columns == nil || slices.Contains(n.Wanted.Columns, c.Name)
+		if listed && !slices.Contains(n.Wanted.Exclude, c.Name) && !slices.Contains(n.Withheld, c.Name) {
+			n.Admitted[c.Name] = c.Name
+		}
+	}
+}
+
+func (a *admission) admits(column string) bool { return a.Admitted[column] != "" }
+
+func (a *admission) waits(column string) bool { return !a.admits(column) && a.Excluded[column] == "" }
+
+// knowsAs reports whether a name in the configuration stands for a column, which may have another name by now.
+func (a *admission) knowsAs(name string, t *tableShape) bool {
+	_, found := t.column(func(c columnShape) bool {
+		return c.Name == name || a.Admitted[c.Name] == name || a.Excluded[c.Name] == name
+	})
+	return found
+}
+
+// strayed names the columns that have a family's hidden values, although the family does not list them.
+type strayed struct {
+	Family []string `json:"family"`
+	Names  []string `json:"names"`
+}
+
+// reaches reports whether a column has such values, or is computed from them.
+func (s strayed) reaches(c columnShape) bool {
+	hasValues := func(name string) bool { return slices.Contains(s.Names, name) }
+	return hasValues(c.Name) || slices.ContainsFunc(c.Sources, hasValues)
+}
+
+// exposes is reaches, but false while the table lacks one of the family's columns, since the table is closed then.
+func (s strayed) exposes(c columnShape, t *tableShape) bool {
+	return s.reaches(c) && !slices.ContainsFunc(s.Family, func(name string) bool { return t.named(name).Number == 0 })
+}
+
+// formerNote is what a note leaves to a new installation over a backup. It has no shape, so its columns go by their names.
+type formerNote struct {
+	Wanted *wantedTable `json:"wanted"`
+	admission
+}
+
+func (n *note) former() formerNote { return formerNote{n.Wanted, n.admission} }
+
+// rememberColumns tells an installation that may know nothing of some tables which of their columns a node's copy has.
+// Otherwise it would take those tables for new, and admit every column of one that has no list.
+func rememberColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
+	notes := map[string]admission{}
+	for _, t := range had.Tables { // a table that is being backfilled is there twice
+		if t.Name == "" {
+			continue
+		}
+		if _, seen := notes[t.Name]; !seen {
+			notes[t.Name] = admission{Admitted: map[string]string{}, Guarded: true}
+		}
+		for _, c := range t.Columns {
+			notes[t.Name].Admitted[c.Name] = c.Name
+		}
+	}
+	_, err := conn.Exec(ctx, "insert into levada.shelved select * from jsonb_each($1) on conflict do nothing", notes)
+	return err
+}
+
+// TableColumns sorts a table's columns by what a configuration makes of them. It has their present names.
+type TableColumns struct {
+	Table                     string
+	Synced, Excluded, Waiting []string
+	// Strayed has the columns that no list names, and that have a family's hidden values under another name.
+	Strayed []string
+	// Renamed says that the configuration knows one of the columns by a former name, which a new database would lack.
+	Renamed bool
+}
+
+func (n *note) columns() TableColumns {
+	t := TableColumns{Table: n.Wanted.Name}
+	for _, c := range n.Shape.Columns {
+		switch {
+		case n.waits(c.Name):
+			t.Waiting = append(t.Waiting, c.Name)
+			continue
+		case !n.admits(c.Name):
+			t.Excluded = append(t.Excluded, c.Name)
+		case !slices.Contains(n.Wanted.Columns, c.Name) && slices.ContainsFunc(n.Strayed, func(s strayed) bool { return s.reaches(c) }):
+			t.Strayed = append(t.Strayed, c.Name)
+		default:
+			t.Synced = append(t.Synced, c.Name)
+		}
+		t.Renamed = t.Renamed || n.Admitted[c.Name] != c.Name && n.Excluded[c.Name] != c.Name
+	}
+	return t
+}
+
+// ReadColumns says what would become of each column if db's tables were applied now. It changes nothing, and unlike
+// Describe it accepts a configuration that does not fit the catalog.
+func ReadColumns(ctx context.Context, db *DB) (tables []TableColumns, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := installForNow(ctx, conn); err != nil {
+		return nil, err
+	}
+	notes, _, err := readShapes(ctx, conn, db.sources)
+	return appColumns(notes), err
+}
+
+func appColumns(notes []note) (tables []TableColumns) {
+	for _, n := range notes {
+		if n.Wanted.Name != row.Ledger().Name && n.Shape.OID != 0 {
+			tables = append(tables, n.columns())
+		}
+	}
+	return tables
+}
+
+var plainWord = regexp.MustCompile(`^\w[\w.]*$`)
+
+// arguments returns columns as levada columns takes them from a shell.
+func arguments(table string, columns ...string) string {
+	words := make([]string, len(columns))
+	for i, column := range columns {
+		if words[i] = table + "." + column; !plainWord.MatchString(words[i]) {
+			words[i] = "'" + strings.ReplaceAll(words[i], "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func whyWaiting(table, column string) string {
+	return "it waits for the configuration to name it: run levada columns sync " + arguments(table, column)
+}
+
+// Need tells of the columns that wait, of which there must be some. Each command that it gives ends in flags.
+func (t TableColumns) Need(flags string) Need {
+	names := arguments(t.Table, t.Waiting...)
+	return Need{Warning: true, Why: "These columns are not synced until the configuration names them: " + names,
+		Command: fmt.Sprintf("levada columns sync %s (or, to keep them from clients, levada columns never %[1]s)", names+flags)}
+}
+
+func waitingColumnsNeed(ctx context.Context, conn *pgx.Conn) (needs []Need, _ error) {
+	rows, _ := conn.Query(ctx, `select note #- '{shape,leaves}' from levada.synced
+		where note->'guarded' = 'true' and note->'wanted' <> 'null' and name <> $1 order by name`, row.Ledger().Name)
+	notes, err := pgx.CollectRows(rows, pgx.RowTo[note])
+	for _, n := range notes {
+		if t := n.columns(); t.Waiting != nil {
+			need := t.Need("")
+			need.Command += ", and then levada apply"
+			if slices.ContainsFunc(n.Shape.Key, n.waits) {
+				need.Warning, need.Why = false, need.Why+". The table's key is among them, so its queries and writes wait too"
+			}
+			needs = append(needs, need)
+		}
+	}
+	return needs, err
+}

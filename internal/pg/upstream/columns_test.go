@@ -1,0 +1,110 @@
+package upstream
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const withHash = "create table t (id int primary key, v text, hash text)"
+
+// applyT stores settings for the table t, or takes it out of the configuration if they are null.
+func (f *fixture) applyT(settings string) {
+	f.Helper()
+	t := &Table{Name: "t"}
+	f.must(json.Unmarshal([]byte(settings), &t))
+	var tables []Table
+	if t != nil {
+		tables = append(tables, *t)
+	}
+	_, err := newFixture(f, f.url, tables).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	f.must(err)
+}
+
+func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
+	t.Parallel()
+	const (
+		bare, excluding = `{}`, `{"exclude": ["hash"]}`
+		listed          = `{"columns": ["id", "v"], "exclude": ["hash"]}`
+		add             = "alter table t add token text"
+		swap            = "alter table t rename v to x; alter table t rename token to v; alter table t rename x to token"
+		remake          = "drop table t; create table t (id int primary key, token text, v text, hash text)"
+		forget          = "delete from levada.synced where note->'wanted' = 'null'" // as a new epoch does
+		downgrade       = "update levada.synced set note = note - '{admitted,excluded,guarded}'::text[]; update levada.meta set version = 26"
+	)
+	family := func(columns string) string {
+		return `{"columns": ["id", "v", "hash"], "rules": {"families": [{"read": false, "columns": [` + columns + `]}]}}`
+	}
+	for name, c := range map[string]struct {
+		steps           []string // settings to apply, or SQL
+		synced, waiting string
+	}{
+		"no list":                  {[]string{bare, add, bare, `{"levada_order": true}`}, "id v hash", "token"},
+		"other exclusions":         {[]string{excluding, add, `{"exclude": ["v"]}`}, "id", "hash token"},
+		"the list goes":            {[]string{listed, add, excluding}, "id v", "token"},
+		"named":                    {[]string{bare, add, `{"columns": ["id", "token"]}`}, "id token", "v hash"},
+		"renamed":                  {[]string{listed, "alter table t rename v to w; alter table t rename hash to h", listed}, "id w", ""},
+		"names swapped":            {[]string{listed, add, swap, listed}, "id token", "v"},
+		"a listed one is replaced": {[]string{listed, add, "alter table t drop v; alter table t rename token to v"}, "id v", ""},
+		"by an excluded one":       {[]string{listed, "alter table t drop v; alter table t rename hash to v"}, "id", ""},
+		"added again":              {[]string{bare, "alter table t drop hash, add hash text"}, "id v", "hash"},
+		"added again, and listed":  {[]string{listed, "alter table t drop v, add v text"}, "id v", ""},
+		"another table":            {[]string{bare, "alter table t drop hash", remake, bare}, "id v", "token hash"},
+		"configured again":         {[]string{bare, add, "null", forget, bare}, "id v hash", "token"},
+		"the setting is turned on": {[]string{excluding, add, `{"exclude": ["hash"], "sync_new_columns": true}`}, "id v token", ""},
+		"and off":                  {[]string{`{"sync_new_columns": true}`, add, bare, "alter table t add n int"}, "id v hash token", "n"},
+		"an upgrade": {
+			[]string{excluding, "alter table t rename hash to digest", downgrade, excluding, add}, "id v", "token"},
+		"a family follows a rename": {
+			[]string{family(`"v"`), "alter table t rename v to w", family(`"w"`)}, "id w hash", ""},
+		"a family leaves its old column": {
+			[]string{family(`"v"`), "alter table t rename v to old; alter table t add v text", family(`"v", "hash"`)}, "id hash v", "old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, pgtest.Database(t, withHash), nil)
+			for _, step := range c.steps {
+				if json.Valid([]byte(step)) {
+					f.applyT(step)
+				} else {
+					f.exec(step, "select levada.note()")
+				}
+			}
+			n := ask[note](f, "select note from levada.synced where name = 't'")
+			synced, waiting := columnsOf(n.read(nil).table), strings.Join(n.columns().Waiting, " ")
+			if synced != c.synced || waiting != c.waiting {
+				t.Errorf("%q are synced and %q wait, not %q and %q", synced, waiting, c.synced, c.waiting)
+			}
+		})
+	}
+}
+
+func TestATableWaitsUntilItsNewKeyIsNamed(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, withHash), []Table{{Name: "t"}})
+	f.exec("alter table t drop id, add uid int primary key")
+	f.await("the table is hidden", func() bool { f.catchUp(); return f.schema.Lacks["t"].Passing })
+	needs, err := f.db.Needs(f.ctx)
+	f.must(err)
+	if !slices.ContainsFunc(needs, func(n Need) bool { return !n.Warning && strings.HasPrefix(n.Command, "levada columns sync t.uid") }) {
+		t.Errorf("the needs are %v", needs)
+	}
+	f.applyT(`{"columns": ["uid"]}`)
+	f.await("the table is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+}
+
+func TestAStateThatInstallation26HasStoredSyncsTheSameColumns(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, withHash), []Table{{Name: "t", Exclude: []string{"hash"}}})
+	f.exec("alter table t add token text")
+	f.verify()
+	stored, err := parseState([]byte(strings.ReplaceAll(f.tail.state.Load().text(), `"admitted":`, `"unknown":`)))
+	f.must(err)
+	if synced := columnsOf(stored.Entries["t"].Note.read(nil).table); synced != "id v" {
+		t.Errorf("%q are synced", synced)
+	}
+}
