@@ -40,7 +40,9 @@ func TestAnExcludedColumnStaysUnsyncedWhenItIsRenamed(t *testing.T) {
 	showsOnly("DELETE FROM levada.epoch", "three", "id, one, two, three")
 
 	w.apply(logins.but(`["hash"]`, `["hash", "one"]`))
-	u.agree(all, "SELECT id, old_hash, two, three FROM login")
+	u.agree(all, "SELECT id, two, three FROM login")
+	w.apply(logins.but(`["hash"]`, `["one"]`))
+	u.agree(all, "SELECT id, old_hash, hash, two, three FROM login")
 }
 
 func TestAColumnThatIsComputedFromAHiddenOneIsHiddenWithIt(t *testing.T) {

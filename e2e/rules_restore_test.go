@@ -190,14 +190,14 @@ func TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn(t *tes
 
 func TestANodeThatStartsAfterARestoreWithoutTheSchemaClosesWhatItsCopyDidNotHave(t *testing.T) {
 	t.Parallel()
-	release := bank.but(bankColumns, ``) // it has dropped the column pin, and lists no columns
+	release := bank.but(bankColumns, ``).syncingNewColumns("tally") // it has dropped the column pin, and lists no columns
 	release.ddl += "ALTER TABLE account DROP pin"
 	for name, options := range map[string]devcluster.Options{"alone": {}, "in a cluster": {LogServers: 1, Nodes: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, release, options)
 			w.exec("ALTER TABLE tally ADD since int") // the copy has this one
-			w.apply(tightBank.but(bankColumns, ``))
+			w.apply(tightBank.but(bankColumns, ``).syncingNewColumns("tally"))
 			w.settled()
 			w.must(w.Nodes[0].Stop())
 			w.writeFile(release) // whose rule for note is the looser
