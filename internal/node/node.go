@@ -240,7 +240,7 @@ func (n *Node) openGateway() error {
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	n.gateway = gateway.New(gateway.Config{
-		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, AdmitEvery: n.writer.AdmitEvery(),
+		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Keeper.Admit, AdmitEvery: n.writer.Keeper.AdmitEvery(),
 		LastWrites: n.engine.LastWrites,
 		Retire: func(ctx context.Context, w gateway.Writer, settled uint64) *protocol.Error {
 			return n.writer.Retire(ctx, write.Socket(w), settled)

@@ -184,7 +184,7 @@ func failAroundOneSuccess(t *testing.T) {
 			time.Sleep(time.Second)
 			meanwhile()
 			err := ownFailure{error: context.Canceled, anybodys: true}
-			o := w.countFailure(t.Context(), &failed[i%2], ticket{id: 1}, pending{write: event(1)}, err)
+			o := w.countFailure(t.Context(), &failed[i%2], ticket{ID: 1}, pending{write: event(1)}, err)
 			givenUp = givenUp || o.rejection != nil
 		}
 		return givenUp
@@ -251,7 +251,7 @@ func TestAnAnswerThatIsTooLongEndsItsWrite(t *testing.T) {
 func TestAClaimLimitsItsTransactionSoThatASilentBackendLetsGo(t *testing.T) {
 	f := newFixture(t)
 	claim := func(client string) string {
-		return fmt.Sprintf("SELECT levada.claim('%s')", ticket{client: client, issued: time.Now(), id: 1})
+		return fmt.Sprintf("SELECT levada.claim('%s')", ticket{Client: client, Issued: time.Now(), ID: 1})
 	}
 	const limits = "SELECT current_setting('idle_in_transaction_session_timeout') || ' ' || current_setting('statement_timeout')"
 	f.exec("SET idle_in_transaction_session_timeout = '1d'; SET statement_timeout = '25s'")
@@ -366,7 +366,7 @@ func TestAWriteIsGivenUpAlthoughItsClientReconnectsAfterEachFailure(t *testing.T
 			}
 			return testSchema
 		}
-		w.settle(ctx, ticket{client: "c", issued: time.Now(), id: 1}, pending{write: event(1), claims: personOne, schema: schema})
+		w.settle(ctx, ticket{Client: "c", Issued: time.Now(), ID: 1}, pending{write: event(1), claims: personOne, schema: schema})
 		hangUp()
 	}
 	f.want(ledgered, "1 [1]")
@@ -402,7 +402,7 @@ func TestARejectionIsStoredAlthoughTheDatabaseLacksItsCharacters(t *testing.T) {
 	}
 	w := f.node(Config{})
 	for id, c := range [][2]string{{"déjà vu", "déjà vu"}, {"You can’t pay 5 €", "You can't pay 5 ?"}} {
-		next := ticket{client: "c", issued: time.Now(), id: uint64(id + 1)}
+		next := ticket{Client: "c", Issued: time.Now(), ID: uint64(id + 1)}
 		f.until("the rejection is stored", func() bool {
 			return w.reject(t.Context(), next, protocol.Errorf(protocol.Mutator, "%s", c[0]), attempt{}).retry == nil
 		})

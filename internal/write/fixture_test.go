@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -117,7 +118,7 @@ func ops(id uint64, text string) *protocol.Write {
 
 // settle runs one write to its end, and returns the code that would close the socket.
 func (f *fixture) settle(w *Writer, client string, issued time.Time, write *protocol.Write) protocol.Code {
-	t := ticket{client: client, issued: issued, id: write.ID, settled: write.Settled}
+	t := ticket{Client: client, Issued: issued, ID: write.ID, Settled: write.Settled}
 	if refusal := w.settle(f.Context(), t, pending{write: write, claims: personOne, schema: ruled}); refusal != nil {
 		return refusal.Code
 	}

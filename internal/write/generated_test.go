@@ -37,7 +37,7 @@ func threadSchema() *row.Schema {
 
 // send runs a write of client "c", and returns the code that would close the socket, and the ledger afterwards.
 func (f *fixture) send(w *Writer, schema *row.Schema, write *protocol.Write) (code protocol.Code, ledger protocol.Ledger) {
-	t := ticket{client: "c", issued: time.Now(), id: write.ID, settled: write.Settled}
+	t := ticket{Client: "c", Issued: time.Now(), ID: write.ID, Settled: write.Settled}
 	p := pending{write: write, claims: personOne, schema: func() *row.Schema { return schema }}
 	if refusal := w.settle(f.Context(), t, p); refusal != nil {
 		code = refusal.Code
@@ -116,7 +116,7 @@ func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
 
 func TestABackendReportsOneResultForTheWriteThatItClaimed(t *testing.T) {
 	f := newFixture(t)
-	mine := ticket{client: "c", issued: time.Now(), id: 1}
+	mine := ticket{Client: "c", Issued: time.Now(), ID: 1}
 	report := func(result string) error {
 		_, err := f.conn.Exec(t.Context(), "SELECT levada.report($1, $2)", mine.String(), result)
 		return err

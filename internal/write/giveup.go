@@ -130,18 +130,18 @@ func (s *interruptedWrites) keep(t ticket, f failures) {
 	if s.byClient == nil || len(s.byClient) >= mostInterrupted {
 		s.byClient = map[string]interruptedWrite{}
 	}
-	s.byClient[t.client] = interruptedWrite{t.id, f}
+	s.byClient[t.Client] = interruptedWrite{t.ID, f}
 }
 
 // take returns a write's failures so far. The time for which its client was away does not count as theirs.
 func (s *interruptedWrites) take(t ticket) failures {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	kept := s.byClient[t.client]
-	if kept.id != t.id {
+	kept := s.byClient[t.Client]
+	if kept.id != t.ID {
 		return failures{}
 	}
-	delete(s.byClient, t.client)
+	delete(s.byClient, t.Client)
 	kept.latest, kept.verdict = time.Now(), nil
 	return kept.failures
 }
@@ -273,9 +273,9 @@ func (b *backend) probe(ctx context.Context, t ticket, p pending) (outcome strin
 	defer b.all.release()
 	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 	defer cancel()
-	t.id, t.client = 0, t.client+".probe"
+	t.ID, t.Client = 0, t.Client+".probe"
 	answer, err := b.post(ctx, b.client,
-		mutatorRequest{Mutator: probeMutator, Claims: p.claims, Client: t.client, Ticket: t.String()})
+		mutatorRequest{Mutator: probeMutator, Claims: p.claims, Client: t.Client, Ticket: t.String()})
 	if err != nil {
 		return ""
 	}

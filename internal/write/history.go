@@ -109,8 +109,8 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.expectLedger(), {
 		sql: "SELECT levada.retire($1, $2, $3, $4, $5)",
 		args: [][]byte{
-			[]byte(t.client), strconv.AppendUint(nil, t.settled, 10), strconv.AppendInt(nil, t.issued.Unix(), 10),
-			[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10),
+			[]byte(t.Client), strconv.AppendUint(nil, t.Settled, 10), strconv.AppendInt(nil, t.Issued.Unix(), 10),
+			[]byte(t.Owner), strconv.AppendInt(nil, int64(t.MostRows), 10),
 		},
 	}}})
 	var lostFrom uint64
@@ -125,7 +125,7 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 	case r.verdict == verdictOK:
 		return protocol.Errorf(protocol.Behind, "this node has yet to hear of writes that the database has")
 	}
-	refusal := t.refusal(r.verdict)
+	refusal := t.Refusal(r.verdict)
 	refusal.LostFrom = lostFrom
 	return refusal
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -108,20 +109,20 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 	f := newFixture(t)
 	_, history, _ := f.followed()
-	ledger, _ := strconv.ParseUint(f.value("SELECT "+upstream.LedgerSQL), 10, 32)
-	w := f.node(Config{History: func() uint64 { return history }, Ledger: func() uint32 { return uint32(ledger) }})
+	followed, _ := strconv.ParseUint(f.value("SELECT "+upstream.LedgerSQL), 10, 32)
+	w := f.node(Config{History: func() uint64 { return history }, Ledger: func() uint32 { return uint32(followed) }})
 	f.settle(w, "c", time.Now(), event(1))
 	f.exec(`ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL)`)
 
-	first := ticket{client: "d", issued: time.Now(), id: 1, history: history, ledger: w.ledger()}
-	if o := w.reject(t.Context(), first, errRestored, attempt{}); o.ledger != verdictStale {
+	first := ticket{Client: "d", Issued: time.Now(), ID: 1, History: history, Ledger: w.ledger()}
+	if o := w.reject(t.Context(), first, ledger.ErrRestored, attempt{}); o.ledger != verdictStale {
 		t.Errorf("an id was used: %+v", o)
 	}
 	f.want(fmt.Sprintf("SELECT levada.claim('%s')", first), "false")
 	if got := w.Retire(t.Context(), Socket{Client: "c", Issued: time.Now()}, 1); got.Code != protocol.Unavailable {
 		t.Errorf("a client that has lost writes is told %v", got)
 	}
-	if got := w.Admit(t.Context(), "c", time.Now().Add(-LongestRetention)); got.Code != protocol.Unavailable {
+	if got := w.Keeper.Admit(t.Context(), "c", time.Now().Add(-ledger.LongestRetention)); got.Code != protocol.Unavailable {
 		t.Errorf("an old client is told %v", got)
 	}
 	f.want("SELECT count(*) FROM levada.ledger", "0")

@@ -32,7 +32,7 @@ func TestAWriteGetsARowForWhichOthersAlwaysQueue(t *testing.T) {
 	limited, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	write := pending{write: ops(1, `{"update": "event", "row": {"id": 1, "n": 1}}`), schema: ruled}
-	_ = f.node(Config{}).settle(limited, ticket{client: "a", issued: time.Now(), id: 1}, write)
+	_ = f.node(Config{}).settle(limited, ticket{Client: "a", Issued: time.Now(), ID: 1}, write)
 	if f.value("SELECT n FROM event") != "1" {
 		t.Error("the write never got its row")
 	}

@@ -18,6 +18,6 @@ func TestARowWhoseTimeFailsADomainsLaterCheckIsUpdated(t *testing.T) {
 	})
 	schema.Rules = json.RawMessage(`{"shift": {` + allColumns + `, "write": {"and": [["at", "is not", null], ` + inTeam + `]}}}`)
 	write := pending{write: ops(1, `{"update": "shift", "row": {"id": 1, "n": 1}}`), claims: personOne, schema: func() *row.Schema { return schema }}
-	_ = f.node(Config{}).settle(t.Context(), ticket{client: "a", issued: time.Now(), id: 1}, write)
+	_ = f.node(Config{}).settle(t.Context(), ticket{Client: "a", Issued: time.Now(), ID: 1}, write)
 	f.want("SELECT rejected FROM levada.ledger", "[]")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -58,7 +59,7 @@ func TestRejectionLosesToARetryThatSucceeds(t *testing.T) {
 				f.settle(w, "c", time.Now(), event(1))
 			}
 			other := pgtest.Connect(t, f.url)
-			claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s')", ticket{client: "c", issued: time.Now(), id: id})
+			claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s')", ticket{Client: "c", Issued: time.Now(), ID: id})
 			if _, err := other.Exec(t.Context(), claim); err != nil {
 				t.Fatal(err)
 			}
@@ -84,7 +85,7 @@ func TestAWriteWaitsForTheOneThatItsClientHasSeenSettled(t *testing.T) {
 				f.settle(w, "c", time.Now(), ops(1, denied))
 			}
 			other := pgtest.Connect(t, f.url)
-			claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s')", ticket{client: "c", issued: time.Now(), id: id})
+			claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s')", ticket{Client: "c", Issued: time.Now(), ID: id})
 			if _, err := other.Exec(t.Context(), claim); err != nil {
 				t.Fatal(err)
 			}
@@ -110,7 +111,7 @@ func TestABackendThatCannotSeeTheLastWriteIsToldToTryAgain(t *testing.T) {
 	f := newFixture(t)
 	backend := pgtest.Connect(t, f.url)
 	claim := func(id uint64) string {
-		return fmt.Sprintf("SELECT levada.claim('%s')", ticket{client: "c", issued: time.Now(), id: id, settled: id - 1})
+		return fmt.Sprintf("SELECT levada.claim('%s')", ticket{Client: "c", Issued: time.Now(), ID: id, Settled: id - 1})
 	}
 	for id := uint64(1); id <= 2; id++ { // the ledger's row is made by the one and changed by the other
 		if _, err := backend.Exec(t.Context(), "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"); err != nil {
@@ -155,7 +156,7 @@ func TestCommitsAreSynchronous(t *testing.T) {
 		`ALTER TABLE event ADD mode text DEFAULT current_setting('synchronous_commit')`)
 	f.settle(f.node(Config{}), "c", time.Now(), event(1))
 	f.exec(fmt.Sprintf("SELECT levada.claim('%s'); INSERT INTO event (n) VALUES (2)",
-		ticket{client: "c", issued: time.Now(), id: 2}))
+		ticket{Client: "c", Issued: time.Now(), ID: 2}))
 	f.exec("INSERT INTO event (n) VALUES (3)")
 	f.want("SELECT string_agg(mode, ' ' ORDER BY n) FROM event", "on on off")
 }
@@ -206,18 +207,18 @@ func TestWritesOutOfStepCloseTheSocket(t *testing.T) {
 
 func TestCollectedClientIsRefused(t *testing.T) {
 	f := newFixture(t)
-	w, longAgo := f.node(Config{}), time.Now().AddDate(0, 0, -longestDays-2)
+	w, longAgo := f.node(Config{}), time.Now().AddDate(0, 0, -ledger.LongestDays-2)
 	f.exec(fmt.Sprintf(`INSERT INTO levada.ledger (client, last, touched)
-		SELECT 'c' || n, 1, now() - interval '%d days' FROM generate_series(1, 2500) n`, longestDays+1))
-	if refusal := w.Admit(t.Context(), "c2", longAgo); refusal != nil {
+		SELECT 'c' || n, 1, now() - interval '%d days' FROM generate_series(1, 2500) n`, ledger.LongestDays+1))
+	if refusal := w.Keeper.Admit(t.Context(), "c2", longAgo); refusal != nil {
 		t.Fatal(refusal)
 	}
-	if err := w.collect(t.Context()); err != nil {
+	if err := w.Keeper.Collect(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	f.want("SELECT string_agg(client, ' ') FROM levada.ledger", "c2")
 
-	if refusal := w.Admit(t.Context(), "c1", longAgo); refusal == nil || refusal.Code != protocol.ClientExpired {
+	if refusal := w.Keeper.Admit(t.Context(), "c1", longAgo); refusal == nil || refusal.Code != protocol.ClientExpired {
 		t.Errorf("a collected client was answered %v", refusal)
 	}
 	if code := f.settle(w, "c1", longAgo, event(1)); code != protocol.ClientExpired {
@@ -235,7 +236,7 @@ func TestNodesNeedNotAgreeOnTheRetention(t *testing.T) {
 	f.settle(long, "of a node whose clock is ahead", ahead, event(1))
 	f.exec("UPDATE levada.ledger SET touched = touched - interval '2 hours'")
 	for _, w := range []*Writer{brief, long} {
-		if err := w.collect(t.Context()); err != nil {
+		if err := w.Keeper.Collect(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}

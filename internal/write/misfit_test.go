@@ -24,7 +24,7 @@ func TestARenamedLabelOfARuleRejectsNoWrite(t *testing.T) {
 
 	f.exec("ALTER TYPE mood RENAME VALUE 'happy' TO 'glad'")
 	p := pending{write: ops(1, `{"insert": "event", "row": {"id": 1}}`), claims: personOne, schema: schema.Load}
-	if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: 1}, p); refusal != nil {
+	if refusal := w.settle(t.Context(), ticket{Client: "a", Issued: time.Now(), ID: 1}, p); refusal != nil {
 		t.Fatal(refusal)
 	}
 	f.want("SELECT rejected FROM levada.ledger", "[]")

@@ -205,7 +205,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, synced map[strin
 	}
 	defer leave()
 
-	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: t.client}
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: t.Client}
 	r.closely = p.earlier.suspect
 	defer register(b.watchdog, b.watchdog.requests, r)()
 	if r.closely {
@@ -215,7 +215,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, synced map[strin
 		}
 	}
 	answer, err := b.ask(ctx, r, mutatorRequest{
-		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
+		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.Client, ID: t.ID, Ticket: t.String(),
 		Exact: exact(p), Hints: p.write.Hints, Synced: synced,
 	})
 	if err != nil {

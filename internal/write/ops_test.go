@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -161,9 +162,9 @@ func FuzzCompile(f *testing.F) {
 		if json.Unmarshal([]byte(text), &list) != nil {
 			return
 		}
-		if _, rejection := p.Compile(ticket{}.claim(), sqlgen.Manner{}, &protocol.Write{Ops: list}, personOne); rejection != nil {
-			stored := ticket{}.reject(rejection).args[4]
-			if !json.Valid(stored) || len(stored) > 8*maxRejectionRunes {
+		if _, rejection := p.Compile(claimOf(ticket{}), sqlgen.Manner{}, &protocol.Write{Ops: list}, personOne); rejection != nil {
+			stored := ticket{}.Reject(rejection).Args[4]
+			if !json.Valid(stored) || len(stored) > 8*ledger.MaxRejectionRunes {
 				t.Fatalf("cannot store the rejection %s", stored)
 			}
 		}
@@ -175,7 +176,7 @@ func BenchmarkCompile(b *testing.B) {
 	write := ops(1, `{"update": "doc", "row": {"id": 1, "title": "x", "parent": 7}}`)
 	b.ReportAllocs()
 	for b.Loop() {
-		p.Compile(ticket{client: "c", id: 1}.claim(), sqlgen.Manner{}, write, personOne)
+		p.Compile(claimOf(ticket{Client: "c", ID: 1}), sqlgen.Manner{}, write, personOne)
 	}
 }
 
@@ -193,9 +194,9 @@ func BenchmarkWrite(b *testing.B) {
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
 	p := pending{write: ops(1, retitle), claims: personOne, schema: ruled}
-	t, before := ticket{client: "c", issued: time.Now()}, cpu()
+	t, before := ticket{Client: "c", Issued: time.Now()}, cpu()
 	for b.Loop() {
-		t.id++
+		t.ID++
 		w.settle(b.Context(), t, p)
 	}
 	b.ReportMetric(float64(cpu()-before)/float64(b.N), "cpu-ns/op")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -13,7 +14,7 @@ func TestAnOriginIsSettledOnceUnderAnyID(t *testing.T) {
 	f := newFixture(t)
 	w := f.node(Config{})
 	first := func(user, client, origin string) ticket {
-		return ticket{client: client, issued: time.Now(), id: 1, owner: ownerOf(user), mostRows: 100, origin: origin}
+		return ticket{Client: client, Issued: time.Now(), ID: 1, Owner: ledger.OwnerOf(user), MostRows: 100, Origin: origin}
 	}
 	settle := func(t ticket, p pending) {
 		p.claims, p.schema = personOne, ruled
@@ -64,7 +65,7 @@ func (f *fixture) wantFrom(w *Writer, user, origin, want string) {
 func TestADeviceMayStayAwayForAnyNumberOfRuns(t *testing.T) {
 	f := newFixture(t)
 	w := f.node(Config{})
-	f.exec("INSERT INTO levada.origin SELECT '" + ownerOf("1") + "', 'run' || n, 1 FROM generate_series(10001, 30000) n")
+	f.exec("INSERT INTO levada.origin SELECT '" + ledger.OwnerOf("1") + "', 'run' || n, 1 FROM generate_series(10001, 30000) n")
 	f.wantFrom(w, "1", "run30001.1", "saved")
 	f.wantFrom(w, "1", "run00000.1", "saved")
 	f.wantFrom(w, "1", "run00000.1", "restored")
@@ -74,7 +75,7 @@ func TestADeviceMayStayAwayForAnyNumberOfRuns(t *testing.T) {
 
 func TestABackupWhoseRunWasForgottenRepeatsNoWrite(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);
-		INSERT INTO levada.origin_horizon VALUES ('`+ownerOf("1")+`', 'run04'), ('`+ownerOf("3")+`', 'zzzzzzzzfastcloc')`)
+		INSERT INTO levada.origin_horizon VALUES ('`+ledger.OwnerOf("1")+`', 'run04'), ('`+ledger.OwnerOf("3")+`', 'zzzzzzzzfastcloc')`)
 	w := f.node(Config{})
 	f.wantFrom(w, "1", "run00.1", "restored")
 	f.wantFrom(w, "1", "run04.1", "restored")
@@ -118,7 +119,7 @@ func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {
 	f := newFixture(t)
 	w := f.node(Config{MutatorURL: f.serveMutators(), MutatorSecret: "s"}) // which loses its first answers
 	for _, client := range []string{"original", "original", "restored"} {
-		from := ticket{client: client, issued: time.Now(), id: 1, owner: ownerOf("1"), mostRows: 100, origin: "run.1"}
+		from := ticket{Client: client, Issued: time.Now(), ID: 1, Owner: ledger.OwnerOf("1"), MostRows: 100, Origin: "run.1"}
 		p := pending{write: &protocol.Write{ID: 1, Mutator: "add", Args: []byte("0")}, claims: personOne, schema: ruled}
 		if refusal := w.settle(f.Context(), from, p); refusal != nil {
 			t.Fatal(refusal)
@@ -131,9 +132,9 @@ func TestAMutatorFromABackupIsNotRunAgain(t *testing.T) {
 func TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE levada.origin (owner text, run text, last bigint NOT NULL, first boolean NOT NULL,
 		began timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (owner, run));
-		INSERT INTO levada.origin VALUES ('`+ownerOf("1")+`', 'old', 1, true)`)
+		INSERT INTO levada.origin VALUES ('`+ledger.OwnerOf("1")+`', 'old', 1, true)`)
 	for origin, want := range map[string]string{"old.1": "false", "new.1": "true"} {
-		from := ticket{client: origin, issued: time.Now(), id: 1, owner: ownerOf("1"), mostRows: 100, origin: origin}
+		from := ticket{Client: origin, Issued: time.Now(), ID: 1, Owner: ledger.OwnerOf("1"), MostRows: 100, Origin: origin}
 		f.want(fmt.Sprintf("SELECT levada.claim('%s')", from), want)
 	}
 	f.want("SELECT pg_collation_for(run) FROM levada.origin LIMIT 1", `"C"`)

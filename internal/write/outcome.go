@@ -4,8 +4,11 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -43,7 +46,7 @@ func judge(statements []sqlgen.Statement, r result) outcome {
 			return outcome{retry: r.err} // the ledger's own trouble is never the write's fault
 		}
 		if verdict == string(protocol.Restored) {
-			return outcome{rejection: errRestored}
+			return outcome{rejection: ledger.ErrRestored}
 		}
 		return outcome{ledger: verdict}
 	}
@@ -190,4 +193,22 @@ func refusesForm(r result) bool {
 	// The second error comes only if no row has the key, which a further run would tell a stranger.
 	return failure.Code == "0A000" && failure.Routine == "RewriteQuery" ||
 		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && r.verdict != sqlgen.VerdictUnchecked
+}
+
+// untranslatable reports whether Postgres refused a text because the database's encoding lacks one of its characters.
+func untranslatable(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (class(failure) == "22" || class(failure) == "0A")
+}
+
+func toASCII(r rune) rune {
+	switch {
+	case r <= unicode.MaxASCII:
+		return r
+	case r == '‘', r == '’':
+		return '\''
+	case r == '“', r == '”':
+		return '"'
+	}
+	return '?'
 }

@@ -35,7 +35,7 @@ func (f *fixture) deleteUnder(first, next *row.Schema, table string, id int) (wa
 		}
 		return next
 	}
-	if refusal := w.settle(f.Context(), ticket{client: client, issued: time.Now(), id: 1}, p); refusal != nil {
+	if refusal := w.settle(f.Context(), ticket{Client: client, Issued: time.Now(), ID: 1}, p); refusal != nil {
 		f.Fatal(refusal)
 	}
 	return w.retried.Load() >= 2, f.value(fmt.Sprintf("SELECT id FROM %s WHERE id = %d", table, id)) == ""

@@ -99,7 +99,7 @@ func TestEachVerbHasItsOwnRuleAndColumns(t *testing.T) {
 				write:  ops(id, `{"`+verb+`": "`+table+`", "row": `+c[1]+`}`),
 				claims: personOne, schema: func() *row.Schema { return schema },
 			}
-			if refusal := w.settle(f.Context(), ticket{client: "c", issued: time.Now(), id: id, settled: id - 1}, p); refusal != nil {
+			if refusal := w.settle(f.Context(), ticket{Client: "c", Issued: time.Now(), ID: id, Settled: id - 1}, p); refusal != nil {
 				t.Fatal(refusal)
 			}
 			switch got := f.rejections("c"); {

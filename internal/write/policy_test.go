@@ -34,7 +34,7 @@ func TestAMigrationThatTheNodeHasNotHeardOfRejectsNoWrite(t *testing.T) {
 	w := f.node(Config{Reached: f.pastEveryCommit(func() { schema.Store(later) })})
 	settle := func(id uint64, text string) {
 		p := pending{write: ops(id, text), claims: personOne, schema: schema.Load}
-		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: id}, p); refusal != nil {
+		if refusal := w.settle(t.Context(), ticket{Client: "a", Issued: time.Now(), ID: id}, p); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}
@@ -61,7 +61,7 @@ func TestAWriteMayNameAColumnThatTheNodeHasNotHeardOf(t *testing.T) {
 	for i, column := range []string{"title", "absent"} {
 		write := ops(uint64(i+1), `{"update": "doc", "row": {"id": 1, "`+column+`": "kept"}}`)
 		p := pending{write: write, claims: personOne, schema: schema.Load}
-		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: write.ID}, p); refusal != nil {
+		if refusal := w.settle(t.Context(), ticket{Client: "a", Issued: time.Now(), ID: write.ID}, p); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}
@@ -87,7 +87,7 @@ func TestAWriteWaitsForTheRulesThatAreInForce(t *testing.T) {
 			}
 			return known
 		}}
-		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: p.write.ID}, p); refusal != nil {
+		if refusal := w.settle(t.Context(), ticket{Client: "a", Issued: time.Now(), ID: p.write.ID}, p); refusal != nil {
 			t.Fatal(refusal)
 		}
 		f.want("SELECT count(*) FROM event", step.events)

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/sqlgen"

@@ -9,6 +9,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -48,6 +50,7 @@ type pending struct {
 
 	admittedRun *string // its queue's
 
+	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
 	silences int // how often an attempt at it has been cut off as silent
 }
@@ -170,7 +173,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	}
 	history := q.writer.pool.history()
 	t := q.writer.ticket(q.socket, p.write.ID, p.write.Settled)
-	t.origin = wellFormedOrigin.FindString(p.write.Origin) // a damaged one must not stop the client for good
+	t.Origin = ledger.OriginOf(p.write)
 	refusal := q.writer.settle(ctx, t, p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
@@ -184,7 +187,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 }
 
 func (w *Writer) ticket(s Socket, id, settled uint64) ticket {
-	t := ticket{client: s.Client, issued: s.Issued, id: id, settled: settled}
-	t.owner, t.mostRows = ownerOf(s.User), max(leastUserRows, 4*w.config.SocketsPerUser)
+	t := ticket{Client: s.Client, Issued: s.Issued, ID: id, Settled: settled}
+	t.Owner, t.MostRows = ledger.OwnerOf(s.User), max(leastUserRows, 4*w.config.SocketsPerUser)
 	return t
 }

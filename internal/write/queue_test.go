@@ -156,10 +156,10 @@ func TestBackendNeedsOnlyTheDocumentedGrants(t *testing.T) {
 	f := newFixture(t)
 	f.exec(`CREATE ROLE backend; GRANT USAGE ON SCHEMA levada TO backend;
 		GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend; SET ROLE backend`)
-	claim := fmt.Sprintf("SELECT levada.claim('%s')", ticket{client: "a:b", issued: time.Now(), id: 1})
+	claim := fmt.Sprintf("SELECT levada.claim('%s')", ticket{Client: "a:b", Issued: time.Now(), ID: 1})
 	f.want(claim, "true")
 	f.want(claim, "false")
-	f.exec(fmt.Sprintf("SELECT levada.report('%s', '{}')", ticket{client: "a:b", issued: time.Now(), id: 1}))
+	f.exec(fmt.Sprintf("SELECT levada.report('%s', '{}')", ticket{Client: "a:b", Issued: time.Now(), ID: 1}))
 	f.exec("RESET ROLE; DROP OWNED BY backend; DROP ROLE backend")
 }
 

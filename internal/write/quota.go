@@ -2,8 +2,6 @@ package write
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"maps"
 	"strconv"
@@ -12,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -33,12 +32,6 @@ const (
 	// The length of a row is asked of Postgres at every so many writes, and only if more than so many are unsettled.
 	sampleEvery = 8
 )
-
-// ownerOf names a user in the ledger and in tickets, with a text of fixed length that needs no escaping.
-func ownerOf(user string) string {
-	sum := sha256.Sum256([]byte(user))
-	return hex.EncodeToString(sum[:12])
-}
 
 // Every node copies each row that a write leaves behind, whole, before any client hears of a later commit. A write of 100
 // bytes can touch megabytes of rows, so the limits on what a user sends do not bound that.
@@ -102,36 +95,33 @@ var errOverQuota = errors.New("the user has put too much in the log")
 func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 	a.statements = append(a.statements, statement{sql: "SELECT pg_catalog.current_setting('levada.written', true)"})
 	a.admit = func() error {
-		if w.logQuotas.charge(t.owner, 0) > 0 {
+		if w.logQuotas.charge(t.Owner, 0) > 0 {
 			return errOverQuota
 		}
 		if a.wears {
-			w.logQuotas.charge(t.owner, standInBytes)
+			w.logQuotas.charge(t.Owner, standInBytes)
 		}
 		return nil
 	}
 	for {
 		r := w.pool.run(ctx, a)
 		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes { // it is empty if all rows are short
-			w.logQuotas.charge(t.owner, bytes)
+			w.logQuotas.charge(t.Owner, bytes)
 		}
 		if r.err != errOverQuota {
 			return r
 		}
-		if r.err = w.spend(ctx, t.owner, 0); r.err != nil {
+		if r.err = w.spend(ctx, t.Owner, 0); r.err != nil {
 			return r
 		}
 	}
 }
 
-// unsettled is how many of a client's writes its row may hold rejections of, once this one is in it.
-func (t ticket) unsettled() uint64 { return t.id - min(t.settled, t.id) }
-
 // payForRow makes a write wait for the long rejections that the client's next writes will log again. It comes before
 // the write, so closing the socket does not escape it. A client that acknowledges at each sampled write escapes it, but
 // then has at most twice sampleEvery rejections in its row, which payForRejection covers.
 func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
-	if t.id%sampleEvery != 0 || t.unsettled() <= sampleEvery {
+	if t.ID%sampleEvery != 0 || t.Unsettled() <= sampleEvery {
 		return nil
 	}
 	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
@@ -139,13 +129,13 @@ func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
 		sql: `SELECT octet_length(rejected::text) +
 			$2::int * octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code != "saved")')::text)
 			FROM levada.ledger WHERE client = $1 AND rejected <> '[]'`,
-		args: [][]byte{[]byte(t.client), strconv.AppendInt(nil, rejectionWeight-1, 10)},
+		args: [][]byte{[]byte(t.Client), strconv.AppendInt(nil, rejectionWeight-1, 10)},
 	}}})
 	if r.err != nil || r.verdict == "" {
 		return r.err
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
-	return w.spend(ctx, t.owner, sampleEvery*bytes)
+	return w.spend(ctx, t.Owner, sampleEvery*bytes)
 }
 
 // payForRejection makes a rejection wait for the writes that may log it before payForRow sees it.
@@ -153,6 +143,6 @@ func (w *Writer) payForRejection(ctx context.Context, t ticket, why *protocol.Er
 	if why == unclaimed { // it follows every mutator that succeeds, and is then not recorded
 		return nil
 	}
-	bytes := min(len(why.Message), utf8.UTFMax*maxRejectionRunes)
-	return w.spend(ctx, t.owner, rejectionWeight*bytes*int(min(t.unsettled(), 2*sampleEvery)))
+	bytes := min(len(why.Message), utf8.UTFMax*ledger.MaxRejectionRunes)
+	return w.spend(ctx, t.Owner, rejectionWeight*bytes*int(min(t.Unsettled(), 2*sampleEvery)))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -15,7 +16,7 @@ func TestAForgottenClientCannotWriteTwice(t *testing.T) {
 	f := newFixture(t)
 	w, issued := f.node(Config{}), time.Now().Add(-time.Minute)
 	first := func(user, client string, issued time.Time) ticket {
-		return ticket{client: client, issued: issued, id: 1, owner: ownerOf(user), mostRows: 2}
+		return ticket{Client: client, Issued: issued, ID: 1, Owner: ledger.OwnerOf(user), MostRows: 2}
 	}
 	settle := func(t ticket) *protocol.Error {
 		return w.settle(f.Context(), t, pending{write: event(1), claims: personOne, schema: ruled})
@@ -57,7 +58,7 @@ func TestShortUpdatesOfLongRowsArePaced(t *testing.T) {
 	w, schema := f.node(Config{}), postSchema(`{"post": {"read": true, `+allColumns+`, "write": true}}`)
 	touch := func(ctx context.Context, user string, id uint64, post int) {
 		write := ops(id, fmt.Sprintf(`{"update": "post", "row": {"id": %d, "score": %d}}`, post, id))
-		w.settle(ctx, ticket{client: user, issued: time.Now(), id: id, settled: id - 1, owner: ownerOf(user), mostRows: 2},
+		w.settle(ctx, ticket{Client: user, Issued: time.Now(), ID: id, Settled: id - 1, Owner: ledger.OwnerOf(user), MostRows: 2},
 			pending{write: write, claims: personOne, schema: func() *row.Schema { return schema }})
 	}
 	ctx, hangUp := context.WithCancel(f.Context())
@@ -84,13 +85,13 @@ func TestShortUpdatesOfLongRowsArePaced(t *testing.T) {
 // The rule reads a column that the insert leaves out, so the write runs again with a stand-in for the table and its trigger.
 func TestRunsWithAStandInArePaced(t *testing.T) {
 	f := newFixture(t)
-	w, owner := f.node(Config{}), ownerOf("1")
+	w, owner := f.node(Config{}), ledger.OwnerOf("1")
 	began := time.Now()
 	for id := uint64(1); w.paced.Load() == 0; id++ {
 		if most := (logBurstBytes+uint64(time.Since(began).Seconds()*logBytesPerSecond))/standInBytes + 2; id > most {
 			t.Fatalf("%d inserts were rejected at once, and the quota allows %d", id, most)
 		}
-		w.settle(f.Context(), ticket{client: "c", issued: began, id: id, settled: id - 1, owner: owner},
+		w.settle(f.Context(), ticket{Client: "c", Issued: began, ID: id, Settled: id - 1, Owner: owner},
 			pending{write: ops(id, `{"insert": "doc", "row": {"id": 3, "title": "x"}}`), claims: personOne, schema: ruled})
 	}
 	if rejected := w.rejected.Load(); rejected <= protocol.MaxPendingWrites {

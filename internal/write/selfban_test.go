@@ -64,9 +64,9 @@ func TestAWritesLastRunIsNotStoppedByItsOwnTrigger(t *testing.T) {
 		}
 		allowed := f.value("SELECT "+sql+" FROM (SELECT 1 AS a, 2 AS b) p") == "true"
 		last := sqlgen.Manner{Firm: true, BansItself: true, AtCommit: id%2 == 0}
-		from := ticket{client: fmt.Sprint(id), issued: time.Now(), id: 1, manner: last}
+		from := ticket{Client: fmt.Sprint(id), Issued: time.Now(), ID: 1}
 		write := ops(1, fmt.Sprintf(`{"insert": "post", "row": {"id": %d, "a": 1, "b": 2}}`, id))
-		o, _ := w.runOps(f.Context(), from, pending{write: write, claims: personOne}, policy, false)
+		o, _ := w.runOps(f.Context(), from, pending{write: write, claims: personOne, manner: last}, policy, false)
 		if o.retry != nil || (o == outcome{}) != allowed {
 			t.Fatalf("under %s, with %s, the write gave %+v, and was allowed: %v", sql, effect, o, allowed)
 		}

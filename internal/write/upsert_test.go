@@ -45,8 +45,8 @@ func (f *fixture) upsertBehind(m sqlgen.Manner, sql string, schema *row.Schema, 
 	w := f.node(Config{})
 	w.pool.config.RuntimeParams["lock_timeout"] = "0"
 	commit := f.begin(sql)
-	go w.settle(f.Context(), ticket{client: "c", issued: time.Now(), id: 1, manner: m},
-		pending{write: ops(1, op), claims: personOne, schema: func() *row.Schema { return schema }})
+	go w.settle(f.Context(), ticket{Client: "c", Issued: time.Now(), ID: 1},
+		pending{manner: m, write: ops(1, op), claims: personOne, schema: func() *row.Schema { return schema }})
 	f.until("the upsert waits", func() bool {
 		return f.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid' AND datname = current_database()") == "1"
 	})

@@ -14,13 +14,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -38,7 +41,7 @@ const (
 type Config struct {
 	URL         string        // of the app's database
 	Connections int           // the most that it opens for writes, besides the watchdog's; by default 16
-	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
+	Retention   time.Duration // of a ledger row that is not touched; at most ledger.LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
 	// RunsPerMinute is how fast one user may add runs to the ledger, after a burst; by default 6.
@@ -61,6 +64,8 @@ type Config struct {
 
 // Writer runs the writes of all of a node's sockets.
 type Writer struct {
+	Keeper ledger.Keeper // says which clients may connect
+
 	config  Config
 	log     *slog.Logger
 	pool    *pool
@@ -89,12 +94,38 @@ func New(config Config) (*Writer, error) {
 	if config.History != nil {
 		pool.history = config.History
 	}
-	w.warn.Interval = warnEvery
+	w.Keeper, w.warn.Interval = w.newKeeper(), warnEvery
 	if config.MutatorURL != "" {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
 		w.backend.watchdog = pool.watchdog
 	}
 	return w, nil
+}
+
+// Run watches for silent connections and lost writes, closes idle connections, and collects old ledger rows, until the context ends.
+func (w *Writer) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { w.pool.watchdog.run(ctx) })
+	watching.Go(func() { w.watchHistory(ctx) })
+	idle := time.NewTicker(idleTime)
+	defer idle.Stop()
+	collectEvery := w.Keeper.CollectEvery()
+	collect := time.NewTimer(rand.N(collectEvery))
+	defer collect.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-idle.C:
+			w.pool.closeIdle(now.Add(-idleTime))
+		case <-collect.C:
+			if err := w.Keeper.Collect(ctx); err != nil && ctx.Err() == nil {
+				w.log.Warn("could not collect old ledger rows; will try again later", "error", err)
+			}
+			collect.Reset(collectEvery)
+		}
+	}
 }
 
 // Close closes the Writer's connections, each as soon as it is free.
@@ -125,10 +156,10 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		began, patient, schema := time.Now(), wait > firstRetry, p.schema()
 		if schema != nil && p.write.Mutator == "" {
-			t.applied = []byte(schema.Applied)
+			t.Applied = []byte(schema.Applied)
 		}
-		if t.ledger = w.ledger(); p.write.Mutator != "" {
-			t.history = w.pool.history()
+		if t.Ledger = w.ledger(); p.write.Mutator != "" {
+			t.History = w.pool.history()
 		}
 		o := outcome{rejection: failed.verdict}
 		if o.rejection == nil {
@@ -155,7 +186,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = outcome{retry: errStale}
 		}
 		if o.retry == nil {
-			return t.refusal(o.ledger)
+			return t.Refusal(o.ledger)
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -179,7 +210,7 @@ func describe(t ticket, p pending) string {
 	if p.write.Mutator != "" {
 		what = fmt.Sprintf("mutator %.60q", p.write.Mutator)
 	}
-	return fmt.Sprintf("write %d of user %.60s, client %s (%s)", t.id, p.user(), t.client, what)
+	return fmt.Sprintf("write %d of user %.60s, client %s (%s)", t.ID, p.user(), t.Client, what)
 }
 
 func describer(t ticket, p pending) func() string { return func() string { return describe(t, p) } }
@@ -232,8 +263,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
 	wasDenied := false
-	for t.manner.Patient = patient; ; {
-		statements, rejection := policy.Compile(t.claim(), t.manner, p.write, p.claims)
+	for p.manner.Patient = patient; ; {
+		statements, rejection := policy.Compile(claimOf(t), p.manner, p.write, p.claims)
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}
@@ -242,43 +273,43 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		}
 		r := w.runPaced(ctx, t, attempt{
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
-			wears: t.manner.FailedOp > 0 || t.manner.DoubtedOp > 0,
+			wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
 		})
 		o = judge(statements, r)
 		var failed sqlgen.Statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]
 		}
-		if failed.Table != nil && refusesForm(r) && !slices.Contains(t.manner.Plain, failed.Table) {
-			t.manner.Plain = append(t.manner.Plain, failed.Table)
+		if failed.Table != nil && refusesForm(r) && !slices.Contains(p.manner.Plain, failed.Table) {
+			p.manner.Plain = append(p.manner.Plain, failed.Table)
 			continue
 		}
-		if failed.Op > t.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked {
+		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked {
 			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
 			if err != nil {
 				return outcome{retry: err}, false
 			}
 			if doubted {
-				t.manner.DoubtedOp = failed.Op
+				p.manner.DoubtedOp = failed.Op
 				continue
 			}
 		}
 		refused := o.rejection != nil && o.rejection.Code == protocol.Forbidden
 		switch {
-		case o.retry == errLapsed && !t.manner.Firm:
-			t.manner.Firm = true
-		case o.retry == errLapsed && !t.manner.BansItself:
-			t.manner.BansItself = true
+		case o.retry == errLapsed && !p.manner.Firm:
+			p.manner.Firm = true
+		case o.retry == errLapsed && !p.manner.BansItself:
+			p.manner.BansItself = true
 		case o.rejection != nil && lacksPrivilege(r.err) && !wasDenied:
 			wasDenied = true
 		case failed.Upserts && r.verdict != sqlgen.VerdictUnchecked && collides(r.err) && collisions[failed.Op] < mostCollisions:
 			collisions[failed.Op]++
 		case failed.Early:
-			t.manner.AtCommit = true
-		case failed.Op > 0 && t.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
-			t.manner.FailedOp = failed.Op
+			p.manner.AtCommit = true
+		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
+			p.manner.FailedOp = failed.Op
 		default:
-			return o, refused && t.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)
+			return o, refused && p.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)
 		}
 	}
 }
@@ -288,10 +319,10 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 	if err := w.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
 	}
-	a.statements, a.history = []statement{t.reject(why)}, t.history
+	a.statements, a.history = []statement{ofLedger(t.Reject(why))}, t.History
 	r := w.pool.run(ctx, a)
 	if untranslatable(r.err) {
-		a.statements = []statement{t.reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message)))}
+		a.statements = []statement{ofLedger(t.Reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message))))}
 		r = w.pool.run(ctx, a)
 	}
 	switch {
@@ -299,7 +330,7 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 		return outcome{retry: r.err}
 	case r.verdict == verdictOK:
 		w.rejected.Add(1)
-		if why == unclaimed && t.origin == "" { // with an origin, the claim may have been refused
+		if why == unclaimed && t.Origin == "" { // with an origin, the claim may have been refused
 			w.log.Error("the mutator backend must call levada.claim in its transaction, in the synced database")
 		}
 	case r.verdict == verdictRepeat && why == unclaimed:

@@ -23,7 +23,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
-	"github.com/levada-sync/levada/internal/write"
+	"github.com/levada-sync/levada/internal/write/ledger"
 )
 
 const (
@@ -197,7 +197,7 @@ func (c *Config) checkBounds() error {
 	if c.RecordsMiB != 0 && (c.RecordsMiB < leastRecordsMiB || c.RecordsMiB > mostRecordsMiB) {
 		return c.file.mistake("records_mib", "give from %d to %d", leastRecordsMiB, mostRecordsMiB)
 	}
-	if longest := write.LongestRetention.Seconds(); c.LedgerS != 0 && (c.LedgerS < shortestLedgerS || c.LedgerS > longest) {
+	if longest := ledger.LongestRetention.Seconds(); c.LedgerS != 0 && (c.LedgerS < shortestLedgerS || c.LedgerS > longest) {
 		return c.file.mistake("ledger_s", "give from %d to %.0f seconds", shortestLedgerS, longest)
 	}
 	if c.Limits.RunsPerMinute < 0 {

@@ -1,0 +1,88 @@
+package write
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	maxRejections = 2 * protocol.MaxPendingWrites // in one ledger row, not yet acknowledged
+
+	verdictState = "LV001" // the SQLSTATE that levada.expect raises
+	installLock  = 0x6c6576_777269
+)
+
+//go:embed ledger.sql
+var ledgerSQL string
+
+// Script returns the template of the SQL that Install runs, which names all that Install makes.
+func Script() string { return ledgerSQL }
+
+// Install makes the ledger's functions, unless they are already as this version wants them, or a later release's.
+// The schema levada, its ledger and levada.meta must exist.
+func Install(ctx context.Context, url string) error {
+	sql := strings.NewReplacer(
+		"{{most_rejections}}", strconv.Itoa(maxRejections),
+		"{{longest_days}}", strconv.Itoa(ledger.LongestDays),
+		"{{most_written}}", strconv.Itoa(sqlgen.MaxWrittenBytes),
+		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
+		"{{most_result_bytes}}", strconv.Itoa(sqlgen.MaxResultBytes),
+		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
+		"{{restored_message}}", ledger.ErrRestored.Message,
+		"{{verdict_state}}", verdictState,
+		"{{history}}", upstream.HistorySQL,
+		"{{ledger}}", upstream.LedgerSQL,
+	).Replace(ledgerSQL)
+	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
+
+	config, err := parseURL(url)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute) // its connection may go silent; the caller tries again
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
+		// If this connection is lost, Postgres must not keep the lock for it.
+		if _, err := tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '10s'"); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", installLock); err != nil {
+			return err
+		}
+		if superseded, err := upstream.Superseded(ctx, conn); err != nil || superseded {
+			return err
+		}
+		var installed bool
+		err := tx.QueryRow(ctx, `SELECT obj_description(to_regprocedure('levada.claim(text)'), 'pg_proc') IS NOT DISTINCT FROM $1`,
+			stamp).Scan(&installed)
+		if installed { // a dump of only the definitions has the stamp, but not this row
+			err = tx.QueryRow(ctx, "SELECT EXISTS (TABLE levada.horizon)").Scan(&installed)
+		}
+		if err != nil || installed {
+			return err
+		}
+		_, err = tx.Exec(ctx, sql+upstream.KeepOwnerSQL+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("install the ledger's functions (Levada's role must own the schema levada): %w", err)
+	}
+	return nil
+}

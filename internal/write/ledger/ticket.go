@@ -1,0 +1,125 @@
+// Package ledger speaks to the ledger in Postgres, whose functions are in ../ledger.sql.
+//
+// A Ticket uses up one write's id, at most once and in order. A Keeper decides how long a client's row is kept and how fast
+// runs of the app are added, so that the ledger stays small and no write can be applied twice.
+// The package has no connections of its own. Any goroutine may use a Keeper.
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Ticket is what the ledger needs to know of one write.
+type Ticket struct {
+	Client      string
+	Issued      time.Time
+	ID, Settled uint64
+	Origin      string // empty, or as protocol.Write has it
+	Applied     []byte // names the configuration by which the write is judged; nil for a mutator
+	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
+	Ledger      uint32 // in which alone it may be claimed; 0 for any
+
+	Owner    string // names the client's user
+	MostRows int    // that the owner may have in the ledger
+}
+
+// The ledger's verdicts on a write's id, besides the protocol's codes.
+const (
+	VerdictOK     = "ok"
+	VerdictRepeat = "repeat"
+	VerdictStale  = "stale"
+)
+
+// advanceSQL uses up no id under a configuration that levada apply has replaced, or in another ledger.
+const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 OR $10::bigint NOT IN (0, ` + upstream.LedgerSQL + `)
+	THEN '` + VerdictStale + `'
+	ELSE levada.advance_from($9, $1, $2, $3, $4, $5, $7, $8) END`
+
+// ErrRestored rejects a write whose origin has been settled before.
+var ErrRestored = protocol.Errorf(protocol.Restored,
+	"it was settled before the device was restored from a backup, or has waited for so long that it may have been")
+
+var wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
+
+// OriginOf returns a write's origin, or "" for a damaged one, which must not stop the client for good.
+func OriginOf(write *protocol.Write) string { return wellFormedOrigin.FindString(write.Origin) }
+
+// OwnerOf names a user in the ledger and in tickets, with a text of fixed length that needs no escaping.
+func OwnerOf(user string) string {
+	sum := sha256.Sum256([]byte(user))
+	return hex.EncodeToString(sum[:12])
+}
+
+// String is the form that levada.claim reads.
+func (t Ticket) String() string {
+	whose := t.Owner
+	if t.Origin != "" {
+		whose += "/" + t.Origin
+	}
+	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
+	if t.History == 0 {
+		return text
+	}
+	return fmt.Sprintf("%d.%d@%s", t.History, t.Ledger, text)
+}
+
+func (t Ticket) arguments(rejection []byte) [][]byte {
+	return [][]byte{
+		[]byte(t.Client), strconv.AppendUint(nil, t.ID, 10), strconv.AppendUint(nil, t.Settled, 10),
+		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, t.Applied,
+		[]byte(t.Owner), strconv.AppendInt(nil, int64(t.MostRows), 10), []byte(t.Origin),
+		strconv.AppendUint(nil, uint64(t.Ledger), 10),
+	}
+}
+
+// Claim opens the transaction of a write, and ends it if the id is not the client's next.
+func (t Ticket) Claim() Statement {
+	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
+}
+
+// MaxRejectionRunes is how much of a rejection's message the ledger keeps.
+const MaxRejectionRunes = 200
+
+// Reject uses up the id for a rejection, unless the write was settled in the meantime.
+func (t Ticket) Reject(why *protocol.Error) Statement {
+	// Whatever a client or a backend put in the message, jsonb must accept it, or the write could never be settled.
+	message := []rune(strings.ReplaceAll(why.Message, "\x00", " "))
+	rejection, _ := json.Marshal([]protocol.Rejection{{ // cannot fail
+		ID: t.ID, Code: why.Code, Message: string(message[:min(len(message), MaxRejectionRunes)]),
+	}})
+	return Statement{SQL: "SELECT " + advanceSQL, Args: t.arguments(rejection)}
+}
+
+// Refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.
+func (t Ticket) Refusal(verdict string) *protocol.Error {
+	switch verdict {
+	case VerdictOK, VerdictRepeat:
+		return nil
+	case string(protocol.ClientExpired):
+		return expired()
+	case string(protocol.LedgerBehind):
+		return protocol.Errorf(protocol.LedgerBehind,
+			"write %d was settled, but the database no longer has it: it was restored to an earlier time", t.Settled)
+	case "unacknowledged":
+		return protocol.Errorf(protocol.WriteGap,
+			"too many rejections or results are waiting: acknowledge them in the settled field of a write")
+	}
+	return protocol.Errorf(protocol.WriteGap, "write %d is not the next: send every unsettled write, in order", t.ID)
+}
+
+func expired() *protocol.Error {
+	return protocol.Errorf(protocol.ClientExpired, "this client has not written for so long that the ledger forgot it")
+}
+
+// Unsettled is how many of a client's writes its row may hold rejections of, once this one is in it.
+func (t Ticket) Unsettled() uint64 { return t.ID - min(t.Settled, t.ID) }
