@@ -41,7 +41,7 @@ await stage({
       return changes.join("; ");
     };
     await s.strike("add apply-rules kill-tailer name wipe-all-nodes swap-names kill-node add-again crash-postgres", {
-      add: () => alter(`add a${pairs} text default '${SHOWN}', add b${pairs} text default '${SECRET}'`),
+      add: () => alter(`add if not exists a${pairs} text default '${SHOWN}', add if not exists b${pairs} text default '${SECRET}'`),
       async name() {
         const file = `${c.dir}/named.json`, columns = names.map((t) => `${t}.a${pairs}`);
         c.writeConfig(file, c.applied);
