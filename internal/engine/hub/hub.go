@@ -321,5 +321,8 @@ func (h *Hub) ledgerOf(client string) (ledgerEntry, bool) {
 	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], snapshot.Reader()
 	defer func() { h.damage = cmp.Or(h.damage, reader.Close()) }()
 	found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(client))))
-	return ledgerEntry{tick, slices.Clone(found.Row)}, ok
+	if !ok { // the row may then lie in a file that was cut short
+		return ledgerEntry{}, false
+	}
+	return ledgerEntry{tick, slices.Clone(found.Row)}, true
 }
