@@ -29,18 +29,23 @@ func TestFailoverToAnAsynchronousStandbyLosesNoSavedWrite(t *testing.T) {
 	w := start(t, app{config: bank.config}, devcluster.Options{Upstream: eitherOf(standby, primary)})
 	u := w.connect(1, client.Options{})
 	notes := u.complete(teamNotes, u.team())
-	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.standby") == "1" })
+	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") == "1" })
 	u.save(client.Insert("note", note(1001, 1, "replicated")))
 	status := func() outcome { return w.levada("status", "--admin", w.Nodes[0].Admin) }
-	if text := status().text; !strings.Contains(text, "delivered once a standby has them: spare") {
+	if text := status().text; !strings.Contains(text, "delivered once these standbys have them: spare") {
 		t.Errorf("status says:\n%s", text)
+	}
+	status().want(1, "levada standbys --may-promote spare")
+	w.must(w.Standbys(w.ctx(), "--may-promote", "spare"))
+	if text := status().text; strings.Contains(text, "--may-promote") {
+		t.Errorf("status still asks:\n%s", text)
 	}
 
 	standby.Kill()
 	held := u.write(client.Insert("note", note(1002, 1, "held")))
 	w.until("the primary has the write", func() bool { return w.value(newNotes) == "replicated held" })
-	w.until("status tells of the wait", func() bool { return strings.Contains(status().text, "every standby is away") })
-	w.levada("doctor", "--upstream", w.Upstream).want(1, "pg_drop_replication_slot('spare')", "failover_may_lose_writes")
+	w.until("status tells of the wait", func() bool { return strings.Contains(status().text, "a standby is away") })
+	w.levada("doctor", "--upstream", w.Upstream).want(1, "levada standbys --forget spare", "failover_may_lose_writes")
 	w.until("the node is behind", func() bool { return w.stat("behind_ms") > 1000 })
 	if u.Snapshot().Pending == 0 {
 		t.Error("the write was reported saved, though the standby lacks it")
@@ -62,7 +67,7 @@ func TestAnApplyWaitsForNoStandbyIfAFailoverMayLoseWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("failover_may_lose_writes", "true"), devcluster.Options{})
 	standby := pgtest.Standby(t, w.Postgres, "away", localpg.Options{})
-	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.standby") != "0" })
+	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") != "0" })
 	standby.Kill()
 	w.apply(tightBank.with("failover_may_lose_writes", "true"))
 }

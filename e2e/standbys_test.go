@@ -17,7 +17,7 @@ func TestPromotingTheStandbyThatIsBehindLosesNoSavedWrite(t *testing.T) {
 	behind := pgtest.Standby(t, primary, "behind", localpg.Options{})
 	w := start(t, app{config: bank.config}, devcluster.Options{Upstream: eitherOf(behind, primary)})
 	u := w.connect(1, client.Options{})
-	w.until("both standbys are known", func() bool { return w.value("SELECT count(*) FROM levada.standby") == "2" })
+	w.until("both standbys are known", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") == "2" })
 	u.save(client.Insert("note", note(1001, 1, "first")))
 
 	behind.Kill()

@@ -102,7 +102,8 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 		err = errors.Join(err, r.mountDisks(o))
 	}
 	if r.needs&standby != 0 {
-		err = errors.Join(err, r.startStandby(ctx, plan, o.Dir))
+		err = errors.Join(err, r.startStandby(ctx, plan, o.Dir),
+			devcluster.Command(ctx, o.Binary, database.EngineURL(plan.Upstream), "standbys", "--may-promote", "standby"))
 	}
 	return err
 }

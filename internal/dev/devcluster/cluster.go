@@ -217,9 +217,19 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	if err := os.WriteFile(c.ConfigFile, config, 0o600); err != nil {
 		return err
 	}
-	apply := exec.CommandContext(ctx, c.options.Binary, "apply", "--config", c.ConfigFile)
-	apply.Env = append(os.Environ(), "LEVADA_UPSTREAM="+c.Upstream)
-	if said, err := apply.CombinedOutput(); err != nil {
+	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile)
+}
+
+// Standbys says which replicas of Postgres may be promoted, in the flags of levada standbys.
+func (c *Cluster) Standbys(ctx context.Context, flags ...string) error {
+	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"standbys"}, flags...)...)
+}
+
+// Command runs one of levada's commands on a database, as an operator would.
+func Command(ctx context.Context, binary, upstream string, args ...string) error {
+	command := exec.CommandContext(ctx, binary, args...)
+	command.Env = append(os.Environ(), "LEVADA_UPSTREAM="+upstream)
+	if said, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, said)
 	}
 	return nil

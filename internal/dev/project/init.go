@@ -105,6 +105,11 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	if err := ignoreInGit(DataDir + "/"); err != nil {
 		return err
 	}
+	if standbys, err := db.Standbys(ctx, nil); err == nil { // levada doctor reports a failure
+		if why, command := standbys.Question(); why != "" {
+			notes = append(notes, upstream.Need{Why: why, Command: command}.String())
+		}
+	}
 	for _, note := range notes {
 		fmt.Fprintln(out, note)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/ops/explain"
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -65,7 +66,7 @@ type NodeStatus struct {
 type Status struct {
 	Nodes    []NodeStatus       `json:"nodes"`
 	Slot     *upstream.Slot     `json:"slot"`
-	Standbys *upstream.Standbys `json:"standbys"`
+	Standbys *failover.Standbys `json:"standbys"`
 	Stream   *changelog.Stream  `json:"stream"`
 	Needs    []upstream.Need    `json:"needs"` // all but the warnings are among the problems too
 	Problems []string           `json:"problems"`
@@ -130,7 +131,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	var obstacles []upstream.Obstacle
 	asking.Go(func() { obstacles, _ = s.config.Upstream.Obstacles(ctx) }) // the slot's error says as much as this one
 	asking.Go(func() {
-		if standbys, err := s.config.Upstream.Standbys(ctx); err == nil { // likewise
+		if standbys, err := s.config.Upstream.Standbys(ctx, nil); err == nil { // likewise
 			status.Standbys = standbys
 		}
 	})

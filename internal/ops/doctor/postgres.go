@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/record"
 )
@@ -133,16 +134,22 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 
 func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
 	db.FailoverMayLoseWrites = d.config != nil && d.config.FailoverMayLoseWrites
-	switch standbys, err := db.Standbys(ctx); {
-	case err != nil:
-		d.fail("cannot read pg_stat_replication: %s", admin.OneLine(err))
+	standbys, err := db.Standbys(ctx, nil)
+	if err != nil {
+		d.fail("cannot list the standbys: %s", admin.OneLine(err))
+		return
+	}
+	switch _, command := standbys.Question(); {
 	case standbys.Obstacle() != "":
 		d.fail("%s", standbys.Obstacle())
-	case standbys.MayLose && !standbys.Synchronous:
+	case standbys.MayLose && !standbys.Awaited():
 		d.warn("%v\na failover can take back writes that were reported saved: accept that, or remove the setting", standbys)
+	case command != "":
+		d.warn("%v\nsay which replicas may be promoted, with --never for the others: %s", standbys, command)
+	case standbys.Unready() != "":
+		d.warn("%v\n%s", standbys, standbys.Unready())
 	case standbys.Blind && !standbys.Synchronous:
-		d.warn("%v\nthis role cannot tell a standby from pg_basebackup or pg_receivewal under another name, so commits would "+
-			"wait for those too: GRANT pg_read_all_stats to it", standbys)
+		d.warn("%v\n%s", standbys, failover.BlindAdvice)
 	default:
 		d.ok("%v", standbys)
 	}

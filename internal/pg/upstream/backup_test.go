@@ -16,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/failover"
 )
 
 func TestTheGuidesRoleTakesNoNamedBackupForAStandby(t *testing.T) {
@@ -44,9 +45,9 @@ func wantNamedBackupIgnored(t *testing.T, grants ...string) {
 	f.must(err)
 	f.must(pglogrepl.StartReplication(f.ctx, conn, "standby1", from,
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}))
-	f.must(recordStandbys(f.ctx, pgtest.Connect(t, f.url)))
-	standbys, err := f.db.Standbys(f.ctx)
-	if f.must(err); len(standbys.List) > 0 {
+	f.must(failover.Record(f.ctx, pgtest.Connect(t, f.url), false))
+	standbys, err := f.db.Standbys(f.ctx, nil)
+	if f.must(err); standbys.Awaited() {
 		t.Fatalf("a backup was taken for a standby: %v", standbys)
 	}
 	f.exec("insert into public.t values (1)")

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -108,8 +109,11 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// The snapshot can show commits that are still waiting for a synchronous standby.
+	// The snapshot can show commits that are still waiting for a standby, and the epoch may outlive a failover that loses them.
 	if _, err := control.commit(ctx, barrierPrefix); err != nil {
+		return 0, err
+	}
+	if err := failover.Await(ctx, control.conn, c.db.FailoverMayLoseWrites, uint64(position), failover.Forever); err != nil {
 		return 0, err
 	}
 	// The state is read only now, because the slot may have waited for minutes, and any note meanwhile makes another.

@@ -340,24 +340,32 @@ func TestFailoverWithoutTheSlotStartsAnEpoch(t *testing.T) {
 	}
 }
 
-// followWithFailoverSlot needs Postgres 17, which it installs in the checkout if need be.
-func followWithFailoverSlot(t *testing.T) (f *fixture, primary, standby *localpg.Server) {
+// followPostgres17 installs that in the checkout if need be.
+func followPostgres17(t *testing.T) (*fixture, *localpg.Server) {
 	script := exec.Command("../../../scripts/postgres.sh", "17")
 	script.Stderr = t.Output()
 	bin, err := script.Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	f, primary = followServer(t, localpg.Options{Bin: strings.TrimSpace(string(bin))})
+	return followServer(t, localpg.Options{Bin: strings.TrimSpace(string(bin))})
+}
+
+func followWithFailoverSlot(t *testing.T) (f *fixture, primary, standby *localpg.Server) {
+	f, primary = followPostgres17(t)
 	standby = f.withStandby(primary, map[string]string{"sync_replication_slots": "on"})
-	onStandby := newFixture(t, standby.URL("postgres"), nil)
+	f.awaitSlotOn(standby)
+	return f, primary, standby
+}
+
+func (f *fixture) awaitSlotOn(standby *localpg.Server) {
+	onStandby := newFixture(f.TB, standby.URL("postgres"), nil)
 	f.await("the standby has the slot", func() bool {
 		f.exec("select pg_log_standby_snapshot()")
 		f.catchUp()
 		f.tail.Confirm(f.version)
 		return ask[bool](onStandby, "select exists (select from pg_replication_slots where synced and not temporary)")
 	})
-	return f, primary, standby
 }
 
 func TestFailoverSlotKeepsTheEpochUnlessCommitsWereLost(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
@@ -29,8 +30,8 @@ const (
 type guard struct {
 	db       *DB
 	epoch    *epochRow
-	second   bool                     // so it records nothing
-	standbys atomic.Pointer[Standbys] // as watch last found them
+	second   bool                              // so it records nothing
+	standbys atomic.Pointer[failover.Standbys] // as watch last found them
 
 	beats      *committer // only beat uses it
 	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
@@ -108,19 +109,18 @@ func (g *guard) beat(ctx context.Context) error {
 
 // watch follows the standbys, and the epoch's footing. It lends its connection to also.
 func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
-	recorded := g.epoch.synchronous
+	recorded := g.epoch.awaited
 	return repeat(ctx, watchInterval, func() error {
-		synchronous, err := hasStandbys(ctx, g.watcher)
+		_, err := hasStandbys(ctx, g.watcher)
 		if err != nil {
 			return err
 		}
 		if err := cmp.Or(g.followStandbys(ctx), also(ctx, g.watcher)); err != nil {
 			return err
 		}
-		if synchronous != recorded && !g.second {
-			recorded = synchronous
-			_, err = g.watcher.Exec(ctx,
-				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
+		if awaited := g.standbys.Load().Awaited(); awaited != recorded && !g.second {
+			recorded = awaited
+			_, err = g.watcher.Exec(ctx, "update levada.epoch set synchronous = $1 where id = $2", awaited, g.epoch.ID)
 		}
 		if err != nil {
 			return err
@@ -137,11 +137,11 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 
 func (g *guard) followStandbys(ctx context.Context) error {
 	if !g.second {
-		if err := recordStandbys(ctx, g.watcher); err != nil {
+		if err := failover.Record(ctx, g.watcher, false); err != nil {
 			return err
 		}
 	}
-	standbys, err := g.db.readStandbys(ctx, g.watcher, standbysSQL)
+	standbys, err := failover.Read(ctx, g.watcher, g.db.FailoverMayLoseWrites)
 	if err == nil {
 		g.standbys.Store(standbys)
 	}
@@ -181,7 +181,7 @@ func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 		gap = secondPause
 	}
 	began := time.Now()
-	for tellAt := tellOfWaitAfter; version > g.safe && g.standbys.Load().awaited() && err == nil; {
+	for tellAt := tellOfWaitAfter; version > g.safe && g.standbys.Load().Awaited() && err == nil; {
 		waited := time.Since(began)
 		if s := g.standbys.Load(); waited > tellAt && !g.second {
 			tellAt += tellOfWaitEvery
@@ -196,21 +196,25 @@ func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 
 // replicated returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
 func (g *guard) replicated(ctx context.Context) (uint64, error) {
-	if g.standbys.Load().Synchronous {
+	var barrier uint64
+	if last := g.standbys.Load(); last.Synchronous {
 		safe, err := g.barriers.commit(ctx, barrierPrefix)
 		if err != nil {
 			return 0, err
 		}
 		// The barrier also returns when a cluster manager gives up on the standby, and empties the setting.
-		if still, err := hasStandbys(ctx, g.barriers.conn); still || err != nil {
+		switch still, err := hasStandbys(ctx, g.barriers.conn); {
+		case err != nil || still && !last.AwaitsByPosition():
 			return safe, err
+		case still:
+			barrier = safe
 		}
 	}
-	standbys, err := g.db.readStandbys(ctx, g.barriers.conn, standbysSQL)
+	standbys, err := failover.Read(ctx, g.barriers.conn, g.db.FailoverMayLoseWrites)
 	if err != nil || standbys.Synchronous {
-		return 0, err
+		return min(barrier, standbys.Flushed()), err
 	}
-	return standbys.flushed(), nil
+	return standbys.Flushed(), nil
 }
 
 // snapshot says which transactions a query saw as ended. Its ids lack their high bits, and the zero value shows none.

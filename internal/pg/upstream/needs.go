@@ -26,6 +26,7 @@ var needFinders = []struct {
 	find func(context.Context, *pgx.Conn) ([]Need, error)
 }{
 	{"columns", waitingColumnsNeed},
+	{standbysNeedKind, standbysNeed},
 	{"rules", closedTablesNeed},
 }
 
@@ -49,6 +50,9 @@ func (db *DB) Needs(ctx context.Context) (needs []Need, _ error) {
 	}
 	var failures []error
 	for _, finder := range needFinders {
+		if finder.kind == standbysNeedKind && db.FailoverMayLoseWrites { // that setting is the word on every replica
+			continue
+		}
 		found, err := finder.find(ctx, conn)
 		for _, need := range found {
 			need.Kind = finder.kind

@@ -67,9 +67,10 @@ func checkSchemaIsFree(ctx context.Context, conn *pgx.Conn) error {
 		select format('the schema levada has the table %s, and Levada needs that schema for itself: '
 			'run ALTER SCHEMA levada RENAME TO another name', min(relname))
 		from pg_class c where relnamespace = to_regnamespace('levada') and relkind in ('r', 'p')
-			and not exists ( -- records and a ledger are Levada's own, and can be there without the rest
+			and not exists ( -- records, a ledger and the words on replicas are Levada's own, and can be there without the rest
 				select from pg_attribute
-				where attrelid = c.oid and (relname, attname) in (('record', 'fence'), ('ledger', 'rejected')))
+				where attrelid = c.oid and (relname, attname) in (('record', 'fence'), ('ledger', 'rejected'),
+					('replica', 'idle_at'), ('replica_word', 'home')))
 			and not exists ( -- the whole schema is Levada's, and has no rows, as after pg_dump --schema-only
 				select from pg_class m join pg_attribute on attrelid = m.oid
 				where (m.relnamespace, m.relname, attname) = (c.relnamespace, 'meta', 'secret')

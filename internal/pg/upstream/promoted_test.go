@@ -22,7 +22,7 @@ func TestAPromotedPrimaryHasNoStandbyAlsoIfItsFirstMintFails(t *testing.T) {
 	}
 	f.exec("alter table levada.revision drop constraint revision_check")
 	f.retail(TailOptions{})
-	standbys, err := f.db.Standbys(f.ctx)
+	standbys, err := f.db.Standbys(f.ctx, nil)
 	if f.must(err); standbys.Obstacle() != "" {
 		t.Fatal(standbys.Obstacle())
 	}

@@ -2,10 +2,8 @@ package upstream
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -179,15 +178,11 @@ func (db *DB) ApplyDurably(
 	}
 	var position uint64
 	err = conn.QueryRow(ctx, "select pg_current_wal_flush_lsn() - '0/0'").Scan(&position)
-	for began := time.Now(); err == nil; time.Sleep(slowestLook) {
-		var s *Standbys
-		switch s, err = db.readStandbys(ctx, conn, standbysSQL); {
-		case err != nil:
-		case s.Synchronous || !s.awaited() || s.flushed() >= position:
-			return changed, nil
-		case time.Since(began) > patience:
-			err = errors.New(cmp.Or(s.Obstacle(), s.String()))
-		}
+	if err == nil {
+		err = failover.Await(ctx, conn, db.FailoverMayLoseWrites, position, patience)
+	}
+	if err == nil {
+		return changed, nil
 	}
 	return changed, fmt.Errorf("the configuration is stored, but a failover could take it back, so run this again: %w", err)
 }

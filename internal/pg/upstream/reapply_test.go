@@ -19,7 +19,7 @@ func TestAnApplyIsNotReportedWhileAFailoverCouldTakeItBack(t *testing.T) {
 	t.Parallel()
 	f, primary := followServer(t, localpg.Options{})
 	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
-	f.awaitSQL("count(*) = 1 from levada.standby")
+	f.awaitSQL("count(*) = 1 from levada.replica where servers > 0")
 	standby.Kill()
 	f.awaitSQL(noPhysicalSender)
 	if _, err := f.db.ApplyDurably(f.ctx, anySchema, 0); err == nil || !strings.Contains(err.Error(), "standby is away") {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -110,12 +111,9 @@ type slotClaim struct {
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
-	if err == nil && e.timeline != e.nowTimeline {
-		// Just after a promotion, idle slots are those that a cluster manager has made for servers that have yet to come.
-		// They are recorded as seen now, since the next steps remove the sign of the promotion, and may then fail.
-		err = recordStandbys(ctx, c.conn)
-	} else if err == nil || errors.Is(err, ErrNoEpoch) {
-		err = presumeStandbys(ctx, c.conn)
+	if err == nil || errors.Is(err, ErrNoEpoch) {
+		// This comes first, since the next steps remove the sign of a promotion, and may then fail.
+		err = failover.Record(ctx, c.conn, e != nil && e.timeline != e.nowTimeline)
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
@@ -164,7 +162,7 @@ func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 		return reasonForked, nil
 	case e.timeline == e.nowTimeline:
 		return c.whySkipped(ctx)
-	case !s.Failover || !e.synchronous:
+	case !s.Failover || !e.awaited:
 		return "Postgres failed over to a standby that may lack delivered commits", nil
 	}
 	return c.crossFailover(ctx, e)

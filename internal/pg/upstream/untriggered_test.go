@@ -124,9 +124,9 @@ func TestAMigrationThatLocksItsTableFirstCoversUpNothing(t *testing.T) {
 func TestNoVersionFollowsAMigrationForWhichTheEventTriggerWasDisabled(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, migrated), tables("m"))
-	_, err := pgtest.Connect(t, f.url).Exec(f.ctx, "begin; lock levada.physical_slot")
+	_, err := pgtest.Connect(t, f.url).Exec(f.ctx, "begin; lock levada.replica")
 	f.must(err)
-	f.awaitSQL("count(*) > 0 from pg_locks where relation = 'levada.physical_slot'::regclass and not granted")
+	f.awaitSQL("count(*) > 0 from pg_locks where relation = 'levada.replica'::regclass and not granted")
 	f.exec("alter event trigger levada_ddl disable", "alter table m alter n type int using n + 1")
 	after := f.heartbeat()
 	for f.version < after && err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/failover"
 )
 
 // onPostgres returns the URL of a server of a major version, whose binaries are installed in the checkout if need be.
@@ -97,9 +98,9 @@ func TestALogicalStreamThatIsStartingIsNoStandby(t *testing.T) {
 	_, err = holder.Exec(f.ctx, "rollback")
 	f.must(errors.Join(err, <-connected))
 	defer hangUp(stream)
-	standbys, err := f.db.readStandbys(f.ctx, watcher, standbysSQL)
+	standbys, err := failover.Read(f.ctx, watcher, false)
 	f.must(err)
-	if standbys.awaited() {
+	if standbys.Awaited() {
 		t.Fatal(standbys)
 	}
 }

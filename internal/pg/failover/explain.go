@@ -1,0 +1,105 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// BlindAdvice is for a Standbys that is Blind.
+const BlindAdvice = "this role cannot tell a standby from a backup, or from a connection that has only begun: " +
+	"GRANT pg_read_all_stats to it"
+
+// State says where the replica stands, after its name.
+func (r Replica) State() string {
+	switch {
+	case r.Servers == 0 && r.CatchingUp:
+		return "is catching up"
+	case r.Servers == 0 && !r.Connected:
+		return "has not been seen to follow this primary"
+	case !r.Connected && r.Present > 0:
+		return fmt.Sprintf("may be %d servers, with only %d connected", r.Servers, r.Present)
+	case !r.Connected:
+		return "is away"
+	case r.Flushed == 0:
+		return "is connected"
+	}
+	return fmt.Sprintf("lacks %d bytes", r.Behind)
+}
+
+// join describes the replicas for which describe returns anything.
+func (s *Standbys) join(separator string, describe func(Replica) (string, bool)) string {
+	var each []string
+	for _, r := range s.List {
+		if text, wanted := describe(r); wanted {
+			each = append(each, text)
+		}
+	}
+	return strings.Join(each, separator)
+}
+
+func (s *Standbys) states(of func(Replica) bool) string {
+	return s.join(", ", func(r Replica) (string, bool) { return r.String() + " " + r.State(), of(r) })
+}
+
+// String says what commits wait for.
+func (s *Standbys) String() string {
+	switch awaited := s.states(func(r Replica) bool { return r.Awaited }); {
+	case s.Synchronous && awaited != "":
+		return "commits are delivered once the synchronous standbys have them, and these: " + awaited
+	case s.Synchronous:
+		return "commits are delivered once the synchronous standbys have them"
+	case awaited != "":
+		return "commits are delivered once these standbys have them: " + awaited
+	case s.MayLose:
+		return "commits wait for no standby, since failover_may_lose_writes is set"
+	}
+	return "Postgres has no standby to wait for, so commits are delivered at once"
+}
+
+// Question asks for the operator's word on the replicas that need it, and gives the command that loses no write. Both
+// are empty if none does.
+func (s *Standbys) Question() (why, command string) {
+	unsaid := s.states(func(r Replica) bool { return r.NeedsWord })
+	if unsaid == "" {
+		return "", ""
+	}
+	why = "nobody has said whether these replicas of Postgres may be promoted, so no commit reaches a client while one is away (" +
+		unsaid + "). Write --never for a replica that you will never promote, and --forget for one that is gone for good"
+	if s.Blind {
+		why += ". Also, " + BlindAdvice
+	}
+	return why, "levada standbys " + s.join(" ", func(r Replica) (string, bool) {
+		return "--may-promote " + r.argument(r.Present), r.NeedsWord
+	})
+}
+
+// Unready warns of the replicas that may be promoted by the operator's word, but lack commits. It is empty if none does.
+func (s *Standbys) Unready() string {
+	unready := s.states(func(r Replica) bool { return r.Word == MayPromote && r.Servers == 0 })
+	if unready == "" {
+		return ""
+	}
+	return "do not promote a standby until it has caught up and is awaited: " + unready
+}
+
+// Obstacle says why no commit can be delivered for now, and what to do about it. It is empty if commits can be.
+func (s *Standbys) Obstacle() string {
+	if i := slices.IndexFunc(s.List, func(r Replica) bool { return r.Awaited && r.Connected && r.Flushed == 0 }); i >= 0 && s.Blind {
+		return fmt.Sprintf("no commit reaches a client, since this role may not see what %v is or how far it has come: "+
+			"GRANT pg_read_all_stats to the role; or if that is never promoted, run levada standbys --never %s",
+			s.List[i], s.List[i].argument(1))
+	}
+	isAway := func(r Replica) bool { return r.Awaited && !r.Connected }
+	away := s.states(isAway)
+	if away == "" {
+		return ""
+	}
+	remedy := "run levada standbys " + s.join(" ", func(r Replica) (string, bool) { return "--forget " + r.argument(1), isAway(r) }) +
+		`; or set "failover_may_lose_writes" in the configuration`
+	if slices.ContainsFunc(s.List, func(r Replica) bool { return isAway(r) && r.Listed }) {
+		remedy = "take it out of synchronized_standby_slots"
+	}
+	return fmt.Sprintf("no commit reaches a client while a standby is away (%s), since a failover to it would lose the commit: "+
+		"bring it back; or if it is gone for good, %s", away, remedy)
+}

@@ -1,0 +1,270 @@
+package failover
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+// primary is a real Postgres, whose replicas the test plays step by step. A tailer's look follows each step.
+type primary struct {
+	*testing.T
+	url         string
+	admin, role *pgx.Conn
+}
+
+func newPrimary(t *testing.T, blind bool) *primary {
+	t.Parallel()
+	url := pgtest.Server(t, localpg.Options{}).URL("postgres")
+	p := &primary{T: t, url: url, admin: pgtest.Connect(t, url)}
+	tables, err := os.ReadFile("../upstream/sql/15-standbys.sql")
+	p.must(err)
+	p.exec("create role app login; create schema levada authorization app; set role app;" + string(tables) + "reset role")
+	if !blind {
+		p.exec("grant pg_read_all_stats to app")
+	}
+	p.role = pgtest.Connect(t, strings.Replace(url, "postgres@", "app@", 1))
+	return p
+}
+
+func withEitherRole(t *testing.T, test func(*primary)) {
+	t.Parallel()
+	t.Run("with statistics", func(t *testing.T) { test(newPrimary(t, false)) })
+	t.Run("without", func(t *testing.T) { test(newPrimary(t, true)) })
+}
+
+func (p *primary) must(err error) {
+	p.Helper()
+	if err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p *primary) exec(sql string) {
+	p.Helper()
+	_, err := p.admin.Exec(p.Context(), sql)
+	p.must(err)
+}
+
+// recordOnce records as a tailer that has been watching, once the condition holds.
+func (p *primary) recordOnce(format string, args ...any) {
+	p.Helper()
+	for began, holds := time.Now(), false; !holds; time.Sleep(time.Millisecond) {
+		p.must(p.admin.QueryRow(p.Context(), "select "+fmt.Sprintf(format, args...)).Scan(&holds))
+		if time.Since(began) > time.Minute {
+			p.Fatalf("gave up waiting until "+format, args...)
+		}
+	}
+	p.must(Record(p.Context(), p.role, true))
+}
+
+func (p *primary) connect(name string) *pgconn.PgConn {
+	conn, err := pgconn.Connect(p.Context(), p.url+"&replication=true&application_name="+name)
+	p.must(err)
+	p.Cleanup(func() { _ = conn.Conn().Close() })
+	p.recordOnce("true")
+	return conn
+}
+
+// stream starts replication, and reports as a standby does or, if it does not replay, as pg_receivewal does.
+func (p *primary) stream(conn *pgconn.PgConn, slot string, replays bool) *pgconn.PgConn {
+	var from uint64
+	p.must(p.admin.QueryRow(p.Context(), "select pg_current_wal_flush_lsn() - '0/0'").Scan(&from))
+	if slot != "" {
+		slot = "SLOT " + slot
+	}
+	report := make([]byte, 34) // r, the positions written, flushed and replayed, a time and a flag
+	report[0] = 'r'
+	binary.BigEndian.PutUint64(report[1:], from)
+	binary.BigEndian.PutUint64(report[9:], from)
+	if replays {
+		binary.BigEndian.PutUint64(report[17:], from)
+	}
+	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %v", slot, pglogrepl.LSN(from))})
+	conn.Frontend().Send(&pgproto3.CopyData{Data: report})
+	p.must(conn.Frontend().Flush())
+	p.recordOnce("state = 'streaming' and write_lsn is not null from pg_stat_replication where pid = %d", conn.PID())
+	return conn
+}
+
+func (p *primary) standby(name, slot string) *pgconn.PgConn {
+	return p.stream(p.connect(name), slot, true)
+}
+
+func (p *primary) leave(conn *pgconn.PgConn) {
+	p.must(conn.Conn().Close())
+	p.recordOnce("count(*) = 0 from pg_stat_activity where pid = %d", conn.PID())
+}
+
+func (p *primary) say(word Word, replicas ...string) {
+	p.Helper()
+	p.must(Say(p.Context(), p.role, map[Word][]string{word: replicas}))
+	p.recordOnce("true")
+}
+
+// want checks the awaited replicas. Each has how many of its servers are connected, and "?" if it needs a word.
+func (p *primary) want(want string) *Standbys {
+	p.Helper()
+	s, err := Read(p.Context(), p.role, false)
+	p.must(err)
+	got := s.join(" ", func(r Replica) (string, bool) {
+		return fmt.Sprintf("%v %d/%d%s", r, r.Present, r.Servers, map[bool]string{true: "?"}[r.NeedsWord]), r.Awaited
+	})
+	if got != want {
+		p.Fatalf("awaited: %q, not %q", got, want)
+	}
+	return s
+}
+
+const makeSpare = "select pg_create_physical_replication_slot('spare', true)"
+
+func TestANewStandbyWithoutASlotIsAwaitedThoughANamesakeHasOne(t *testing.T) {
+	withEitherRole(t, func(p *primary) {
+		p.exec(makeSpare)
+		p.standby("walreceiver", "spare")
+		p.want("spare 1/1?")
+		p.leave(p.standby("walreceiver", ""))
+		if s := p.want("name:walreceiver 0/1? spare 1/1?"); s.Flushed() != 0 {
+			p.Fatal("commits do not wait")
+		}
+		p.say(Unsaid, "name:walreceiver")
+		p.want("spare 1/1?")
+	})
+}
+
+func TestAStandbyThatReconnectsIsNotAlsoAwaitedWithoutItsSlot(t *testing.T) {
+	withEitherRole(t, func(p *primary) {
+		p.exec(makeSpare)
+		for range 2 {
+			conn := p.connect("walreceiver")
+			for range 300 { // as many looks as a handshake of over a minute gets
+				p.must(Record(p.Context(), p.role, true))
+			}
+			p.leave(p.stream(conn, "spare", true))
+			p.want("spare 0/1?")
+		}
+	})
+}
+
+func TestAHandshakeThatFailsIsAwaitedOnlyByARoleThatCannotSeeIt(t *testing.T) {
+	p := newPrimary(t, false)
+	p.leave(p.connect("walreceiver"))
+	p.want("")
+	p.exec("revoke pg_read_all_stats from app")
+	p.leave(p.connect("walreceiver"))
+	if why, _ := p.want("name:walreceiver 0/1?").Question(); !strings.Contains(why, "GRANT pg_read_all_stats") {
+		t.Errorf("the operator is told %q", why)
+	}
+	p.say(Never, "name:walreceiver")
+	p.leave(p.connect("walreceiver"))
+	p.want("")
+}
+
+func TestOnlyTheOperatorCanSayThatTwoConnectionsAreOneServer(t *testing.T) {
+	p := newPrimary(t, false)
+	p.leave(p.standby("a", ""))
+	again := p.standby("a", "")
+	if _, command := p.want("name:a 1/2?").Question(); command != "levada standbys --may-promote name:a" {
+		t.Fatalf("the command is %q", command)
+	}
+	p.say(MayPromote, "name:a")
+	p.leave(again)
+	p.want("name:a 0/1")
+	p.standby("a", "")
+	p.want("name:a 1/1")
+
+	p.leave(p.standby("a", ""))
+	p.want("name:a 1/2?")
+	p.say(MayPromote, "name:a=2")
+	p.want("name:a 1/2")
+	p.standby("a", "")
+	p.want("name:a 2/2")
+}
+
+func TestAWordCanComeBeforeItsReplicaAndChangeWhileThatIsAway(t *testing.T) {
+	p := newPrimary(t, false)
+	p.say(MayPromote, "spare")
+	p.say(Never, "name:reports")
+	p.exec(makeSpare)
+	p.leave(p.stream(p.connect("seeder"), "spare", false))
+	p.leave(p.standby("reports", ""))
+	if s := p.want(""); !strings.Contains(s.Unready(), "spare") {
+		t.Error("nothing warns against promoting it")
+	}
+	p.leave(p.standby("walreceiver", "spare"))
+	p.want("spare 0/1")
+	p.say(Never, "spare")
+	p.want("")
+	p.say(MayPromote, "spare", "name:unseen")
+	p.exec("select pg_drop_replication_slot('spare')") // as a cluster manager does for a member that is down
+	p.want("name:unseen 0/1 spare 0/1")
+}
+
+func TestABackupIsAwaitedOnlyWhileTheRoleCannotSeeWhatItIs(t *testing.T) {
+	p := newPrimary(t, true)
+	p.exec(makeSpare)
+	p.leave(p.stream(p.connect("pg_receivewal"), "spare", false))
+	p.want("")
+	p.stream(p.connect("archiver"), "spare", false)
+	p.stream(p.connect("archiver"), "", false)
+	if why, _ := p.want("name:archiver 1/1? spare 1/1?").Question(); !strings.Contains(why, "GRANT pg_read_all_stats") {
+		t.Errorf("the operator is told %q", why)
+	}
+	p.exec("grant pg_read_all_stats to app")
+	p.want("")
+}
+
+func TestABackupThatIsSeenBeforeItHasASlotIsNoStandbyAndHidesNone(t *testing.T) {
+	withEitherRole(t, func(p *primary) {
+		backUp := func() {
+			conn := p.connect("cluster-2")
+			slot := fmt.Sprint("pg_basebackup_", conn.PID())
+			p.must(conn.Exec(p.Context(), "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY PHYSICAL RESERVE_WAL").Close())
+			p.leave(p.stream(conn, slot, false))
+		}
+		backUp()
+		p.want("")
+		p.leave(p.standby("cluster-2", ""))
+		backUp()
+		p.want("name:cluster-2 0/1?")
+	})
+}
+
+func TestWordsDoNotHoldWhereADumpHasPutThem(t *testing.T) {
+	p := newPrimary(t, false)
+	p.say(Never, "name:a")
+	p.standby("a", "")
+	p.want("")
+	p.exec(`set role app; alter table levada.replica_word rename to dumped;
+		create table levada.replica_word as table levada.dumped; reset role`)
+	p.want("name:a 1/1?")
+}
+
+func TestEveryNameCanBeGivenBackAsItIsShown(t *testing.T) {
+	for name, want := range map[string]string{"a": "name:a", "a=2": "name:a=2=1", "it's; 15/main": `'name:it'\''s; 15/main'`} {
+		if got := (ID{Name: name}).argument(1); got != want {
+			t.Errorf("%q is shown as %s", name, got)
+		}
+	}
+	if id, servers, err := parse("name:a=2=1"); id != (ID{Name: "a=2"}) || servers != 1 || err != nil {
+		t.Error(id, servers, err)
+	}
+	for _, wrong := range []string{"", "a,b", "cluster-2", "spare=2"} {
+		if _, _, err := parse(wrong); err == nil {
+			t.Errorf("%q was taken for a slot", wrong)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package failover
+
+import (
+	"maps"
+	"slices"
+)
+
+// sender is a connection of physical replication.
+type sender struct {
+	Connection string // its process and the run of Postgres
+	Name       string // its application_name
+	Slot       string // unless that is temporary
+	Kind       senderKind
+	Flushed    uint64
+}
+
+// senderKind is what Postgres shows of the other end. It is empty until that has reported anything.
+type senderKind string
+
+const (
+	following  senderKind = "following"   // it replays the WAL, and has been sent all of it
+	catchingUp senderKind = "catching up" // it replays the WAL
+	backup     senderKind = "backup"      // it replays nothing
+	hidden     senderKind = "hidden"      // this role may not see which
+)
+
+// counts reports whether the other end may have had every commit. To wait for any other would make no promotion safe.
+func (s sender) counts() bool { return s.Kind == following || s.Kind == hidden }
+
+// slot is a lasting physical slot.
+type slot struct {
+	Name     string
+	Position uint64 // 0 if it keeps no WAL
+	Feedback bool   // it holds an xmin, which only a standby reports
+}
+
+// sighting is what has been seen of an ID on this primary: a row of levada.replica.
+type sighting struct {
+	ID
+	Servers     int      `json:"servers"`     // that may have had every commit; 0 for a slot that no such server has used
+	Presumed    bool     `json:"presumed"`    // nobody could see who used the slot, so it may yet prove to be a backup's
+	Connections []string `json:"connections"` // those still open that are accounted for; nil if Servers covers all now open
+	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it
+}
+
+// look is all that one query finds.
+type look struct {
+	Senders []sender
+	Slots   []slot
+	Seen    []sighting
+	Words   []struct {
+		ID
+		Servers int
+	}
+	Synchronous  bool     // synchronous_standby_names is set
+	Synchronized []string // synchronized_standby_slots
+	End          uint64   // of the WAL
+	Blind        bool
+	Watched      bool // a tailer is recording, so it would have seen a standby use a slot
+}
+
+func (l *look) promotable() promotable {
+	words := promotable{}
+	for _, word := range l.Words {
+		words[word.ID] = word.Servers
+	}
+	return words
+}
+
+func (l *look) recorded() map[ID]sighting {
+	seen := map[ID]sighting{}
+	for _, s := range l.Seen {
+		seen[s.ID] = s
+	}
+	return seen
+}
+
+// sendersByID keeps a connection with the slot that it has had, since a sender gives that up just before it ends.
+func (l *look) sendersByID() map[ID][]sender {
+	senders := map[ID][]sender{}
+	for _, s := range l.Senders {
+		id := ID{Name: s.Name}
+		had := slices.IndexFunc(l.Seen, func(r sighting) bool { return r.Slot && slices.Contains(r.Connections, s.Connection) })
+		if s.Slot != "" {
+			id = ID{s.Slot, true}
+		} else if had >= 0 {
+			id = l.Seen[had].ID
+		}
+		senders[id] = append(senders[id], s)
+	}
+	return senders
+}
+
+// sightings adds this look to the recorded ones. Servers falls only where Postgres shows that what was counted is no
+// further server, or where a slot is dropped that nobody has called a standby's or seen to be one.
+func (l *look) sightings() map[ID]sighting {
+	seen, words, senders := l.recorded(), l.promotable(), l.sendersByID()
+	maps.DeleteFunc(seen, func(id ID, s sighting) bool {
+		dropped := id.Slot && !slices.ContainsFunc(l.Slots, func(s slot) bool { return s.Name == id.Name })
+		return dropped && (s.Servers == 0 || s.Presumed && words.word(id) != MayPromote)
+	})
+	for _, slot := range l.Slots {
+		id := ID{slot.Name, true}
+		was := seen[id]
+		was.ID = id
+		seen[id] = l.seeSlot(was, slot, senders[id], words.word(id))
+	}
+	for id := range senders {
+		if _, known := seen[id]; !known && !id.Slot {
+			seen[id] = sighting{ID: id}
+		}
+	}
+	for id, was := range seen {
+		if id.Slot {
+			continue
+		}
+		if seen[id] = l.seeName(was, senders[id], words[id]); seen[id].Servers == 0 || words.word(id) == Never {
+			delete(seen, id)
+		}
+	}
+	return seen
+}
+
+func (l *look) seeSlot(was sighting, slot slot, senders []sender, word Word) sighting {
+	now := sighting{ID: was.ID, Servers: was.Servers, Presumed: was.Presumed, Connections: []string{}}
+	var user senderKind
+	for _, s := range senders {
+		now.Connections = append(now.Connections, s.Connection)
+		if s.Slot != "" {
+			user = s.Kind
+		}
+	}
+	switch {
+	case user == following || was.Servers > 0 && !was.Presumed:
+		now.Servers, now.Presumed = 1, false
+	case user == backup:
+		now.Servers, now.Presumed = 0, false
+	case user == hidden || l.usedUnseen(was, slot, len(senders) > 0, word):
+		now.Servers, now.Presumed = 1, true
+	}
+	if now.Servers == 0 && len(senders) == 0 {
+		now.IdleAt = slot.Position
+	}
+	return now
+}
+
+// usedUnseen reports whether a standby may have used a slot since it was last recorded.
+func (l *look) usedUnseen(was sighting, slot slot, inUse bool, word Word) bool {
+	wasInUse := len(was.Connections) > 0 // by a backup, or a server that was catching up
+	switch {
+	case slot.Position <= was.IdleAt:
+		return false
+	case l.Watched: // but the tailer may have been paused
+		return word == MayPromote && was.IdleAt > 0 && !inUse
+	case wasInUse:
+		return !inUse && (word == MayPromote || slot.Feedback)
+	}
+	return true
+}
+
+// seeName counts the servers without a slot that have one application_name. Each connection is another server, unless the
+// operator has said how many there are. Then only more connections at once than that show another.
+func (l *look) seeName(was sighting, senders []sender, said int) sighting {
+	now := sighting{ID: was.ID, Servers: was.Servers, Connections: []string{}}
+	for _, s := range senders {
+		if !s.counts() {
+			continue
+		}
+		now.Connections = append(now.Connections, s.Connection)
+		if said == 0 && was.Connections != nil && !slices.Contains(was.Connections, s.Connection) {
+			now.Servers++
+		}
+	}
+	for _, s := range l.Senders {
+		disproved := slices.Contains(was.Connections, s.Connection) && !slices.Contains(now.Connections, s.Connection)
+		if disproved && (s.Slot != "" || s.Kind == backup) && now.Servers > said {
+			now.Servers--
+		}
+	}
+	now.Servers = max(now.Servers, len(now.Connections))
+	return now
+}

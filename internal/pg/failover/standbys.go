@@ -1,0 +1,123 @@
+package failover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Replica is an ID that Postgres shows, that has been seen, or of which something was said.
+type Replica struct {
+	ID
+	Word       Word   `json:"word"`
+	Listed     bool   `json:"listed"` // in synchronized_standby_slots
+	Awaited    bool   `json:"awaited"`
+	NeedsWord  bool   `json:"needs_word"`
+	CatchingUp bool   `json:"catching_up"`
+	Servers    int    `json:"servers"`   // that may have had every commit of this primary
+	Present    int    `json:"present"`   // how many of those are connected
+	Connected  bool   `json:"connected"` // all of them are
+	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
+	Behind     uint64 `json:"behind_bytes"`
+}
+
+// Standbys says what a commit waits for before it is delivered.
+type Standbys struct {
+	Synchronous bool      `json:"synchronous"`     // it waits for those of synchronous_standby_names, by Postgres's own rule
+	MayLose     bool      `json:"may_lose_writes"` // failover_may_lose_writes is set
+	Blind       bool      `json:"blind"`           // the role lacks pg_read_all_stats, so it cannot tell a backup from a standby
+	List        []Replica `json:"list"`
+
+	end uint64 // of the WAL
+}
+
+func (l *look) standbys(mayLose bool) *Standbys {
+	s := &Standbys{Synchronous: l.Synchronous, MayLose: mayLose, Blind: l.Blind, List: []Replica{}, end: l.End}
+	seen, words, senders := l.sightings(), l.promotable(), l.sendersByID()
+	ids := map[ID]bool{} // whether each is listed
+	for id := range seen {
+		ids[id] = false
+	}
+	for id := range words {
+		ids[id] = false
+	}
+	for id := range senders {
+		if slices.ContainsFunc(senders[id], func(s sender) bool { return s.Kind == catchingUp }) {
+			ids[id] = false
+		}
+	}
+	for _, name := range l.Synchronized {
+		ids[ID{name, true}] = true
+	}
+	asks := !l.Synchronous && len(l.Synchronized) == 0 && !mayLose
+	for id, listed := range ids {
+		r := Replica{ID: id, Word: words.word(id), Listed: listed, Servers: seen[id].Servers}
+		if listed {
+			r.Servers = 1
+		}
+		r.measure(senders[id], l.End)
+		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
+		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
+		s.List = append(s.List, r)
+	}
+	slices.SortFunc(s.List, func(a, b Replica) int { return cmp.Compare(a.String(), b.String()) })
+	return s
+}
+
+func (r *Replica) measure(senders []sender, end uint64) {
+	var positions []uint64
+	for _, s := range senders {
+		r.CatchingUp = r.CatchingUp || s.Kind == catchingUp
+		if s.counts() || r.Slot && s.Kind == catchingUp || r.Listed && s.Kind == backup {
+			positions = append(positions, s.Flushed)
+		}
+	}
+	r.Present = len(positions)
+	if r.Connected = r.Present >= max(r.Servers, 1); r.Connected {
+		r.Flushed = slices.Min(positions)
+	}
+	if r.Flushed > 0 {
+		r.Behind = end - min(end, r.Flushed)
+	}
+}
+
+// Awaited reports whether commits wait at all.
+func (s *Standbys) Awaited() bool { return s.Synchronous || s.AwaitsByPosition() }
+
+// AwaitsByPosition reports whether commits wait for more than the synchronous standbys.
+func (s *Standbys) AwaitsByPosition() bool {
+	return slices.ContainsFunc(s.List, func(r Replica) bool { return r.Awaited })
+}
+
+// Flushed returns how far every awaited replica has the WAL, since any of them may be the one that is promoted. It is
+// never past the end that the WAL had. It does not cover the synchronous standbys, for which a commit of one's own waits.
+func (s *Standbys) Flushed() uint64 {
+	flushed := s.end
+	for _, r := range s.List {
+		if r.Awaited {
+			flushed = min(flushed, r.Flushed)
+		}
+	}
+	return flushed
+}
+
+// Forever is a patience that does not run out.
+const Forever = time.Duration(math.MaxInt64)
+
+// Await returns once every awaited replica has the WAL up to a position. If patience runs out, the error says which has not.
+func Await(ctx context.Context, conn *pgx.Conn, mayLose bool, position uint64, patience time.Duration) error {
+	const pause = 50 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pause) {
+		switch s, err := Read(ctx, conn, mayLose); {
+		case err != nil || s.Flushed() >= position:
+			return err
+		case time.Since(began) > patience:
+			return errors.New(cmp.Or(s.Obstacle(), s.String()))
+		}
+	}
+}
