@@ -18,3 +18,5 @@ To forget the row only when the same process is seen with a slot would not do: a
 **What it does not mend.** A row that an earlier release has recorded stays until it is deleted. So does one for a handshake that hangs for over a minute, if the role lacks the grant. The log names the statement that deletes it. `TestAStandbyWhoseHandshakeTakesAMinuteIsAwaitedOnce` shows the latter, as a known bug.
 
 The cost above is open as [G500](G500-a-new-standby-is-taken-for-a-namesake.md).
+
+**Later.** [The operator now names the standbys](../920-the-operator-names-the-standbys.md), and the rule of one minute is gone.

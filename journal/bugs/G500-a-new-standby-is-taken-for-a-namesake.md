@@ -1,7 +1,5 @@
 # G500. A new standby without a slot is taken for a namesake, and forgotten
 
-This bug is open.
-
 **Found by.** The developer of the fix of [G304](G304-a-standby-that-reconnected-was-awaited-twice.md), which caused it and recorded it as a cost.
 
 **How it shows.** Two standbys have one `application_name`, and only the first has a slot. The second catches up, is recorded, and leaves. The next look forgets it.
@@ -11,4 +9,4 @@ Commits are then delivered without it, so to promote it can lose writes that wer
 
 **Test.** `TestANewStandbyWithoutASlotIsAwaitedThoughANamesakeHasOne`, with that grant and without. It shows that the standby is forgotten, and makes no failover.
 
-No fix has been tried.
+**Fix.** [The operator now names the standbys](../920-the-operator-names-the-standbys.md), and no connection is taken for another.

@@ -111,9 +111,10 @@ type slotClaim struct {
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
+	justPromoted := err == nil && e.timeline != e.nowTimeline
 	if err == nil || errors.Is(err, ErrNoEpoch) {
 		// This comes first, since the next steps remove the sign of a promotion, and may then fail.
-		err = failover.Record(ctx, c.conn, e != nil && e.timeline != e.nowTimeline)
+		err = failover.Record(ctx, c.conn, justPromoted)
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
@@ -131,6 +132,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason,
 		"open", openTransactions(ctx, c.conn))
 	if err := c.mint(ctx, id); err != nil {
+		return nil, err
+	}
+	if err := failover.Record(ctx, c.conn, justPromoted); err != nil { // a mint can take long
 		return nil, err
 	}
 	return c.db.checkEpoch(ctx, c.conn, id)

@@ -41,8 +41,11 @@ func installReplicaTables(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	tables, _ := sqlFiles.ReadFile("sql/15-standbys.sql") // an embedded file cannot fail to be read
-	_, err = conn.Exec(ctx, fmt.Sprintf("select pg_advisory_xact_lock(%d); create schema if not exists levada;\n%s%s",
-		installLock, tables, KeepOwnerSQL))
+	script := fmt.Sprintf("select pg_advisory_xact_lock(%d); create schema if not exists levada;\n%s", installLock, tables)
+	if version > 0 {
+		script += KeepOwnerSQL
+	}
+	_, err = conn.Exec(ctx, script)
 	return err
 }
 
