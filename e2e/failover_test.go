@@ -37,9 +37,7 @@ func TestFailoverToAnAsynchronousStandbyLosesNoSavedWrite(t *testing.T) {
 	}
 	status().want(1, "levada standbys --may-promote spare")
 	w.must(w.Standbys(w.ctx(), "--may-promote", "spare"))
-	if text := status().text; strings.Contains(text, "--may-promote") {
-		t.Errorf("status still asks:\n%s", text)
-	}
+	w.until("status no longer asks", func() bool { return !strings.Contains(status().text, "--may-promote") })
 
 	standby.Kill()
 	held := u.write(client.Insert("note", note(1002, 1, "held")))

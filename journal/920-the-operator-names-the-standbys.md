@@ -33,4 +33,4 @@ A count falls only if that very connection is then seen to hold a slot or to be 
 - That keeping a failover slot for an asynchronous standby was a change of one condition. A first copy waited only for synchronous standbys, and had relied on a failover ending the epoch. Its snapshot could have kept commits that the failover lost, so it now waits for every awaited standby. This was found by reading, not by a failure.
 
 **Cost.** A role without `pg_read_all_stats` that sees a handshake fail now waits for a word, where it used to guess right. So does a standby without a slot that reconnects while its dead connection lingers.
-A look is one query, as before; its cost under load was not measured. LINES
+A look is one query, as before; its cost under load was not measured. About 890 lines of source were added, with the command and its messages, and 280 of dense SQL and Go deleted; tests gained 440 and lost 350.

@@ -57,15 +57,18 @@ func (s *Standbys) String() string {
 	return "Postgres has no standby to wait for, so commits are delivered at once"
 }
 
-// Question asks for the operator's word on the replicas that need it, and gives the command that loses no write. Both
-// are empty if none does.
+// Question asks for the operator's word on the replicas that need it, and gives a command that says it. Both are empty
+// if none does. They do not change as the replicas advance, so the log has them once.
 func (s *Standbys) Question() (why, command string) {
-	unsaid := s.states(func(r Replica) bool { return r.NeedsWord })
+	unsaid := s.join(", ", func(r Replica) (string, bool) { return r.String(), r.NeedsWord })
 	if unsaid == "" {
 		return "", ""
 	}
 	why = "nobody has said whether these replicas of Postgres may be promoted, so no commit reaches a client while one is away (" +
 		unsaid + "). Write --never for a replica that you will never promote, and --forget for one that is gone for good"
+	if slices.ContainsFunc(s.List, func(r Replica) bool { return r.NeedsWord && r.Servers > 1 }) {
+		why += ". Several connections have had one name: if you have N servers of that name, also counting any that are away, add =N"
+	}
 	if s.Blind {
 		why += ". Also, " + BlindAdvice
 	}
