@@ -94,12 +94,12 @@ release: $(if $(PREPARED),,packages)
 	rm -rf bin/release
 	go run ./release -out bin/release
 
-# Runs a node from that release's image, and follows the tutorial with its npm packages, served from loopback.
+# Runs a node from that release's image, follows the tutorial with its npm packages, and installs from a git URL.
 test-release: export LEVADA_RELEASE = $(CURDIR)/bin/release
 test-release: prepare release
 	@scripts/registry.sh
 	$(TEST_ENV) $(GO_TEST) ./e2e -run Image
-	$(TEST_ENV) node_modules/.bin/vitest run packages/testing/guide.test.ts
+	$(TEST_ENV) node_modules/.bin/vitest run testing/guide.test.ts testing/install.test.ts -t 'tutorial|git URL'
 
 # Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes ten to fifteen minutes on 32 cores.
 # MUTANTS adds flags, such as -only refill or -seed 70.

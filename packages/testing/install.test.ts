@@ -4,6 +4,7 @@ import { appendFile, copyFile, cp, mkdir, mkdtemp, readdir, readFile, rm, writeF
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { pathToFileURL } from "node:url";
 import { expect, onTestFinished, test } from "vitest";
 import { binary, freePort, root, run } from "./dev.ts";
 
@@ -76,4 +77,18 @@ test("outside a project, the command says what to do, and leaves nothing", async
   const { project, type } = await newProject();
   await expect(type(install)).rejects.toThrow("npm init");
   expect(await readdir(project)).toEqual([]);
+});
+
+// This compiles the last commit from a clone, so only `make test-release` runs it.
+test.runIf(process.env.LEVADA_RELEASE)("one command installs from a git URL", { timeout: 600_000 }, async () => {
+  const { project, asked, type } = await newProject();
+  await writeFile(join(project, "package.json"), "{}");
+  // The build's own tools come from the usual registry.
+  const env = { ...process.env, LEVADA_TEST_BINARY: "" };
+  const commit = (await run("git", ["rev-parse", "HEAD"], { cwd: root })).trim();
+  await run("npx", ["--yes", `git+${pathToFileURL(root).href}#${commit}`], { cwd: project, env });
+
+  expect(await type("npm ci >&2; npx levada --help")).toContain("levada");
+  await type(`node --input-type=module -e 'import "@levada/client"; import "@levada/server"'`);
+  expect(asked.filter((path) => path.includes("levada"))).toEqual([]);
 });
