@@ -1,7 +1,7 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build packages prepare dev release lint known mutants soak check docs postgres programs
-.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-go race-lab
+.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -43,15 +43,15 @@ IN_SCRATCH = TMPDIR="$$(scripts/scratch.sh)" LEVADA_PG_TEMPLATES="$(CURDIR)/.too
 TEST_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/levada"
 GO_TEST = go test -tags invariants -vet off -timeout 15m -count 1
 
-# A package's tests begin in the order given, so the slow ones are named first.
+# Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
 UPSTREAM = ./internal/pg/upstream
 TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write.*)$$
 OTHERS = go list ./... | grep -Ev '/e2e$$|/pg/upstream$$'
 
-# Each number is a stage's share of the cores.
+# Each number is a stage's share of the cores. With 0, it takes those of the first stage to end.
 test: prepare
-	@$(STAGES) test-ts:6 test-go:5 test-e2e:4 test-upstream:2 test-timed:2
+	@$(STAGES) test-go:5 test-ts:5 test-e2e:4 test-upstream:2 test-timed:0
 test-ts: prepare
 	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) + 1)
 test-go: prepare
@@ -69,14 +69,17 @@ test-timed: prepare
 # The race detector, on the packages that have goroutines, and on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
 SEQUENTIAL = /(lab/oracle|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
+CONCURRENT = $(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev '$(SEQUENTIAL)'
 RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENABLED=1 GORACE=halt_on_error=1
 race: prepare
 	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
 	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
-	@$(STAGES) race-go:4 race-upstream:2 race-lab:2
+	@$(STAGES) race-timed:3 race-go:3 race-upstream:2 race-lab:0
 race-go:
-	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) \
-		$$($(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev '$(SEQUENTIAL)')
+	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) ./internal/store $$($(CONCURRENT) | grep -Ev '$(TIMED)')
+# The detector makes these busy too, so each gets a core.
+race-timed:
+	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway ./internal/write $$($(CONCURRENT) | grep -E '$(TIMED)')
 race-upstream:
 	$(RACE_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) -race $(UPSTREAM)
 race-lab:

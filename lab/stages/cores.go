@@ -1,9 +1,11 @@
 package main
 
 import (
+	"math"
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -11,9 +13,22 @@ import (
 // leastCores is what the tests' timeouts are made for.
 const leastCores = 2
 
-// divide gives separate cores to as many of the first stages as can have leastCores each, in proportion to their weights.
+// atOnce is how many of the first stages have room: the share of each must round to leastCores or more.
+func atOnce(cores int, weights []int) int {
+	sum := 0
+	for i, weight := range weights {
+		sum += weight
+		share := float64(cores*slices.Min(weights[:i+1])) / float64(max(sum, 1))
+		if i > 0 && (math.Round(share) < leastCores || cores < leastCores*(i+1)) {
+			return i
+		}
+	}
+	return len(weights)
+}
+
+// divide gives separate cores to the stages that begin at once, in proportion to their weights.
 func divide(cores, weights []int) [][]int {
-	counts := make([]int, min(len(weights), max(len(cores)/leastCores, 1)))
+	counts := make([]int, atOnce(len(cores), weights))
 	if len(counts) == 0 {
 		return nil
 	}

@@ -4,8 +4,10 @@
 //	stages TARGET:WEIGHT...
 //
 // The cores that this process may use are shared out by weight. If there are too few for all the stages, the later ones
-// wait, so name the longest first. Every stage runs, whichever fails. The output of one that passes is printed as it
-// ends, then come the times of all, and last the output of those that failed. bin/stages has each output as it grows.
+// wait for the cores of one that ends, so name the longest first. A stage of weight 0, and any after it, always waits.
+//
+// Every stage runs, whichever fails. The output of one that passes is printed as it ends, then come the times of all,
+// and last the output of those that failed. bin/stages has each output as it grows.
 package main
 
 import (
@@ -46,7 +48,7 @@ func run(out io.Writer, cores []int, args []string) error {
 	for _, arg := range args {
 		target, number, _ := strings.Cut(arg, ":")
 		weight, err := strconv.Atoi(number)
-		if err != nil || weight < 1 {
+		if err != nil || weight < 0 {
 			return fmt.Errorf("%q is no stage: write a target of the Makefile and its weight, as in lint:2", arg)
 		}
 		stages, weights = append(stages, &stage{target: target, weight: weight}), append(weights, weight)

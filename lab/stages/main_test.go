@@ -13,11 +13,11 @@ func TestCoresAreSharedByWeightAndNeverTwice(t *testing.T) {
 		"0-1":       "0,1",
 		"0-2":       "0,1,2",
 		"2-3,8,10":  "2,3 8,10",
-		"0-6":       "0,1,2 3,4 5,6",
+		"0-6":       "0,1,2,3 4,5,6",
 		"0-5,10-15": "0,1,2,3,4,5 10,11,12,13 14,15",
 	} {
 		var got []string
-		for _, share := range divide(parseCores(cores), []int{3, 2, 1}) {
+		for _, share := range divide(parseCores(cores), []int{3, 2, 1, 0}) {
 			got = append(got, formatCores(share))
 		}
 		if strings.Join(got, " ") != want {
