@@ -38,6 +38,10 @@ type Options struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Storage keeps the replica and the pending writes for the next Client. Without it they end with this one.
 	Storage Storage
+	// User is the "sub" of the user's tokens. A client with Storage stores each write with its user, so set this if it must
+	// write while it cannot get a token. Otherwise its first writes wait up to 3 s for Token. After that they are those of
+	// the user that Storage has, or fail with ErrNoUser.
+	User string
 	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
 	Mutators map[string]Mutator
 	// NoRetry makes it final when a node refuses a query as protocol.Overloaded. Otherwise the query stays Partial, with
@@ -105,6 +109,9 @@ type Client struct {
 	cancel   context.CancelCauseFunc
 	workers  sync.WaitGroup
 	snapshot atomic.Pointer[Snapshot]
+	// firstToken ends when Options.Token has first returned, or is late, or the client has ended.
+	firstToken context.Context
+	tokenCame  context.CancelFunc
 
 	mu      sync.Mutex
 	core    *core.Core
@@ -115,6 +122,8 @@ type Client struct {
 	queries map[uint32]*Query
 	writes  map[uint64]*Write
 }
+
+const firstTokenWait = 3 * time.Second
 
 // New returns at once, and connects in the background until Close.
 func New(options Options) (*Client, error) {
@@ -141,6 +150,7 @@ func New(options Options) (*Client, error) {
 		}},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.firstToken, c.tokenCame = context.WithTimeout(c.ctx, firstTokenWait)
 	c.snapshot.Store(&Snapshot{Status: state.Status(), next: make(chan struct{})})
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,6 +162,7 @@ func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryOverloaded: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
+		User: options.User,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

@@ -84,7 +84,7 @@ func deadline(t *testing.T) context.Context {
 }
 
 func start(t *testing.T, options Options) *Client {
-	options.Token = StaticToken("token")
+	options.Token, options.User = StaticToken("token"), "1"
 	c, err := New(options)
 	if err != nil {
 		t.Fatal(err)

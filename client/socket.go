@@ -228,11 +228,12 @@ func (c *Client) fetchToken(asking uint64) {
 	defer cancel()
 	token, err := c.options.Token(ctx)
 	c.tell(func(now time.Time) {
-		switch {
-		case asking != c.asking:
-		case err != nil:
+		if asking != c.asking {
+			return
+		}
+		if c.tokenCame(); err != nil {
 			c.core.TokenFailed(now)
-		default:
+		} else {
 			c.core.SetToken(now, token)
 		}
 	})

@@ -17,6 +17,7 @@ import (
 // Errors of writes, besides a rejection.
 var (
 	ErrUnknown       = core.ErrUnknown
+	ErrNoUser        = core.ErrNoUser
 	ErrTooManyWrites = core.ErrTooManyWrites
 )
 
@@ -98,6 +99,7 @@ func (c *Client) Write(ops ...Op) (*Write, error) {
 		c.tell(func(time.Time) { c.core.Refuse(raw) })
 		return nil, err
 	}
+	c.awaitUser()
 	return c.track(func() (uint64, error) { return c.core.Write(raw) })
 }
 
@@ -108,6 +110,7 @@ func (c *Client) Mutate(name string, args any) (*Write, error) {
 	if err != nil {
 		return nil, fmt.Errorf("arguments of %s: %w", name, err)
 	}
+	c.awaitUser()
 	return c.track(func() (uint64, error) { return c.core.Mutate(name, text) })
 }
 
@@ -119,6 +122,13 @@ func (c *Client) CatchUp(ctx context.Context) error {
 		return err
 	}
 	return w.Wait(ctx)
+}
+
+// awaitUser lets a write follow New at once. The user that Storage has is no reason not to wait: it may be the last one's.
+func (c *Client) awaitUser() {
+	if c.options.Storage != nil && c.options.User == "" {
+		<-c.firstToken.Done()
+	}
 }
 
 func (c *Client) track(add func() (uint64, error)) (*Write, error) {

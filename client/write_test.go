@@ -58,8 +58,8 @@ func TestASavedWriteThatWasStoredJustBeforeACrashIsReportedAfterIt(t *testing.T)
 
 func TestAWriteFromBeforeTheFirstTokenOfASignedOutClientIsForbidden(t *testing.T) {
 	addrs, peers := listen(t, 1)
-	file, written := File(filepath.Join(t.TempDir(), "state")), make(chan struct{})
-	c, err := New(Options{Addrs: addrs, Storage: file, Token: func(ctx context.Context) (string, error) {
+	written := make(chan struct{})
+	c, err := New(Options{Addrs: addrs, Token: func(ctx context.Context) (string, error) {
 		<-written
 		return SignedOut(ctx)
 	}})

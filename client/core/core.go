@@ -28,6 +28,8 @@ type Config struct {
 	EarlyHello bool
 	// Stored says that the caller keeps what Save returns, so that it may come back from a backup.
 	Stored bool
+	// User, if set, is the "sub" that every token must have.
+	User string
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -104,7 +106,7 @@ func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
 	c.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.salt), now)
-	c.token.refreshAt = now
+	c.token.refreshAt, c.token.user = now, config.User
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
 	return c
 }

@@ -102,8 +102,11 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	if s.Check != 0 && s.Check != s.checksum() {
 		return nil, errors.New("the saved state is damaged; remove it to start as a new group")
 	}
+	if config.User != "" && s.User != "" && s.User != config.User && len(s.Pending) > 0 {
+		return nil, anothersWrites(s.User)
+	}
 	c := New(config, now)
-	c.token.user = s.User
+	c.token.user = cmp.Or(config.User, s.User)
 	for _, u := range s.Untold {
 		c.out.Settled = append(c.out.Settled, u.outcome())
 	}

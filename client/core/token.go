@@ -48,10 +48,13 @@ func (c *Core) SetToken(now time.Time, text string) {
 	}
 	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
 	user := strings.Trim(string(claimsOf(text)["sub"]), `"`)
+	if c.config.User != "" && user != "" && user != c.config.User && !c.live() {
+		c.stopped = protocol.Errorf(protocol.WrongUser, "the token is that of the user %s, and not of %s", user, c.config.User)
+		return
+	}
 	if !c.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
 		if c.token.user != "" && len(c.writes.pending) > 0 {
-			c.stopped = protocol.Errorf(protocol.WrongUser,
-				"the pending writes are those of the user %s; give each user a Storage of their own", c.token.user)
+			c.stopped = anothersWrites(c.token.user)
 			return
 		}
 		c.token.user, c.out.Save = user, c.out.Save || len(c.writes.pending) > 0
@@ -67,6 +70,10 @@ func (c *Core) SetToken(now time.Time, text string) {
 		return
 	}
 	c.token.refreshAt = now.Add(max(c.between(left/10*6, left/10*8), minTokenGap))
+}
+
+func anothersWrites(user string) *protocol.Error {
+	return protocol.Errorf(protocol.WrongUser, "the pending writes are those of the user %s; give each user a Storage of their own", user)
 }
 
 // TokenFailed reports that the app could not give a token. The client keeps the one that it has, and asks again.

@@ -19,6 +19,8 @@ var (
 	ErrTooManyWrites = errors.New("too many writes are pending; wait for some to be settled")
 	// ErrUnknown is the outcome of a write that may or may not have been applied, and will not be sent again.
 	ErrUnknown = errors.New("the write may or may not have been applied")
+	// ErrNoUser refuses a write that would be stored without its user, and so could later be sent as anybody's.
+	ErrNoUser = errors.New("a client with Storage cannot write until it knows its user: set Options.User, or wait for a token")
 	// ErrSignedOut rejects the writes of a client that has no user.
 	ErrSignedOut = protocol.Errorf(protocol.Forbidden, "a signed-out client cannot write")
 )
@@ -117,6 +119,12 @@ func (c *Core) Mutate(name string, args json.RawMessage) (ref uint64, err error)
 func (c *Core) add(w pendingWrite) (uint64, error) {
 	if len(c.writes.pending) >= MaxPendingWrites {
 		return 0, ErrTooManyWrites
+	}
+	if c.config.Stored && c.token.user == "" && !w.Barrier {
+		return 0, ErrNoUser
+	}
+	if c.stopped != nil && c.stopped.Code == protocol.WrongUser { // it would join the other user's writes
+		return 0, c.stopped
 	}
 	size, err := measure(w)
 	if err == nil && size+c.writes.growth(&w) > maxBodyBytes {

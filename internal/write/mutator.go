@@ -52,26 +52,34 @@ type mutatorRequest struct {
 	Ticket  string          `json:"ticket"`
 	Exact   string          `json:"exact,omitempty"`
 
-	Hints  map[string]protocol.Hint `json:"hints,omitempty"`
-	Synced map[string][]string      `json:"synced,omitempty"`
+	Hints map[string]protocol.Hint `json:"hints,omitempty"`
+	hintedTables
 }
 
-// syncedColumns lists the columns of the hinted tables that are synced, or are missing only for the moment. A backend can
-// then tell a column that is newer than itself from one that is gone. It leaves out a table of which it cannot tell.
-func (w *Writer) syncedColumns(p pending) map[string][]string {
+// hintedTables is what the node itself knows of the tables in a write's hints.
+type hintedTables struct {
+	// Synced has the columns that are synced, or are missing only for the moment. A backend can then tell a column that is
+	// newer than itself from one that is gone.
+	Synced map[string][]string    `json:"synced,omitempty"`
+	Spare  map[string]spareFields `json:"spare,omitempty"`
+}
+
+// describeHinted leaves out a table of which it cannot tell.
+func (w *Writer) describeHinted(p pending) hintedTables {
 	if len(p.write.Hints) == 0 {
-		return nil
+		return hintedTables{}
 	}
 	policy, err := w.policyFor(p.schema())
 	if err != nil {
-		return nil
+		return hintedTables{}
 	}
-	synced := map[string][]string{}
+	synced, spare := map[string][]string{}, map[string]spareFields{}
 	for name, hint := range p.write.Hints {
 		t := policy.Schema.Table(name)
 		if t == nil || len(hint.Unchanged)+len(hint.Related) == 0 {
 			continue
 		}
+		spare[name] = w.spare.of(policy.Schema)[name]
 		for _, c := range t.Columns {
 			if c.Name != "" {
 				synced[name] = append(synced[name], c.Name)
@@ -83,7 +91,7 @@ func (w *Writer) syncedColumns(p pending) map[string][]string {
 			}
 		}
 	}
-	return synced
+	return hintedTables{synced, spare}
 }
 
 var sixteenDigits = regexp.MustCompile(`\d{16}`)
@@ -191,7 +199,7 @@ func newBackend(url, secret string) *backend {
 
 // run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
-func (b *backend) run(ctx context.Context, t ticket, p pending, synced map[string][]string, patient bool) outcome {
+func (b *backend) run(ctx context.Context, t ticket, p pending, hinted hintedTables, patient bool) outcome {
 	if p.earlier.hung {
 		leave, err := b.hanging.take(ctx, p.user(), false)
 		if err != nil {
@@ -216,7 +224,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, synced map[strin
 	}
 	answer, err := b.ask(ctx, r, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.Client, ID: t.ID, Ticket: t.String(),
-		Exact: exact(p), Hints: p.write.Hints, Synced: synced,
+		Exact: exact(p), Hints: p.write.Hints, hintedTables: hinted,
 	})
 	if err != nil {
 		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen), r.age()}}

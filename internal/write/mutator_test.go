@@ -28,7 +28,7 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	run := func(user string) outcome {
 		claims := query.Values{"sub": json.RawMessage(`"` + user + `"`)}
-		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, nil, false)
+		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, hintedTables{}, false)
 	}
 	var greedy sync.WaitGroup
 	for range cap(stuck) {

@@ -71,6 +71,7 @@ type Writer struct {
 	pool    *pool
 	backend *backend
 	policy  atomic.Pointer[sqlgen.Policy]
+	spare   spareCache
 	warn    rate.Sometimes
 
 	succeeded   latestStart // of the writes that were saved
@@ -236,7 +237,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if err := w.checkHistory(ctx, p.user(), patient); err != nil {
 			return outcome{retry: err}
 		}
-		o := w.backend.run(ctx, t, p, w.syncedColumns(p), patient)
+		o := w.backend.run(ctx, t, p, w.describeHinted(p), patient)
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}

@@ -9,6 +9,10 @@ export interface Call {
   readonly hints?: Hints;
   /** For the tables in `hints`, the columns that are synced, as far as the node can tell. */
   readonly synced?: Readonly<Record<string, readonly string[]>>;
+  /** For those tables, the columns that were once synced, and the names of relations in the declared queries, if there are any. */
+  readonly spare?: Readonly<
+    Record<string, { readonly former?: readonly string[]; readonly relations?: readonly string[] }>
+  >;
   readonly claims: Claims;
   readonly client: string;
   readonly id: number;

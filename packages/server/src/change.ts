@@ -1,5 +1,5 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
-import type { ColumnType, Schema, TableSchema } from "@levada/client";
+import type { ColumnType, Schema } from "@levada/client";
 import { holdsJson, originOf, serialColumn, writtenFields, writtenLiteral, type Stored } from "@levada/client/internal";
 import { UnknownColumn } from "./failure.ts";
 import { PassedRows } from "./passed.ts";
@@ -44,7 +44,8 @@ function writtenAs(type: ColumnType): ColumnType {
  * The fields to write, or an error for one that the schema lacks. What the app has left unchanged need not be written to the row
  * that it came from, but a new row would lose it. So there may be an error `ifNew`.
  */
-function knownFields(table: TableSchema, name: string, verb: Verb, row: object, passed: PassedRows) {
+function knownFields(schema: Schema, name: string, verb: Verb, row: object, passed: PassedRows) {
+  const table = schema[name]!;
   const given = new Map(writtenFields(table, verb, row));
   const sqlName = table.sqlName ?? name;
   const known = Object.entries(table.columns).map(([field, column]) => column.sqlName ?? field);
@@ -57,7 +58,7 @@ function knownFields(table: TableSchema, name: string, verb: Verb, row: object, 
   let ifNew: TypeError | undefined;
   for (const field of given.keys()) {
     if (Object.hasOwn(table.columns, field)) continue;
-    if (!passed.isRelated(sqlName, known, field, given)) {
+    if (!passed.isRelated(schema, name, known, field, given)) {
       if (verb === "insert" || !passed.isLeftOver(sqlName, table.key, known, field, given)) throw refusal(field);
       ifNew ??= refusal(field);
     }
@@ -69,7 +70,7 @@ function knownFields(table: TableSchema, name: string, verb: Verb, row: object, 
 export function change(schema: Schema, verb: Verb, table: string, row: object, passed = new PassedRows()): Change {
   const target = new Source(schema, table);
   const { key } = target.table;
-  const { given, ifNew } = knownFields(target.table, table, verb, row, passed);
+  const { given, ifNew } = knownFields(schema, table, verb, row, passed);
   const serial = verb === "insert" ? serialColumn(schema, table) : undefined;
   const missing = key.find((column) => !given.has(column) && column !== serial);
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);

@@ -1,9 +1,9 @@
 /**
- * Judges the fields of a row that the backend's schema lacks, by what the device has said of the mutator's arguments. A field is
- * left out only while it has the value that it has there. A client that lies can guess a value that the mutator itself sets, so
- * no hint counts for a field that is named like a synced column which the backend has yet to learn of.
+ * Judges the fields of a row that the backend's schema lacks. Such a field is left out only if the node or the schema knows it as
+ * a relation or a former column. The device's hints can only narrow that: the field must come from the mutator's arguments, with
+ * the value that the device showed.
  */
-import { encodeArgs, type Json, type TableSchema } from "@levada/client";
+import { encodeArgs, type Json, type Schema, type TableSchema } from "@levada/client";
 import { bare, objectsIn, own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
 
@@ -19,9 +19,17 @@ function once<K, V>(known: Map<K, V>, key: K, make: () => V): V {
   return known.get(key)!;
 }
 
+/** Whether one of a table's relations could have given the value. An app that declares no query may give a relation any name. */
+function holdsRelatedRows(schema: Schema, name: string, value: unknown): boolean {
+  return Object.values(schema[name]!.relations ?? {}).some(({ table, one }) => {
+    const isRow = (row: unknown) => schema[table]!.key.every((column) => Object.hasOwn(Object(row), column));
+    return Array.isArray(value) ? !one && value.every(isRow) : isRow(value);
+  });
+}
+
 /** A client chooses how many fields there are, so the work for one field must not grow with the hints or the arguments. */
 export class PassedRows {
-  readonly #call: Pick<Call, "args" | "hints" | "synced">;
+  readonly #call: Pick<Call, "args" | "hints" | "synced" | "spare">;
   /** The lists of the hints. */
   readonly #sets = new Map<readonly string[], Set<string>>();
   /** For a table, the bare names of the synced columns that the backend does not know. */
@@ -35,7 +43,7 @@ export class PassedRows {
   /** What may still be compared. A mutator can give one value to any number of rows; past this, no hint counts. */
   #characters: number | undefined;
 
-  constructor(call: Pick<Call, "args" | "hints" | "synced"> = {}) {
+  constructor(call: Pick<Call, "args" | "hints" | "synced" | "spare"> = {}) {
     this.#call = call;
   }
 
@@ -45,23 +53,24 @@ export class PassedRows {
   }
 
   /** Whether a field has the related rows that the app's query gave it. */
-  isRelated(table: string, known: string[], field: string, row: Row): boolean {
-    return (
-      this.#isListed(table, "related", field) &&
-      !this.#mayBeNewer(table, known, field) &&
-      this.#wasPassed(noKey, field, row)
-    );
+  isRelated(schema: Schema, name: string, known: string[], field: string, row: Row): boolean {
+    const table = schema[name]!.sqlName ?? name;
+    const spare = own(this.#call.spare, table);
+    if (!spare || !this.#isListed(table, "related", field) || this.#mayBeNewer(table, known, field)) return false;
+    const isRelation = spare.relations?.includes(field) ?? holdsRelatedRows(schema, name, row.get(field));
+    return isRelation && this.#wasPassed(noKey, field, row);
   }
 
   /**
    * Whether a field only repeats what the device showed for this row, and no release of the backend would bring it. That is so
-   * if its column is no longer synced, or is `known` under another name.
+   * if its column is no longer synced, or if the backend has another name for that column.
    */
   isLeftOver(table: string, key: TableSchema["key"], known: string[], field: string, row: Row) {
     if (!this.#isListed(table, "unchanged", field) || this.#mayBeNewer(table, known, field)) return false;
     const column = this.column(table, field);
-    const gone = own(this.#call.synced, table)?.includes(column) === false;
-    return (gone || known.includes(column)) && this.#wasPassed(key, field, row);
+    // Only the device says which column a field stands for, so it may not name just any.
+    const gone = bare(column) === bare(field) && own(this.#call.spare, table)?.former?.includes(column);
+    return (gone || known.includes(field)) && this.#wasPassed(key, field, row);
   }
 
   /** Whether the field is named like a synced column that is not `known`, or the node cannot tell. This asks no hint. */

@@ -22,7 +22,7 @@ const kinds: [RegExp, Command["kind"]][] = [
   [new RegExp(`^set (local |session )?transaction( ${modes})+$`), "configure"],
   [/^(commit|end)( work| transaction)?( and( no)? chain)?(?! ?\w)/, "commit"],
   [/^rollback( work| transaction)? to /, "undo"],
-  [/^(rollback|abort)\b(?! prepared)/, "rollback"],
+  [/^(rollback|abort)( work| transaction)?( and( no)? chain)?(?! ?\w)/, "rollback"],
   [/^prepare transaction\b/, "prepare"],
   [/^savepoint /, "savepoint"],
   [/^release /, "release"],

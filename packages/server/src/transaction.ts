@@ -41,6 +41,10 @@ class Operation<T> extends Promise<T> {
 const undoneByAnother =
   "a rollback to a savepoint has also undone what another part of the mutator did meanwhile: run the two one after the other";
 
+const notUndone =
+  "a ROLLBACK in the mutator could not undo its transaction alone, and so undoes the whole write: " +
+  "use your ORM's transactions or savepoints, one after the other";
+
 /** How values are printed for the nodes, and so for clients. */
 const nodeStyles = ["ISO", "postgres", "UTC"];
 
@@ -52,8 +56,7 @@ const noResult: QueryResult = { command: "", rowCount: null, rows: [] };
 
 /**
  * Only the handler may begin or end the transaction, since the write must commit together with its entry in the ledger.
- * So the transactions that a mutator or a library makes join that one. They are not made savepoints, because two that ran
- * at once on the one connection could then undo each other's work.
+ * So a library's transaction is nested in that one, as a savepoint.
  */
 export class PostgresTransaction implements Transaction<Schema> {
   readonly location = "server";
@@ -68,8 +71,11 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #trace = new Trace();
   readonly #running = new Set<Promise<unknown>>();
   readonly #failures: { error: unknown; attention: { handled: boolean } }[] = [];
-  /** The libraries' transactions that have yet to end. */
-  readonly #open = new Set<object>();
+  /**
+   * The savepoint of a library's transaction that has rolled back. It is undone only if the mutator goes on: if the mutator
+   * throws instead, the handler needs Postgres's error and locks as they are, to explain the failure and to look for a migration.
+   */
+  #rolledBack: string | undefined;
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
   #mutator: object | undefined;
@@ -171,14 +177,16 @@ export class PostgresTransaction implements Transaction<Schema> {
       // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
       const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
       const send = () => this.#session.query(unnamed, values);
+      await this.#finishRollback();
       origin.owner = borrower?.transaction;
-      results.push(this.#joins(command, borrower) ? noResult : await this.#send(command, origin, send));
+      results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));
     }
     return results;
   }
 
   /** Stands in for a statement that would begin or end a transaction, and returns false for any other. */
-  #joins({ kind, words }: Command, borrower: Borrower | undefined): boolean {
+  async #nests({ kind, words }: Command, borrower: Borrower | undefined): Promise<boolean> {
+    const send = (text: string) => this.#session.query(text);
     if (kind === "prepare") throw (this.#doom ??= new TypeError("a mutator cannot prepare its transaction"));
     if (kind === "begin" || kind === "configure") {
       const asked = isolationLevels.findLast((level) => words.includes(level)) ?? this.isolation;
@@ -186,19 +194,22 @@ export class PostgresTransaction implements Transaction<Schema> {
         const fix = `give createMutatorHandler the option isolation: "${asked}"`;
         throw new TypeError(`a mutator runs at ${this.isolation}: ${fix}`);
       }
-      if (kind === "begin" && borrower) {
-        this.#open.add((borrower.transaction ??= {}));
-        this.#savepoints.begin(borrower.transaction);
-      }
+      if (kind === "begin" && borrower) borrower.transaction ??= await this.#savepoints.begin(this.#ids.length, send);
       return true;
     }
     if (kind !== "commit" && kind !== "rollback") return false;
-    if (kind === "rollback") this.#savepoints.abandon(borrower?.transaction);
-    if (borrower?.transaction) {
-      this.#open.delete(borrower.transaction);
-      borrower.transaction = undefined;
-    }
+    if (kind === "rollback") {
+      const savepoint = this.#savepoints.rollBack(borrower?.transaction);
+      if (savepoint) [this.#rolledBack, this.#ids.length] = [savepoint.name, savepoint.ids];
+    } else if (borrower?.transaction) await this.#savepoints.commit(borrower.transaction, send);
+    if (borrower) borrower.transaction = undefined;
     return true;
+  }
+
+  async #finishRollback(): Promise<void> {
+    const name = this.#rolledBack;
+    this.#rolledBack = undefined;
+    if (name) await this.#session.query(`ROLLBACK TO ${name}; RELEASE ${name}`);
   }
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
@@ -207,7 +218,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (kind === "savepoint") origin.after = this.#savepoints.add(name, origin, this.#ids.length);
     if (kind === "release") this.#savepoints.release(name);
     if (kind === "undo") {
-      const ids = this.#savepoints.undo(name, origin, this.#open);
+      const ids = this.#savepoints.undo(name, origin);
       if (ids !== undefined) this.#ids.length = ids;
       else this.#doom ??= new TypeError(undoneByAnother);
     }
@@ -220,7 +231,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
-    const result = this.#queue.then(() => work(origin));
+    const result = this.#queue.then(() => this.#finishRollback()).then(() => work(origin));
     let settle!: () => void;
     const operation = new Operation<T>((resolve) => (settle = () => resolve(result)));
     Promise.prototype.then.call(operation, undefined, ignore); // its failure is the write's, and not the process's
@@ -256,7 +267,7 @@ export class PostgresTransaction implements Transaction<Schema> {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
         } while (this.#running.size > 0);
-        if (this.#trace.unhandled.size > 0 || this.#doom || this.#open.size > 0 || !helpers.busy) break;
+        if (this.#trace.unhandled.size > 0 || this.#doom || this.#savepoints.inTransaction || !helpers.busy) break;
         const quiet = now() - this.#quietSince;
         if (careless.has(this.#mutator!)) {
           if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");
@@ -268,11 +279,12 @@ export class PostgresTransaction implements Transaction<Schema> {
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;
-      if (this.#savepoints.keepsAbandonedWork)
-        throw new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
+      if (this.#savepoints.keepsAbandonedWork) throw new TypeError(notUndone);
       if (this.#doom) throw this.#doom;
-      if (this.#open.size > 0)
+      if (this.#savepoints.inTransaction)
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");
+      this.#finished = true;
+      await this.#finishRollback();
       if (value === undefined && this.#ids.length === 0) return undefined;
       return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
     } catch (error) {

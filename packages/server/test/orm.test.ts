@@ -134,11 +134,40 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect((await outbox()).sort()).toEqual(["a", "b"]);
   });
 
-  test("a transaction that rolls back rejects the write, even if the mutator catches that", async () => {
-    const fail = (execute: Execute) => execute(add("a")).then(() => Promise.reject(new Error()));
-    const { call, errors } = connect(using((orm) => orm.transaction(fail).catch(() => orm.execute(add("b")))));
+  /** A transaction that adds a message and fails, after another part of the mutator has done something `meanwhile`. */
+  const fail = (orm: Orm, text: string, meanwhile?: () => Promise<unknown>) =>
+    orm
+      .transaction(async (execute) => {
+        await execute(add(text));
+        await meanwhile?.();
+        throw new Error("skip it");
+      })
+      .catch(() => {});
+
+  test("a transaction that rolls back undoes only its own part, if the mutator catches that", async () => {
+    const { call } = connect(
+      using(async (orm) => {
+        await orm.transaction((execute) => execute(add("a")));
+        await fail(orm, "b");
+        await orm.transaction((execute) => execute(add("c")).then(() => fail(orm, "d")));
+        await orm.transaction((execute) => execute(add("e")).then(() => execute(add("a")))).catch(() => {});
+      }),
+    );
+    expect(await call()).toEqual(saved);
+    expect(await outbox()).toEqual(["a", "c"]);
+  });
+
+  test("the user learns of a broken constraint in its transaction, if the mutator does not catch that", async () => {
+    const twice = (orm: Orm) => orm.transaction((execute) => execute(add("a")).then(() => execute(add("a"))));
+    expect(await connect(using(twice)).call()).toEqual(rejected('it violates the constraint "outbox_message_key"'));
+  });
+
+  test("a rollback that would undo another part's work rejects the write, even if the mutator catches that", async () => {
+    const { call, errors } = connect(
+      using((orm) => fail(orm, "a", () => orm.transaction((execute) => execute(add("b"))))),
+    );
     expect(await call()).toEqual(bug);
-    expect(inspect(errors)).toContain("undoes the whole write");
+    expect(inspect(errors)).toContain("one after the other");
     expect(await outbox()).toEqual([]);
   });
 
@@ -176,16 +205,15 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect(await outbox()).toEqual(["d"]);
   });
 
-  test("a transaction that rolls back is forgiven only by a rollback to a savepoint from before it", async () => {
-    const fail = (orm: Orm, text: string) =>
-      orm.transaction((execute) => execute(add(text)).then(() => Promise.reject(new Error()))).catch(() => {});
+  test("a rollback that cannot be done alone is forgiven only by a rollback to a savepoint from before its transaction", async () => {
+    const entangled = (orm: Orm, text: string) => fail(orm, text, () => orm.execute(add(`beside ${text}`)));
     const inSavepoint = async (orm: Orm) => {
       await orm.execute("SAVEPOINT s");
-      await fail(orm, "a");
+      await entangled(orm, "a");
       await orm.execute("ROLLBACK TO s");
     };
-    expect(await connect(using((orm) => fail(orm, "b").then(() => inSavepoint(orm)))).call()).toEqual(bug);
-    expect(await connect(using((orm) => inSavepoint(orm).then(() => fail(orm, "b")))).call()).toEqual(bug);
+    expect(await connect(using((orm) => entangled(orm, "b").then(() => inSavepoint(orm)))).call()).toEqual(bug);
+    expect(await connect(using((orm) => inSavepoint(orm).then(() => entangled(orm, "b")))).call()).toEqual(bug);
     expect(await connect(using((orm) => inSavepoint(orm).then(() => orm.execute(add("c"))))).call()).toEqual(saved);
     expect(await outbox()).toEqual(["c"]);
   });
@@ -196,6 +224,16 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     await expect(kept.execute(add("a"))).rejects.toThrow();
     expect(await outbox()).toEqual([]);
   });
+});
+
+test("a mutator may catch the error of a batch for which Prisma opens a transaction", async () => {
+  const it: Mutator<Schema> = async (tx) => {
+    const db = new PrismaClient({ adapter: new PrismaPg(poolOf(tx)) });
+    const create = (message: string) => db.outbox.create({ data: { message } });
+    await db.$transaction([create("a"), create("a")]).catch(() => create("b"));
+  };
+  expect(await connect({ it }).call()).toEqual(saved);
+  expect(await outbox()).toEqual(["b"]);
 });
 
 test("a savepoint undoes only its part", async () => {

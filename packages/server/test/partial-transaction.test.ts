@@ -25,3 +25,13 @@ test("a rollback to a savepoint never saves part of a transaction that began ins
   expect(await run(save, "BEGIN", "add", "another fails", "COMMIT", undo)).toEqual({ outcome: "done", value: 0 });
   expect(await run("BEGIN", "add", save, "add", undo, "add", "COMMIT")).toEqual({ outcome: "done", value: 2 });
 });
+
+test("a mutator may catch the error of a Prisma call that has changed nothing", async () => {
+  const { mutate } = await startHandler("CREATE TABLE todo (id int PRIMARY KEY, title text)", ["todo"]);
+  const { outcome } = await mutate(async (tx) => {
+    // Prisma sends the like for an update of a missing row that has `include`.
+    const connection = await poolOf(tx).connect();
+    for (const text of ["BEGIN", "UPDATE todo SET title = 'x' WHERE id = 9", "ROLLBACK"]) await connection.query(text);
+  });
+  expect(outcome).toBe("done");
+});

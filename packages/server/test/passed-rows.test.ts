@@ -1,6 +1,7 @@
 /** A whole row in a mutator's arguments may have fields that the backend does not know. */
 import { queries } from "@levada/client";
 import { expect, test } from "vitest";
+import { count } from "../../client/src/aggregates.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const ddl = `CREATE TABLE shelf (id int PRIMARY KEY); INSERT INTO shelf VALUES (1);
@@ -29,6 +30,19 @@ test("a relation under a name that only the app has given is left out", async ()
   expect(await statusOf(client.mutate.save({ ...book, titel: "x" }))).toBe("rejected");
   expect(await statusOf(client.mutate.saveWith([book, '{"place": 2}']))).toBe("rejected");
   expect(await rig.saved("SELECT title FROM book ORDER BY id")).toEqual(["new", "old", "old", "old"]);
+});
+
+test("an app that declares its queries has just their names for relations left out", async () => {
+  const total = { from: "book", on: { shelf_id: "id" }, aggregate: ["count"] };
+  const config = { queries: { shelves: { from: "shelf", related: { total } } } };
+  const save = (tx: any, row: object) => tx.update("shelf", row);
+  const { q, connect, release } = await startWorldWithBackend(ddl, ["shelf", "book"], { save }, config);
+  release("shelf", (columns) => columns);
+  const client = connect();
+  const [counted] = await client.fetch(q.shelf.related("books", count, "total"));
+  const [undeclared] = await client.fetch(q.shelf.related("books", undefined, "others").local());
+  expect(await statusOf(client.mutate.save(counted))).toBe("saved");
+  expect(await statusOf(client.mutate.save(undeclared))).toBe("rejected");
 });
 
 test.for(["DROP legacy", "RENAME legacy TO modern"])(

@@ -13,9 +13,10 @@ export async function startWorldWithBackend(
   sql: string,
   tables: string[],
   mutators: Record<string, (tx: any, args: any) => any>,
+  config: object = {},
 ) {
   const port = await freePort();
-  const world = await startWorld(sql, tables, { mutators: { url: `http://127.0.0.1:${port}`, secret } });
+  const world = await startWorld(sql, tables, { ...config, mutators: { url: `http://127.0.0.1:${port}`, secret } });
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
   const errors: unknown[] = [];
   const handlerFor = (schema: Schema) =>
