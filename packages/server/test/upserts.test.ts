@@ -1,14 +1,8 @@
 import pg from "pg";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { sql } from "../src/index.ts";
+import { gated } from "./gated.ts";
 import { startHandler } from "./handle.ts";
-
-/** The first index holds an insert between its look for the key and its entries in the other indexes. */
-const gated = `CREATE FUNCTION gate(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
-    $$ BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN n; END $$;
-  CREATE TABLE tag (id int NOT NULL, n int);
-  CREATE INDEX ON tag (gate(n));
-  ALTER TABLE tag ADD PRIMARY KEY (id)`;
 
 test.for(["UNIQUE (n)", "EXCLUDE (n WITH =)"])(
   "an upsert that loses a race for its row on %s is saved",
