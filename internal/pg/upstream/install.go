@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"embed"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -31,6 +32,23 @@ var installSQL = func() string {
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
 const installVersion = 27
+
+// firstRollingVersion is the earliest installVersion whose processes may go on beside this release's.
+const firstRollingVersion = 26
+
+var errEarlyBuildRuns = errors.New("a build that cannot run beside this one is serving the database, and nothing was " +
+	"changed: stop every node and tailer of that build, and your backend, as docs/upgrading.md says")
+
+// checkEarlyBuildStopped fails while a tailer holds the slot.
+func checkEarlyBuildStopped(ctx context.Context, conn *pgx.Conn) error {
+	var held bool
+	err := conn.QueryRow(ctx, "select exists (select from pg_replication_slots where active and slot_name = "+slotNameSQL+")").
+		Scan(&held)
+	if held {
+		return errEarlyBuildRuns
+	}
+	return err
+}
 
 // lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
 // uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.
@@ -205,6 +223,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 		database := db.databaseID()
 		if err == nil && version == 0 {
 			err = checkSchemaIsFree(ctx, conn)
+		}
+		if err == nil && version > 0 && version < firstRollingVersion {
+			err = checkEarlyBuildStopped(ctx, conn)
 		}
 		if err == nil && version == 0 && db.MayInstall != nil {
 			err = db.MayInstall(database)

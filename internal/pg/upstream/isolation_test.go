@@ -183,22 +183,6 @@ func TestAnOldSnapshotMayRelabelAnEnumOfAnArrayThatItCannotSee(t *testing.T) {
 	f.wantOnlyHidden("b", "a")
 }
 
-// A tailer of the last release can start an epoch during a rolling upgrade, and does not publish levada.touched.
-func TestAReportThatNoTailerWouldGetEndsTheEpoch(t *testing.T) {
-	t.Parallel()
-	f := follow(t, pgtest.Database(t, isolated), tables("a", "b"))
-	f.tail.Close()
-	f.exec(`update levada.epoch set footing = footing #- array['publication', '2', (
-			select count(*)::text from pg_publication_rel r, pg_publication_rel touched
-			where touched.prrelid = 'levada.touched'::regclass and r.oid < touched.oid
-				and r.prrelid::regclass::text like 'levada.%')];
-		alter publication levada drop table levada.touched`)
-	f.wantSameEpoch()
-	f.tail.Close()
-	f.goOn(f.open("set transaction isolation level repeatable read"), "alter table a add c int; commit")
-	f.wantNewEpoch(TailOptions{})
-}
-
 // Each trigger adds the new index to levada.watched, on a page of its index that the other has read.
 func TestASerializableMigrationThatFailsBesideAnotherSucceedsWhenRetried(t *testing.T) {
 	t.Parallel()

@@ -59,7 +59,7 @@ type state struct {
 	Serial  uint32 // the last id given to a column or a birth
 	Entries map[string]*entry
 	// Stored is its schema's, which is the configuration as of that schema's number. A change of it alone makes no new
-	// schema, since the last release's tailers lack it, and must number the schemas alike.
+	// schema, since clients would see no difference.
 	Stored json.RawMessage `json:",omitempty"`
 
 	schema *row.Schema

@@ -352,13 +352,7 @@ begin
     return;
   end if;
   objects := levada.objects_touched(event, tag);
-  if objects = '{}' then
-    return;
-  elsif exists (select from pg_publication p where pubname = 'levada' and not exists (
-    select from pg_publication_rel where prpubid = p.oid and prrelid = 'levada.touched'::regclass))
-  then
-    perform levada.fail_to_note('an earlier release has started this epoch');
-  else
+  if objects is distinct from '{}' then
     insert into levada.touched (command) values (jsonb_build_object('objects', objects::bigint[],
       'next', pg_snapshot_xmax(seen)::text::bigint, 'open', array(select pg_snapshot_xip(seen)::text::bigint)))
     returning ctid into place;
