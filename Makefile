@@ -1,6 +1,6 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
-.PHONY: build packages prepare dev release lint known mutants soak check docs postgres programs
+.PHONY: build packages prepare dev release lint known mutants soak check upgrade docs postgres programs
 .PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab
 
 # Only the race detector needs a C compiler.
@@ -117,6 +117,11 @@ soak: build postgres node_modules
 SEED ?= 1
 check: node_modules
 	node lab/blackbox/all.mjs $(SEED)
+
+# Upgrades a real cluster and its devices from an older commit, by default the last release. See lab/upgrade/README.md.
+FROM ?= ee4c080f
+upgrade: prepare
+	$(IN_SCRATCH) lab/upgrade/run.sh $(FROM)
 
 # Writes docs/api and llms.txt again. Run it after a change to an exported name, its comment, or the list of pages.
 docs: node_modules

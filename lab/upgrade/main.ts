@@ -1,0 +1,222 @@
+// Follows docs/upgrading.md from an old build to this one, while devices write. See README.md.
+import { readFileSync, rmSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
+import type { App, Look, Made, Told } from "./app.ts";
+import { Build, LOGS, NODES } from "./build.ts";
+import { checkViews, checkWrites, problems, wantSame } from "./check.ts";
+import { closeBrowser, startApp, type Kind } from "./devices.ts";
+import { pools, sql, startPostgres, urlOf } from "./postgres.ts";
+import { at, dir, say, stop, stopAll, until } from "./processes.ts";
+
+/** The first version of the installation from which nodes can be upgraded one at a time. */
+const FIRST_ROLLING = 26;
+
+const OLD = new Build("old", process.argv[2]!);
+const NEW = new Build("new", process.cwd());
+const writes: Made[] = [];
+const told: Told[] = [];
+
+const each = <T, R>(list: T[], work: (item: T) => Promise<R>) => Promise.all(list.map(work));
+const setup = () => NEW.run("setup", { upstream: urlOf("postgres") });
+const tick = async () => (await sql<{ n: number }>("update tick set n = n + 1 returning n"))[0]!.n;
+
+/** Repeats some work until the returned function is called. */
+function repeat(gapMs: number, work: () => Promise<unknown>): () => Promise<void> {
+  let going = true;
+  const done = (async () => {
+    while (going) await Promise.all([work(), sleep(gapMs)]);
+  })();
+  return () => {
+    going = false;
+    return done;
+  };
+}
+
+/** One start of the app, on one user's storage. */
+interface Device {
+  name: string;
+  kind: Kind;
+  user: number;
+  app: App;
+}
+
+/** A device whose app is closed, and what that last showed. */
+type Closed = Device & { shown: Look };
+
+async function open(build: Build, { kind, user }: Pick<Device, "kind" | "user">, offline = false): Promise<Device> {
+  return {
+    name: `the ${build.name} ${kind} app of user ${user}`,
+    kind,
+    user,
+    app: await startApp(build, kind, user, offline),
+  };
+}
+
+async function write(device: Device, doomed = false): Promise<void> {
+  writes.push(...(await device.app.batch(doomed)));
+}
+
+async function catchUp(device: Device): Promise<void> {
+  const latest = await tick();
+  await until(device.name, async () => {
+    const missing = await device.app.behind(latest);
+    if (missing) throw new Error(missing);
+  });
+}
+
+async function close(device: Device): Promise<Closed> {
+  const shown = await device.app.look();
+  told.push(await device.app.close());
+  return { ...device, shown };
+}
+
+let users = 0;
+/** Starts the old app on a new device of each kind. */
+function newDevices(): Promise<Device[]> {
+  return each<Kind, Device>(OLD.early ? ["go"] : ["go", "sqlite", "indexeddb"], async (kind) => {
+    const device = await open(OLD, { kind, user: ++users });
+    await catchUp(device);
+    await write(device, true);
+    await catchUp(device);
+    return device;
+  });
+}
+
+async function closeWithQueue(device: Device): Promise<Closed> {
+  await device.app.offline(true);
+  for (let i = 0; i < 10; i++) await write(device, i === 4);
+  return close(device);
+}
+
+/** Leaves a write in the device's queue that Postgres has committed, so that only the ledger can prevent a second time. */
+async function closeUnheard(device: Device): Promise<Closed> {
+  const exists = async (query: string) => (await sql(query)).length || Promise.reject(new Error(`no row: ${query}`));
+  const blocker = await pools.app.connect();
+  await blocker.query("begin; lock applied");
+  const first = writes.length;
+  await write(device);
+  await until("the write to arrive", () =>
+    exists("select from pg_locks where relation = 'applied'::regclass and not granted"),
+  );
+  await device.app.offline(true);
+  const closed = await close(device);
+  await blocker.query("commit");
+  blocker.release();
+  await until("the write to commit", () => exists(`select from applied where tag = '${writes[first]!.tag}'`));
+  return closed;
+}
+
+/** While it is still offline, the app must show all that it did before. */
+async function reopen(build: Build, closed: Closed): Promise<Device> {
+  const device = await open(build, closed, true);
+  // Mutators make their guesses again after the storage has loaded.
+  for (let tries = 0; tries < 100 && !isDeepStrictEqual(await device.app.look(), closed.shown); tries++)
+    await sleep(100);
+  wantSame(`${device.name} does not show what was stored`, await device.app.look(), closed.shown);
+  await device.app.offline(false);
+  return device;
+}
+
+/** Gives a running device the new app, with writes on their way. A new tab first runs beside the old one. */
+async function renew(device: Device): Promise<Device> {
+  await write(device);
+  if (device.kind !== "indexeddb") return open(NEW, await close(device));
+  const next = await open(NEW, device);
+  for (const doomed of [false, true, false]) for (const tab of [next, device]) await write(tab, doomed);
+  await each([next, device], catchUp);
+  await write(next);
+  await close(device);
+  return next;
+}
+
+async function startOldCluster(): Promise<void> {
+  await OLD.configure();
+  await each(LOGS, (i) => OLD.startLog(i));
+  await each(NODES, (i) => OLD.startNode(i));
+  if (process.env.UPGRADE_TRIGGERS) {
+    await pools.postgres.query(/as a superuser: ([^"]*)/.exec(readFileSync(`${dir}/node0.log`, "utf8"))![1]!);
+  }
+  if (OLD.early) return;
+  await pools.levada.query(`grant usage on schema levada to app;
+    grant execute on function levada.claim(text), levada.report(text, text) to app`);
+  OLD.startBackend();
+}
+
+/** After each node, every device must have got on, through the old backend. */
+async function upgradeRolling(awake: Device[]): Promise<void> {
+  for (const i of LOGS) {
+    await stop(`log${i}`);
+    await NEW.startLog(i);
+  }
+  for (const i of NODES) {
+    await stop(`node${i}`);
+    await NEW.startNode(i);
+    await each(awake, catchUp);
+  }
+  await stop("backend");
+}
+
+async function upgradeStopped(): Promise<void> {
+  await each(["backend", ...NODES.map((i) => `node${i}`)], (name) => stop(name, "SIGINT"));
+  await each(LOGS, (i) => stop(`log${i}`));
+  await each(LOGS, (i) => NEW.startLog(i));
+  await NEW.run("apply", NEW.database);
+  await setup();
+  await each(NODES, (i) => NEW.startNode(i));
+}
+
+async function readInstallation() {
+  const { rows } = await pools.levada.query<{ version: number; identity: string }>(
+    "select version, (database, secret)::text as identity from levada.meta",
+  );
+  return rows[0]!;
+}
+
+say(`the logs are in ${dir}`);
+await startPostgres(!!process.env.UPGRADE_ICU);
+await startOldCluster();
+const before = await readInstallation();
+
+// The clients of an early build speak a protocol that nodes no longer do, so none stays awake.
+const awake = OLD.early ? [] : await newDevices();
+const sleepers = await each(await newDevices(), closeWithQueue);
+const laggards = await each(await newDevices(), closeWithQueue); // these come back with the old app
+for (const device of await newDevices()) sleepers.push(await closeUnheard(device));
+
+const load = [repeat(50, tick), repeat(1000, () => each(awake, write))];
+await NEW.configure();
+await NEW.run("doctor", NEW.nodeFlags(0));
+await (before.version >= FIRST_ROLLING ? upgradeRolling(awake) : upgradeStopped());
+NEW.startBackend();
+await each(awake, catchUp);
+await setup();
+say("levada setup has run");
+await each(awake, catchUp);
+await until("levada status", () => NEW.run("status", { admin: at("admin") }));
+await each(load, (end) => end());
+
+const devices = [
+  ...(await each(awake, renew)),
+  ...(await each(sleepers, (closed) => reopen(NEW, closed))),
+  ...(await each(laggards, (closed) => reopen(before.version >= FIRST_ROLLING ? OLD : NEW, closed))),
+];
+await each(devices, async (device) => {
+  await write(device);
+  await catchUp(device);
+  await checkViews(device.name, device.user, (await close(device)).shown);
+});
+await checkWrites(writes, told);
+const after = await readInstallation();
+wantSame("the installation has another identity", after.identity, before.identity);
+
+await closeBrowser();
+await stopAll();
+const gaps = told.flatMap(({ updates }) => updates.slice(1).map((time, i) => time - updates[i]!));
+say(
+  `version ${before.version} to ${after.version}: ${users} devices, ${writes.length} writes, ${problems.length} problems`,
+);
+if (awake.length) say(`the longest wait for a new version was ${Math.max(...gaps)} ms`);
+for (const problem of problems.slice(0, 20)) say(problem);
+if (!problems.length) rmSync(dir, { recursive: true });
+process.exit(problems.length ? 1 : 0);
