@@ -95,7 +95,7 @@ func TestTextIsInHumanOrderUnlessByteOrderIsAskedFor(t *testing.T) {
 CREATE TABLE song (title text COLLATE "en-x-icu" PRIMARY KEY, position text COLLATE "en-x-icu" NOT NULL);
 CREATE INDEX ON song (position);
 INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('Éclair', 'aa'), ('egg', 'b');`,
-		config: `{"tables": {"song": {"sync_new_columns": true}}, "rules": {"song": {"read": true, ` + allColumns + `, "write": ["title", "<", "M"]}}}`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, ` + allColumns + `, "write": ["title", "<", "M"]}}}`,
 	}
 	w := start(t, a, devcluster.Options{})
 	u := w.connect(1, client.Options{})
@@ -132,7 +132,7 @@ func serveDatabase(t *testing.T, options string) {
 	}
 	w := start(t, app{
 		ddl:    `CREATE TABLE song (title text PRIMARY KEY); INSERT INTO song VALUES ('Banana'), ('Zebra'), ('apple')`,
-		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "insert": {"after": true, "columns": "all"}}}}`,
+		config: `{"tables": {"song": {"sync_new_columns": true}}, "rules": {"song": {"read": true, "insert": {"after": true, "columns": "all"}}}}`,
 	}, devcluster.Options{Upstream: url})
 	u := w.connect(1, client.Options{})
 	first := u.complete(`{"from": "song", "limit": 3}`, nil)
