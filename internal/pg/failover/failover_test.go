@@ -243,6 +243,15 @@ func TestABackupThatIsSeenBeforeItHasASlotIsNoStandbyAndHidesNone(t *testing.T) 
 	})
 }
 
+func TestASlotThatNoTailerHasSeenIsAwaitedUntilItIsForgotten(t *testing.T) {
+	p := newPrimary(t, false)
+	p.exec(makeSpare)
+	p.want("spare 0/1?")
+	p.must(Say(t.Context(), p.role, map[Word][]string{Unsaid: {"spare"}}))
+	p.must(Record(t.Context(), p.role, false))
+	p.want("")
+}
+
 func TestWordsDoNotHoldWhereADumpHasPutThem(t *testing.T) {
 	p := newPrimary(t, false)
 	p.say(Never, "name:a")

@@ -142,7 +142,10 @@ func queueWord(batch *pgx.Batch, id ID, word Word, servers int) {
 		batch.Queue("delete from levada.replica"+itsRow, id.Name, id.Slot)
 	}
 	switch {
-	case word == Unsaid:
+	case word == Unsaid: // a slot that is left must not be taken for one that was used unseen
+		batch.Queue(`insert into levada.replica (name, slot, follows, servers, idle_at)
+			select slot_name, true, `+primarySQL+`, 0, coalesce(restart_lsn - '0/0', 0)
+			from pg_replication_slots where slot_name = $1 and $2`, id.Name, id.Slot)
 		return
 	case word == Never:
 		servers = 0
