@@ -1,14 +1,12 @@
 package e2e
 
 import (
+	"os"
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
-	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -25,39 +23,75 @@ func (w *world) restore(sql string) {
 	})
 }
 
+func (w *world) resume(flags ...string) {
+	w.Helper()
+	w.must(w.Resume(w.ctx(), flags...))
+}
+
+func (w *world) untilResumeIsAskedFor() {
+	w.Helper()
+	w.until("the status asks for levada resume", func() bool {
+		return strings.Contains(w.levada("status", "--admin", w.Nodes[0].Admin).text, "Writes wait, because")
+	})
+}
+
+// untilTried returns once the node has tried the writes that wait some more times.
+func (w *world) untilTried(writes ...*client.Write) {
+	w.Helper()
+	before := w.stat("write_retries")
+	w.until("the node has tried again", func() bool {
+		for _, write := range writes {
+			select {
+			case <-write.Done():
+				w.Fatalf("a write has not waited, and its outcome is %v", write.Wait(w.ctx()))
+			default:
+			}
+		}
+		return w.stat("write_retries") >= before+3
+	})
+}
+
 func TestNothingIsWrittenWhileADumpIsBeingRestored(t *testing.T) {
 	t.Parallel()
-	for program, work := range map[string]string{"pg_restore": "SELECT", "psql": "BEGIN; CREATE INDEX ON audit (n)"} {
-		t.Run(program, func(t *testing.T) {
-			t.Parallel()
-			w := start(t, bank, devcluster.Options{})
-			u := w.connect(1, client.Options{})
-			u.save(client.Insert("note", note(1001, 1, "before")))
-			restorer := pgtest.Connect(t, w.Upstream+"&application_name="+program)
-			_, err := restorer.Exec(w.ctx(), work)
-			w.must(err)
-			w.restore(`DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop, levada_rewrite; DROP PUBLICATION levada;
-				ALTER TABLE note DROP CONSTRAINT note_body_check; DROP TABLE IF EXISTS levada.record;
-				ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL);
-				INSERT INTO levada.ledger TABLE levada.lost`)
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	u.save(client.Insert("note", note(1001, 1, "before")))
+	w.restore(`DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop, levada_rewrite; DROP PUBLICATION levada;
+		ALTER TABLE note DROP CONSTRAINT note_body_check; DROP TABLE IF EXISTS levada.record;
+		ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL);
+		INSERT INTO levada.ledger TABLE levada.lost`)
 
-			bad := u.write(client.Insert("note", note(1002, 1, "bad")))
-			const made = `SELECT EXISTS (SELECT FROM note WHERE id = 1002) OR EXISTS (SELECT FROM pg_publication)
-				OR to_regclass('levada.record') IS NOT NULL`
-			w.until("the node holds back, or has not", func() bool {
-				return strings.Contains(w.Nodes[0].Output(), "a restore seems to be under way") && w.stat("write_retries") >= 3 ||
-					w.value(made) == "true"
-			})
-			if w.value(made) == "true" {
-				t.Fatal("the node has changed a database that is half restored")
-			}
-			w.exec("ALTER TABLE note ADD CHECK (body <> 'bad'); CREATE PUBLICATION levada")
-			w.must(restorer.Close(w.ctx()))
-			if err := bad.Wait(w.ctx()); err == nil || !strings.Contains(err.Error(), string(protocol.Constraint)) {
-				t.Errorf("the write's outcome is %v", err)
-			}
-		})
+	bad, good := u.write(client.Insert("note", note(1002, 1, "bad"))), u.write(client.Insert("note", note(1003, 1, "good")))
+	w.untilResumeIsAskedFor()
+	w.untilTried(bad, good)
+	w.until("the tailer holds back", func() bool { return strings.Contains(w.Nodes[0].Output(), "run levada resume") })
+	if w.value("SELECT EXISTS (SELECT FROM pg_publication) OR to_regclass('levada.record') IS NOT NULL") == "true" {
+		t.Fatal("the node has changed a database that is half restored")
 	}
+	w.exec("ALTER TABLE note ADD CHECK (body <> 'bad'); CREATE PUBLICATION levada")
+	w.resume()
+	if err := bad.Wait(w.ctx()); err == nil || !strings.Contains(err.Error(), string(protocol.Constraint)) {
+		t.Errorf("the write's outcome is %v", err)
+	}
+	w.must(good.Wait(w.ctx()))
+}
+
+func TestANodeWithAnEmptyFolderWaitsForResumeAndKeepsTheDatabasesName(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2})
+	for _, node := range w.Nodes {
+		w.must(node.Stop())
+	}
+	w.must(os.RemoveAll(w.Nodes[0].Data))
+	w.restore(dropLevada)
+	started := make(chan error, 1)
+	go func() { started <- w.Nodes[0].Restart(t.Context()) }()
+	w.untilResumeIsAskedFor()
+	w.levada("apply", "--upstream", w.Upstream).want(1, "levada resume")
+	w.resume()
+	w.must(<-started)
+	w.restart(w.Nodes[1])
+	w.connect(1, client.Options{}).save(client.Insert("note", note(1001, 1, "after")))
 }
 
 func TestARestoreWithoutTheSchemaLevadaIsFollowedThoughAnEmptyOneWasMade(t *testing.T) {
@@ -66,6 +100,7 @@ func TestARestoreWithoutTheSchemaLevadaIsFollowedThoughAnEmptyOneWasMade(t *test
 	u := w.connect(1, client.Options{})
 	notes := u.complete(teamNotes, u.team())
 	w.restore(dropLevada + "DELETE FROM note WHERE id = 1; CREATE SCHEMA levada")
+	w.resume()
 	u.agree(notes, notesOfTeam, 1)
 }
 
@@ -79,6 +114,7 @@ func TestARestoreWithoutTheSchemaLevadaKeepsTheBackendsGrants(t *testing.T) {
 	u := w.connect(1, client.Options{})
 	notes := u.complete(teamNotes, u.team())
 	w.restore(dropLevada + "DELETE FROM note WHERE id = 1")
+	w.resume()
 	u.agree(notes, notesOfTeam, 1)
 	w.exec(`SET LOCAL ROLE "the backend"; SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c'),
 		levada.report('1:0:0:c', '{}')`)
@@ -90,8 +126,9 @@ func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *t
 	u := w.connect(1, client.Options{})
 	accounts := u.complete(teamAccounts, u.team())
 	w.restore(dropLevada + "ALTER TABLE account RENAME pin TO code; DELETE FROM account WHERE id = 1")
-	u.refused(accounts, protocol.Migrating, goneBack)
-	w.apply(bank.but(bankColumns, `"exclude": ["code"]`))
+	w.levada("resume", "--upstream", w.Upstream).want(1, "nothing was changed", "pin")
+	w.writeFile(bank.but(bankColumns, `"exclude": ["code"]`))
+	w.resume()
 	u.await("it has followed the restore", func(s *client.Snapshot) bool {
 		rows := s.Results[accounts.ID()].Rows
 		return len(rows) > 0 && rows[0].Get("id") != int64(1)
@@ -120,53 +157,62 @@ func replaceTable(name string) string {
 		ALTER TABLE @ DROP CONSTRAINT @_pkey; DROP TABLE @; ALTER TABLE restored RENAME TO @; `, "@", name)
 }
 
-// restoreInPlace loses a saved write, in a session of that program that is still connected.
-func (w *world) restoreInPlace(program string, tables ...string) *pgx.Conn {
-	w.Helper()
-	sql := "DELETE FROM note WHERE id = 1001; "
-	for _, name := range tables {
-		sql += replaceTable(name)
-	}
-	restorer := pgtest.Connect(w.T, w.Upstream+"&application_name="+program)
-	w.until("the tables are replaced", func() bool { // it may deadlock with the tailer
-		_, err := restorer.Exec(w.ctx(), sql)
-		return err == nil
-	})
-	return restorer
-}
-
 var bankTables = []string{"member", "account", "note", "tally", "sealed"}
 
-func TestPgRestoreInPlaceIsNotTakenForAMigration(t *testing.T) {
+func TestClientsAreToldOfARestoreInPlaceAndLoseNoWriteThatWaited(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		tables []string
-		lost   bool
+		tables, flags []string
+		waits, told   bool
 	}{
-		"of all tables":                  {bankTables, true},
-		"of all but one":                 {bankTables[:len(bankTables)-1], true},
-		"of one that a client wrote":     {[]string{"note"}, true},
-		"of one that only the app wrote": {[]string{"account"}, false},
+		"of all tables":                  {bankTables, nil, true, true},
+		"of one that a client wrote":     {[]string{"note"}, nil, true, true},
+		"unless it was a migration":      {[]string{"note"}, []string{"--migrated"}, true, false},
+		"of one that only the app wrote": {[]string{"account"}, nil, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, bank, devcluster.Options{})
-			u := w.connect(1, client.Options{})
+			u, newcomer := w.connect(1, client.Options{}), w.connect(2, client.Options{})
 			notes := u.complete(teamNotes, u.team())
-			w.exec("UPDATE account SET balance = 0")
+			newcomer.complete(myTally, nil)
 			u.save(client.Insert("note", note(1001, 1, "lost")))
-			restorer := w.restoreInPlace("pg_restore", c.tables...)
-			if w.value("SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c')") != "false" {
-				t.Error("a write was let in")
+			sql := "DELETE FROM note WHERE id = 1001; "
+			for _, name := range c.tables {
+				sql += replaceTable(name)
 			}
-			w.must(restorer.Close(w.ctx()))
+			w.restore(sql)
+			second := u.write(client.Insert("note", note(1002, 1, "it waits")))
+			first := newcomer.write(client.Insert("tally", client.Values{"person": 2, "n": 1}))
+			if c.waits {
+				u.refused(notes, protocol.Migrating, "levada resume")
+				w.untilTried(second, first)
+				w.resume(c.flags...)
+			}
+			w.must(second.Wait(w.ctx()))
+			w.must(first.Wait(w.ctx()))
 			u.agree(notes, notesOfTeam, 1)
-			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != c.lost {
+			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != c.told {
 				t.Fatalf("its sockets ended with %q", u.closed())
 			}
-			u.save(client.Insert("note", note(1002, 1, "after")))
 		})
 	}
+}
+
+func TestQueriesAndWritesWaitWhileATableIsDroppedForARestore(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.restore("CREATE TABLE backup (LIKE note INCLUDING ALL); INSERT INTO backup TABLE note; DROP TABLE note")
+	waiting := u.write(client.Insert("note", note(1001, 1, "it waits")))
+	u.refused(notes, protocol.Migrating, "dropped")
+	w.untilTried(waiting)
+	w.restore("CREATE TABLE note (LIKE backup INCLUDING ALL); INSERT INTO note TABLE backup")
+	w.resume()
+	w.must(waiting.Wait(w.ctx()))
+	u.await("it is served again", startsAt(notes, 1))
+	u.agree(notes, notesOfTeam, 1)
 }
 
 func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
@@ -186,10 +232,9 @@ func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
 			w.exec("ALTER TABLE account DROP pin")
 			w.apply(bank.but(columns, `"exclude": []`))
 			u.save(client.Insert("note", note(1001, 1, "the tailer has seen all that")))
-			w.restore("SET LOCAL application_name = pg_restore; " + restore)
+			w.restore(restore)
 			if name == "without the schema" { // the column stays hidden even once the table is open again
-				u.refused(accounts, protocol.Migrating, goneBack)
-				w.apply(bank.but(columns, `"exclude": []`))
+				w.resume()
 			}
 			u.await("it has followed the restore", func(s *client.Snapshot) bool {
 				rows := s.Results[accounts.ID()].Rows
@@ -212,8 +257,7 @@ func TestARestoreSyncsNoExcludedColumnThatWasRenamedAndThenDropped(t *testing.T)
 	w.exec("ALTER TABLE account DROP code")
 	w.apply(bank.but(columns, `"exclude": []`))
 	u.save(client.Insert("note", note(1001, 1, "the tailer has seen all that")))
-	w.restore(`SET LOCAL application_name = pg_restore;
-		CREATE TABLE restored (LIKE account INCLUDING ALL, code text DEFAULT 'secret');
+	w.restore(`CREATE TABLE restored (LIKE account INCLUDING ALL, code text DEFAULT 'secret');
 		INSERT INTO restored SELECT * FROM account WHERE id <> 1; DROP TABLE account; ALTER TABLE restored RENAME TO account`)
 	u.await("it has followed the restore", func(s *client.Snapshot) bool {
 		rows := s.Results[accounts.ID()].Rows

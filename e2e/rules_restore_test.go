@@ -175,20 +175,7 @@ func startsAt(q *client.Query, id int64) func(*client.Snapshot) bool {
 	}
 }
 
-func TestARestoreWithoutTheSchemaLevadaClosesATableThatHasAnUnknownColumn(t *testing.T) {
-	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
-	u := w.connect(1, client.Options{})
-	notes := u.complete(teamNotes, u.team())
-	w.restore(dropLevada + "ALTER TABLE note ADD password text DEFAULT 'secret'; DELETE FROM account WHERE id = 1")
-	u.refused(notes, protocol.Migrating, goneBack)
-	u.await("another table goes on", startsAt(u.open(teamAccounts, u.team()), 5))
-	w.exec("ALTER TABLE note DROP password")
-	w.apply(bank)
-	u.agree(notes, notesOfTeam, 1)
-}
-
-func TestANodeThatStartsAfterARestoreWithoutTheSchemaClosesWhatItsCopyDidNotHave(t *testing.T) {
+func TestANodeThatStartsAfterARestoreWithoutTheSchemaPutsNoRulesOverIt(t *testing.T) {
 	t.Parallel()
 	release := bank.but(bankColumns, ``).syncingNewColumns("tally") // it has dropped the column pin, and lists no columns
 	release.ddl += "ALTER TABLE account DROP pin"
@@ -196,46 +183,26 @@ func TestANodeThatStartsAfterARestoreWithoutTheSchemaClosesWhatItsCopyDidNotHave
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, release, options)
-			w.exec("ALTER TABLE tally ADD since int") // the copy has this one
-			w.apply(tightBank.but(bankColumns, ``).syncingNewColumns("tally"))
-			w.settled()
 			w.must(w.Nodes[0].Stop())
-			w.writeFile(release) // whose rule for note is the looser
+			w.restore("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots") // so only the folder knows the database
 			w.restore(dropLevada + "ALTER TABLE account ADD pin text DEFAULT 'secret'")
-			for range 2 { // a restart opens nothing
-				w.restart(w.Nodes[0])
-				u := w.connect(1, client.Options{})
-				u.complete(myTally, nil)
-				if closed := w.value("SELECT array_agg(name ORDER BY name) FROM levada.synced WHERE note->'wanted' ? 'closed'"); closed != "{account,note}" {
-					t.Fatalf("these are closed: %s", closed)
-				}
-				u.refused(u.open(teamAccounts, u.team()), protocol.Migrating, goneBack)
-				u.Close()
-				w.must(w.Nodes[0].Stop())
+			started := make(chan error, 1)
+			go func() { started <- w.Nodes[0].Restart(t.Context()) }()
+			w.until("the node waits", func() bool { return strings.Contains(w.Nodes[0].Output(), "run levada resume") })
+			w.writeFile(bank.but(`"tally": {"read": ["person"`, `"tally": {"read": ["typo"`))
+			w.levada("resume", "--upstream", w.Upstream).want(1, `no synced column "typo"`)
+			if w.value("SELECT to_regnamespace('levada') IS NULL") != "true" {
+				t.Fatal("something was installed")
 			}
-			w.apply(bank)
-			w.writeFile(bank)
-			w.restart(w.Nodes[0])
+			w.writeFile(release)
+			w.resume()
+			w.must(<-started)
 			u := w.connect(1, client.Options{})
 			accounts := u.open(teamAccounts, u.team())
-			u.await("it is open again", startsAt(accounts, 1))
+			u.await("it is served", startsAt(accounts, 1))
 			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
 				t.Errorf("it was sent %v", pin)
 			}
 		})
 	}
-}
-
-func TestANodeThatStartsAfterARestoreWithoutTheSchemaRefusesAMistakeInItsRules(t *testing.T) {
-	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
-	w.must(w.Nodes[0].Stop())
-	w.restore(dropLevada)
-	w.writeFile(bank.but(`"tally": {"read": ["person"`, `"tally": {"read": ["typo"`))
-	if err := w.Nodes[0].Restart(w.ctx()); err == nil || !strings.Contains(err.Error(), `no synced column "typo"`) {
-		t.Fatalf("a start with a wrong rule ended with %v", err)
-	}
-	w.writeFile(bank)
-	w.restart(w.Nodes[0])
-	w.connect(1, client.Options{}).complete(myTally, nil)
 }

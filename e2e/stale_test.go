@@ -81,6 +81,7 @@ func startBesideACopy(t *testing.T) (w *world, copyURL string) {
 		w.restart(node)
 	}
 	copyURL = w.Postgres.URL("staging")
+	w.levada("resume", "--upstream", copyURL, "--wait=0").want(0)
 	return w, copyURL
 }
 
@@ -145,7 +146,7 @@ func TestARestoreWithoutTheSchemaLevadaIsFollowed(t *testing.T) {
 				_, err := w.db.Exec(w.ctx(), "DROP SCHEMA levada CASCADE; DROP PUBLICATION levada; DELETE FROM note WHERE id = 1001")
 				return err == nil
 			})
-			if !running {
+			if w.resume(); !running {
 				w.restart(node)
 			}
 			u.agree(notes, notesOfTeam, 1)
@@ -187,6 +188,7 @@ func TestARestoreWithoutTheSchemaLevadaKeepsTheRulesInForce(t *testing.T) {
 				_, err := w.db.Exec(w.ctx(), "DROP SCHEMA levada CASCADE; DROP PUBLICATION levada; DELETE FROM note WHERE id = 1")
 				return err == nil
 			})
+			w.resume()
 			u.await("it has followed the restore", func(s *client.Snapshot) bool {
 				rows := s.Results[notes.ID()].Rows
 				return len(rows) > 0 && rows[0].Get("id") != int64(1)

@@ -77,6 +77,8 @@ type Error struct {
 	Try string `json:"try,omitempty"`
 	// LostFrom comes with LedgerBehind, and is the id of the client's first write that Postgres lacks.
 	LostFrom uint64 `json:"lost_from,omitempty"`
+	// ResendFrom may come with ClientExpired. No write from this id on was applied, or can be, so the client sends those again.
+	ResendFrom uint64 `json:"resend_from,omitempty"`
 }
 
 // Errorf makes an Error with the action that belongs to its code.

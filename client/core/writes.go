@@ -261,6 +261,9 @@ func (c *Core) rejectOwnerless() {
 func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
 	if reason.Code == protocol.ClientExpired {
+		if reason.ResendFrom > ws.settled {
+			ws.sentEver = int(min(uint64(ws.sentEver), reason.ResendFrom-ws.settled-1))
+		}
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 		c.retryBadQueries()
 	}

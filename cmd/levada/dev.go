@@ -334,8 +334,8 @@ func (d *dev) restartIfNeeded(ctx context.Context, node *devcluster.Process) err
 
 var (
 	trouble = regexp.MustCompile(`^time=\S+ level=(?:WARN|ERROR) msg=(.*)`)
-	// forOperators matches the warnings that ask for levada apply, which levada dev runs itself.
-	forOperators = regexp.MustCompile(`\blevada apply\b`)
+	// forOperators matches the warnings that ask for levada apply or levada resume, which levada dev runs itself.
+	forOperators = regexp.MustCompile(`\blevada (apply|resume)\b`)
 )
 
 // reportTrouble prints the node's warnings and errors, and the undeclared queries that it serves.

@@ -60,6 +60,12 @@ func (l *Log) Check(ctx context.Context, database string) error {
 	}
 }
 
+// Database returns the name of the database whose changes the log carries, or "" if it has none or does not answer.
+func (l *Log) Database(ctx context.Context) string {
+	config, _ := l.stream.config(ctx, "")
+	return config.Metadata[databaseKey]
+}
+
 // config returns the stream's settings, or ErrWrongLog if the stream is not that database's.
 func (s *durableStream) config(ctx context.Context, database string) (jetstream.StreamConfig, error) {
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)

@@ -43,9 +43,8 @@ type TailerConfig struct {
 	NoSecond bool          // never be the second tailer
 	SpoolDir string        // where a large transaction waits for its commit; by default the temporary folder
 
-	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore. It
-	// is told whether this tailer was the slot's last holder, since no other knows which rules were in force.
-	Repair func(ctx context.Context, lastHolder bool) error
+	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore.
+	Repair func(ctx context.Context) error
 }
 
 type tailer struct {
@@ -55,12 +54,11 @@ type tailer struct {
 
 	// Only the goroutine that stands by for the slot uses these.
 	database  string
-	busyFrom  time.Time    // since when the slot has been taken, and the log silent
-	looked    time.Time    // when evictHolder last looked at the slot
-	confirmed uint64       // how far that had then been confirmed
-	worked    bool         // Postgres has accepted it at some time, and so was set up properly
-	held      bool         // it has held the slot at some time
-	left      tailerStatus // how far the log had come when it last gave the slot up
+	busyFrom  time.Time // since when the slot has been taken, and the log silent
+	looked    time.Time // when evictHolder last looked at the slot
+	confirmed uint64    // how far that had then been confirmed
+	worked    bool      // Postgres has accepted it at some time, and so was set up properly
+	held      bool      // it has held the slot at some time
 }
 
 // RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. Meanwhile
@@ -93,7 +91,7 @@ func (t *tailer) runFirst(ctx context.Context) error {
 			err = t.hold(ctx)
 		}
 		if errors.Is(err, upstream.ErrSetup) && t.Repair != nil && t.worked {
-			err = cmp.Or(t.Repair(ctx, t.wasLastHolder()), err)
+			err = cmp.Or(t.Repair(ctx), err)
 		}
 		switch err = t.classifyBusy(ctx, err); {
 		case ctx.Err() != nil:
@@ -114,13 +112,6 @@ func (t *tailer) runFirst(ctx context.Context) error {
 		}
 		t.standBy(ctx)
 	}
-}
-
-// wasLastHolder reports whether this tailer has held the slot, and has heard no holder come further since.
-func (t *tailer) wasLastHolder() bool {
-	first := t.monitor.get().first
-	ownOrOlder := first.epoch == t.left.epoch && first.version <= t.left.version
-	return t.held && (ownOrOlder || first.advanced.Equal(t.left.first.advanced))
 }
 
 // classifyBusy tells a holder of the slot that publishes in some other log from one that is starting or has just died.
@@ -243,7 +234,6 @@ func (t *tailer) hold(ctx context.Context) error {
 	t.worked, t.held = true, true
 	t.holding.Store(true)
 	defer t.holding.Store(false)
-	defer func() { t.left = t.monitor.get() }()
 	r := t.newRun(tail)
 	r.database = t.database
 	r.next = func(ctx context.Context) (row.Transaction, error) {

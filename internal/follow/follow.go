@@ -15,11 +15,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/pg/sequences"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -56,7 +58,8 @@ type Config struct {
 var (
 	// ErrWrongDatabase means that the data folder holds a copy of another database.
 	ErrWrongDatabase = errors.New("the data folder holds a copy of another database: " +
-		"correct --upstream or --data, or, if that database is gone for good, empty the folder")
+		"correct --upstream or --data, or, if that database is gone for good, empty the folder; " +
+		"if this one was restored from its backup, run levada resume first")
 	// ErrNewEpoch is the reason for Sink.End when Postgres has begun another epoch.
 	ErrNewEpoch = errors.New("a new epoch has begun")
 
@@ -68,6 +71,7 @@ type Follower struct {
 	config           Config
 	logger           *slog.Logger
 	copy             *store.Store
+	marks            *sequences.Marks
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
 	logOf            string // the database against which the log has been checked
@@ -90,6 +94,10 @@ func Open(config Config) (*Follower, error) {
 	if f.copy, err = store.Open(config.Dir); err != nil {
 		return nil, err
 	}
+	if f.marks, err = sequences.Open(filepath.Clean(config.Dir) + ".ids"); err != nil { // beside the copy, which they outlive
+		f.copy.Close()
+		return nil, err
+	}
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
 	} else if config.PeerListen != "" {
@@ -106,7 +114,7 @@ func (f *Follower) Close() error {
 	if f.checkpointServer != nil {
 		f.checkpointServer.close()
 	}
-	return f.copy.Close()
+	return errors.Join(f.marks.Close(), f.copy.Close())
 }
 
 // Want says which indexes to build in the copy, as store.Store.Want does.
@@ -203,7 +211,10 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	releaseCopyLock := func() {}
 	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
-		var err error
+		err := f.handDown(ctx, current)
+		if err != nil {
+			return 0, err
+		}
 		if releaseCopyLock, err = f.replace(ctx, current, why); err != nil {
 			return 0, err
 		}
@@ -216,6 +227,9 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	t := f.startTicker(current)
 	defer t.close()
 	first, err := t.catchUp(ctx)
+	if err == nil { // only now is it known that a copy which was kept has no lost commit
+		err = f.sampleSequences(ctx, current)
+	}
 	if err != nil {
 		return 0, err
 	}

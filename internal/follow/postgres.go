@@ -91,18 +91,13 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 // Schema returns the copy's, or nil if there is no copy. It must not be called while Run is running.
 func (f *Follower) Schema() *row.Schema { return f.copy.Origin().Epoch.Schema }
 
-// CheckFolder fails if the data folder belongs to another database.
-func (f *Follower) CheckFolder(database string) error {
-	if ours := f.copy.Origin().Database; ours != "" && ours != database {
-		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
-	}
-	return nil
-}
+// Database returns the name of the database that the copy is of, or "". It must not be called while Run is running.
+func (f *Follower) Database() string { return f.copy.Origin().Database }
 
 // Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
 func (f *Follower) Check(ctx context.Context, database string) error {
-	if err := f.CheckFolder(database); err != nil {
-		return err
+	if ours := f.Database(); ours != "" && ours != database {
+		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
 	}
 	if f.logOf == database { // asking again would wait for JetStream, which no copy needs
 		return nil

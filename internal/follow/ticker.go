@@ -70,6 +70,9 @@ func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
 		}
 		transactions, err = t.reader.Next(ctx)
 	}
+	if err == nil {
+		err = t.marks.Note(t.copy.Origin().Epoch.Schema, transactions)
+	}
 	return transactions, err
 }
 

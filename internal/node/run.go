@@ -71,7 +71,9 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
 		n.db.LastStart = kept
 	}
-	n.db.MayInstall, n.db.Had, n.db.CheckRules = n.follower.CheckFolder, n.follower.Schema(), o.checkRules
+	n.db.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
+	ours := n.follower.Database()
+	n.db.Had, n.db.Known = n.follower.Schema(), func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
@@ -118,6 +120,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
+	db.MayInstall, db.Known = func(database string) error { return log.Check(ctx, database) }, log.Database
 	if _, err = s.install(ctx, db, nil); err == nil {
 		logging, stop := context.WithCancel(ctx)
 		defer stop()
@@ -146,17 +149,20 @@ func (s Shared) database() (*upstream.DB, error) {
 func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
 	return changelog.TailerConfig{
 		Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer,
-		Repair: func(ctx context.Context, lastHolder bool) error { return s.reinstall(ctx, db, lastHolder) },
+		Repair: func(ctx context.Context) error { return s.upgradeAgain(ctx, db) },
 	}
 }
 
-// reinstall follows a restore of a backup that lacks the schema levada, or has an earlier release's.
-func (s Shared) reinstall(ctx context.Context, db *upstream.DB, lastHolder bool) error {
-	if done, err := db.Reinstall(ctx, lastHolder); !done {
+// upgradeAgain follows a restore of Postgres's files from before an upgrade of Levada.
+func (s Shared) upgradeAgain(ctx context.Context, db *upstream.DB) error {
+	if outdated, err := db.Outdated(ctx); outdated == "" {
 		return err
 	}
-	s.Logger.Warn("the schema levada was gone or out of date, as after a restore; installed it again")
-	for write.Install(ctx, s.Upstream) != nil || db.GrantAgain(ctx) != nil {
+	if _, err := db.Install(ctx); err != nil {
+		return err
+	}
+	s.Logger.Warn("the schema levada was an earlier release's, as after a restore; upgraded it again")
+	for write.Install(ctx, s.Upstream) != nil {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -210,7 +216,7 @@ func (s Shared) install(
 			db.Remember(identity.Database)
 		}
 		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) ||
-			errors.Is(err, errNotAlone) || errors.Is(err, follow.ErrWrongDatabase) {
+			errors.Is(err, errNotAlone) || errors.Is(err, follow.ErrWrongDatabase) || errors.Is(err, changelog.ErrWrongLog) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {

@@ -37,10 +37,11 @@ func (w *Writer) ledger() uint32 {
 	return w.config.Ledger()
 }
 
-// expectLedger fails unless the ledger is the one that the node follows. A connection can outlive a ledger.
+// expectLedger fails unless the ledger is the one that the node follows, and the seal holds. A connection can outlive a ledger.
 func (w *Writer) expectLedger() statement {
 	return statement{
-		sql:  "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END)",
+		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
+			"FROM levada.expect_seal(false)",
 		args: [][]byte{strconv.AppendUint(nil, uint64(w.ledger()), 10)},
 	}
 }

@@ -156,9 +156,7 @@ DECLARE
   reached bigint;
   verdict text;
 BEGIN
-  IF (SELECT restoring IS NOT NULL FROM levada.meta) THEN
-    RETURN 'stale';
-  END IF;
+  PERFORM levada.check_seal(rejection IS NOT NULL);
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"

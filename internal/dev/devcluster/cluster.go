@@ -220,6 +220,11 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile)
 }
 
+// Resume runs levada resume with the configuration file as it is. It does not wait for the nodes.
+func (c *Cluster) Resume(ctx context.Context, flags ...string) error {
+	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"resume", "--config", c.ConfigFile, "--wait=0"}, flags...)...)
+}
+
 // Standbys says which replicas of Postgres may be promoted, in the flags of levada standbys.
 func (c *Cluster) Standbys(ctx context.Context, flags ...string) error {
 	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"standbys"}, flags...)...)

@@ -84,6 +84,9 @@ func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
 	if generated != nil { // running the modules may have mended the configuration
 		generated = r.generate(ctx, p)
 	}
+	if generated == nil {
+		generated = r.resume(ctx, inForce)
+	}
 	if generated != nil || !inForce {
 		return errors.Join(migrated, generated, declared)
 	}
@@ -203,9 +206,8 @@ func (r *Reloader) apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// After a reset Apply would install the schema under a new id, and the node would take the database for another.
-	if err := db.CheckInstalled(ctx); err != nil {
-		return fmt.Errorf("waiting for the node to follow a reset or a restore; if it does not, start levada dev again: %w", err)
+	if err := db.CheckInstalled(ctx); err != nil { // only the node or resume may install
+		return fmt.Errorf("waiting for a reset or a restore to end: %w", err)
 	}
 	changed, err := db.Apply(ctx, c.CheckRules)
 	if len(changed) > 0 {

@@ -174,6 +174,9 @@ func (n *note) read(without []int) *tableReader {
 		wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, admission: n.admission, without: without,
 	}
 	r.read()
+	if n.Held && n.Shape.OID != 0 {
+		r.fatal.add("%s was replaced: once the restore or the migration has ended, run levada resume", n.Wanted.quoted())
+	}
 	return r
 }
 

@@ -66,14 +66,6 @@ func (s strayed) exposes(c columnShape, t *tableShape) bool {
 	return s.reaches(c) && !slices.ContainsFunc(s.Family, func(name string) bool { return t.named(name).Number == 0 })
 }
 
-// formerNote is what a note leaves to a new installation over a backup. It has no shape, so its columns go by their names.
-type formerNote struct {
-	Wanted *wantedTable `json:"wanted"`
-	admission
-}
-
-func (n *note) former() formerNote { return formerNote{n.Wanted, n.admission} }
-
 // rememberColumns tells an installation that may know nothing of some tables which of their columns a node's copy has.
 // Otherwise it would take those tables for new, and admit every column of one that has no list.
 func rememberColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {

@@ -20,8 +20,8 @@ const (
 	// WAL only grows, and no files can be restored without a restart. So any two commits that were delivered during the same
 	// run are in one history, which the system id and the timeline cannot promise after a disk has been put back.
 	HistorySQL = `(extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint`
-	// LedgerSQL names the ledger by its OID. A dump is restored without a restart, but it makes another ledger.
-	LedgerSQL = `coalesce(to_regclass('levada.ledger')::oid::bigint, 0)`
+	// LedgerSQL names the ledger. A dump is restored without a restart, but that or levada resume changes this number.
+	LedgerSQL = `levada.ledger_number()`
 
 	secondNameSQL = `(` + slotNameSQL + ` || '_second')`
 )
@@ -49,8 +49,7 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 	err := conn.QueryRow(ctx, `
 		select id, (select state from levada.revision order by version desc limit 1),
 			(footing->'triggered')::bool, levada.polled(e), began - '0/0', timeline, synchronous, coalesce(
-			case when `+elsewhereSQL+` then '`+reasonCopied+`' end,
-			(select '`+reasonRestoring+`' from levada.meta where restoring is not null),
+			case when `+elsewhereSQL+` or not levada.in_place() then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
@@ -89,8 +88,6 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 
 const (
 	reasonCopied = "the database was restored or copied"
-	// Only a mint lets writes go on after a restore in place, and the mint under way may have deleted this row of levada.ended.
-	reasonRestoring = "a dump is replacing a synced table"
 	// elsewhereSQL is true of a row of levada.epoch that was minted in another database.
 	elsewhereSQL = `(system_id, slot) <> (` + systemIDSQL + `, ` + slotNameSQL + `)`
 )

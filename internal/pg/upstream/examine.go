@@ -59,7 +59,7 @@ func (db *DB) CheckTables(ctx context.Context) error {
 	var fatal problems
 	var shapes []tableShape
 	for _, n := range notes {
-		if !n.Wanted.Closed {
+		if !n.Wanted.Closed && !n.Held {
 			fatal, shapes = append(fatal, n.read(nil).fatal...), append(shapes, n.Shape)
 		}
 	}

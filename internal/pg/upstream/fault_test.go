@@ -255,6 +255,7 @@ func TestClonedDatabaseHasItsOwnEpoch(t *testing.T) {
 	f.db = newFixture(t, f.url, tables("t")).db
 	_, err = f.db.CurrentEpoch(f.ctx)
 	f.wantError(err, ErrNoEpoch, "restored or copied")
+	f.wantResumed(Resumption{}, false)
 	f.wantNewEpoch(TailOptions{})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/gate"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -107,10 +108,10 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err := db.checkServer(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := db.install(ctx, conn, nil); err != nil {
+	if err := db.install(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	identity, err := readIdentity(ctx, conn)
+	identity, err := db.identify(ctx, conn)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -183,7 +184,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		_, err = conn.Exec(ctx, "rollback")
 	}
 	if err == nil {
-		err = db.install(ctx, conn, nil)
+		err = db.install(ctx, conn)
 	}
 	if err == nil {
 		err = setIdentities(ctx, conn, described.notes)
@@ -204,14 +205,15 @@ func explainConnect(err error) error {
 	return err
 }
 
-// install also stores the configuration of a former state, if there is one, before any other process can store its own.
-func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error {
-	if err := checkRestored(ctx, conn); err != nil {
+func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
+	if err := db.checkMayInstall(ctx, conn); err != nil {
 		return err
 	}
-	if err := db.checkRowsRestored(ctx, conn); err != nil {
-		return err
-	}
+	return db.runInstall(ctx, conn, false)
+}
+
+// runInstall installs or upgrades, whatever the seal says.
+func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}
@@ -220,7 +222,7 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 			return err
 		}
 		version, err := installedVersion(ctx, conn)
-		database := db.databaseID()
+		database := newID()
 		if err == nil && version == 0 {
 			err = checkSchemaIsFree(ctx, conn)
 		}
@@ -237,7 +239,7 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 			return err
 		}
 		// A database that a restore has left without the schema is no new installation, and goes on by polling.
-		if isNew := version == 0 && former == nil && db.remembered.Load() == nil; isNew && !db.PollForMigrations {
+		if isNew := version == 0 && !restored; isNew && !db.PollForMigrations {
 			if err := requireTriggers(ctx, conn); err != nil {
 				return err
 			}
@@ -247,12 +249,10 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, former *state) error 
 		}
 		secret := make([]byte, 32)
 		rand.Read(secret)
-		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
-			on conflict (one) do update set version = excluded.version`, installVersion, database, secret)
-		if err == nil && former != nil {
-			err = former.storeAgain(ctx, tx)
-		} else if err == nil && version == 0 && db.Had != nil {
-			err = db.closeUnfamiliar(ctx, conn)
+		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret, copied) values ($1, $2, $3, $4)
+			on conflict (one) do update set version = excluded.version`, installVersion, database, secret, restored)
+		if err == nil && version == 0 {
+			err = seal.Begin(ctx, conn, restored)
 		}
 		return err
 	})
@@ -333,17 +333,15 @@ func (db *DB) Identity(ctx context.Context) (Identity, error) {
 		return Identity{}, err
 	}
 	defer hangUp(conn)
-	return readIdentity(ctx, conn)
+	return db.identify(ctx, conn)
 }
 
 func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {
-	err = conn.QueryRow(ctx, "select database, secret, "+LedgerSQL+" from levada.meta").
-		Scan(&id.Database, &id.Secret, &id.Ledger)
+	err = conn.QueryRow(ctx, "select database, secret from levada.meta").Scan(&id.Database, &id.Secret)
 	return id, explainMissing(err)
 }
 
-var errNotInstalled = setupError("the schema levada is missing: the tailer that last had the slot installs it once every " +
-	"synced table is there, and so does a node that starts")
+var errNotInstalled = setupError("the schema levada is missing: start a node, or, after a restore, run levada resume")
 
 func explainMissing(err error) error {
 	if sqlState(err) == undefinedTable {

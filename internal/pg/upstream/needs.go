@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
 // Need is something that Levada cannot know and will not guess, so it waits for a person to say. The log, levada status,
@@ -28,6 +30,7 @@ var needFinders = []struct {
 	{"columns", waitingColumnsNeed},
 	{standbysNeedKind, standbysNeed},
 	{"rules", closedTablesNeed},
+	{"resume", brokenSealNeed},
 }
 
 // NeedKinds lists every Kind that a Need can have.
@@ -45,6 +48,9 @@ func (db *DB) Needs(ctx context.Context) (needs []Need, _ error) {
 		return nil, err
 	}
 	defer hangUp(conn)
+	if s, err := seal.Read(ctx, conn); err == nil && (s.Foreign() || !s.Installed && errors.Is(db.checkMayInstall(ctx, conn), seal.ErrBroken)) {
+		return sealNeed(s), nil
+	}
 	if version, err := installedVersion(ctx, conn); err != nil || version != installVersion {
 		return nil, err
 	}

@@ -149,3 +149,8 @@ func TestALaterConfigurationOfACopyClosesNothingInTheOriginal(t *testing.T) {
 	}
 	f.wantClosed("item", "report.item")
 }
+
+func followRestorable(t *testing.T) *fixture {
+	t.Parallel()
+	return follow(t, pgtest.Database(t, sealedDDL), tables("item"))
+}

@@ -4,9 +4,10 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
-// That is how a dump of only the definitions leaves the schema, and so does a test cleaner.
+// That is how a dump of only the definitions leaves the schema.
 func TestLevadasOwnSchemaWithoutRowsIsInstalledAgain(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
@@ -14,6 +15,7 @@ func TestLevadasOwnSchemaWithoutRowsIsInstalledAgain(t *testing.T) {
 	f.exec(ask[string](f, "select 'truncate ' || string_agg('levada.' || tablename, ', ') from pg_tables where schemaname = 'levada'"))
 	_, err := f.db.Examine(f.ctx)
 	f.must(err)
+	f.await("the slot, which no dump has, is dropped", func() bool { return f.db.DropSlot(f.ctx) == nil })
 	_, err = f.db.Install(f.ctx)
 	f.must(err)
 	f.wantNewEpoch(TailOptions{})
@@ -29,14 +31,13 @@ func TestExamineRefusesASchemaOfTheAppsAsInstallDoes(t *testing.T) {
 // The rows of a backup can follow its definitions in a file of their own, and would collide with an installation's.
 func TestNothingIsInstalledBetweenABackupsDefinitionsAndItsRows(t *testing.T) {
 	t.Parallel()
-	f := follow(t, pgtest.Database(t, restoreDDL), tables("item"))
+	f := follow(t, pgtest.Database(t, sealedDDL), tables("item"))
 	f.tail.Close()
 	f.db.Remember(ask[string](f, "select database from levada.meta"))
 	f.exec(ask[string](f, "select 'truncate ' || string_agg('levada.' || tablename, ', ') from pg_tables where schemaname = 'levada'"))
-	_, err := f.db.Reinstall(f.ctx, true)
-	f.wantError(err, errRestoring)
-	_, err = f.db.Install(f.ctx)
-	f.wantError(err, errRestoring, "DROP SCHEMA levada CASCADE")
-	f.exec("drop schema levada cascade")
+	_, err := f.db.Install(f.ctx)
+	f.wantError(err, seal.ErrBroken, "levada resume")
+	_, err = f.resume(Resumption{})
+	f.must(err)
 	f.install()
 }

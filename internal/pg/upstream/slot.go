@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -122,8 +123,10 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 		}
 	}
 	if err == nil {
-		// A dump that is restored in place ends the epoch before it drops anything else.
-		err = checkNoRestorer(ctx, c.conn, reason == reasonRestoring)
+		err = checkMayMint(ctx, c.conn)
+	}
+	if err == nil && strings.Contains(reason, reasonForked) { // a machine that is restored with its memory keeps its history
+		_, err = c.conn.Exec(ctx, seal.TurnSQL)
 	}
 	if err != nil {
 		return nil, err
@@ -221,7 +224,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	const end = "update levada.meta set copied = true from levada.epoch where " + elsewhereSQL + "; " +
 		"update levada.applied set copied_at = extract(epoch from clock_timestamp()) * 1e6 from levada.epoch where " + elsewhereSQL + "; " +
 		"delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
-	if _, err := c.conn.Exec(ctx, "select levada.end_restore(); "+end); err != nil {
+	if _, err := c.conn.Exec(ctx, end); err != nil {
 		return err
 	}
 	if err := dropSlot(ctx, c.conn); err != nil {

@@ -80,7 +80,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if err := checkInstalled(ctx, conn); err != nil {
 		return nil, err
 	}
-	if err := db.rememberBackends(ctx, conn); err != nil {
+	if err := db.keepBackends(ctx, conn); err != nil {
 		return nil, err
 	}
 	if _, err := hasStandbys(ctx, conn); err != nil { // before a commit that could wait for a tailer
@@ -253,9 +253,6 @@ func (t *Tail) read() error {
 			err = t.guard.awaitVisible(t.running, decoder.xid)
 		}
 		if err == nil && c.state != nil {
-			err = t.noticeRestore(c.state)
-		}
-		if err == nil && c.state != nil {
 			err = t.recordState(c)
 		}
 		if err == nil && c.version != 0 {
@@ -401,7 +398,4 @@ var errClosed = errors.New("the tail is closed")
 func (t *Tail) Close() {
 	t.fail(errClosed)
 	<-t.done
-	if !t.second {
-		t.db.lastState.Store(t.state.Load())
-	}
 }

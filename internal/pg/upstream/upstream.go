@@ -114,8 +114,8 @@ type DB struct {
 	LastStart json.RawMessage
 	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
 	Had *row.Schema
-	// CheckRules judges the schema of a configuration that Install is about to store. It is set with Had.
-	CheckRules func(*row.Schema) error
+	// Known, if set, returns the Identity.Database of the caller's folder or log, or "". It too is set before Install.
+	Known func(context.Context) string
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables
@@ -128,8 +128,7 @@ type DB struct {
 	silences   atomic.Uint32
 	furthest   atomic.Uint64
 	remembered atomic.Pointer[string]   // see Remember
-	lastState  atomic.Pointer[state]    // of the last Tail that held the slot, when it was closed
-	backends   atomic.Pointer[[]string] // see rememberBackends
+	backends   atomic.Pointer[backends] // see keepBackends
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }

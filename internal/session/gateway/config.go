@@ -45,6 +45,9 @@ type Config struct {
 	Retire func(ctx context.Context, w Writer, settled uint64) *protocol.Error
 	// LastWrites returns the id of the last write that the Engine's copy has of each client, or nil if there is no copy.
 	LastWrites func(clients []string) map[string]uint64
+	// ResendFrom, if set, gives protocol.Error.ResendFrom for an id that Secret has not signed, or another thing to tell
+	// the client. It is given the check of that id against a secret.
+	ResendFrom func(ctx context.Context, user, client string, issued func([]byte) (time.Time, error)) (uint64, *protocol.Error)
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.

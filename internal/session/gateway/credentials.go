@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -130,7 +131,7 @@ func (c *credentials) lastWrites(former []string) (map[string]uint64, error) {
 }
 
 // identify checks that a hello's client id is the user's, or issues one if the hello has none.
-func (c *credentials) identify(client string) (err error) {
+func (c *credentials) identify(ctx context.Context, client string) (err error) {
 	secret := c.server.cfg.Secret()
 	if secret == nil {
 		return errNotReady
@@ -140,9 +141,20 @@ func (c *credentials) identify(client string) (err error) {
 	}
 	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
 	case errors.Is(err, auth.ErrForeignClient):
-		return protocol.Errorf(protocol.ClientExpired, "%v", err)
+		return c.answerForeign(ctx)
 	case err != nil:
 		return protocol.Errorf(protocol.WrongUser, "%v", err)
 	}
 	return nil
+}
+
+// answerForeign answers an id that the node's secret has not signed.
+func (c *credentials) answerForeign(ctx context.Context) *protocol.Error {
+	answer := protocol.Errorf(protocol.ClientExpired, "%v", auth.ErrForeignClient)
+	var unsure *protocol.Error
+	if ask := c.server.cfg.ResendFrom; ask != nil && !c.who.SignedOut {
+		answer.ResendFrom, unsure = ask(ctx, c.who.User, c.client,
+			func(secret []byte) (time.Time, error) { return auth.CheckClient(secret, c.who.User, c.client) })
+	}
+	return cmp.Or(unsure, answer)
 }

@@ -77,7 +77,7 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return resumption{}, err
 	}
-	if err := c.identify(hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
+	if err := c.identify(c.socket.ctx, hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
 		return resumption{}, err
 	}
 	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {

@@ -13,6 +13,44 @@ test("a query of a table that was dropped for a restore is served again", async 
   await seen().toEqual(["complete", ["lost"]]);
   await rig.sql("DROP TABLE memo");
   await seen().toEqual(["refused", []]);
-  await rig.sql(`SET LOCAL application_name = pg_restore; ${memo}; INSERT INTO memo VALUES (2, 'restored')`);
+  await rig.sql(`${memo}; INSERT INTO memo VALUES (2, 'restored')`);
+  await rig.ask({ do: "levada resume" });
   await seen().toEqual(["complete", ["restored"]]);
+});
+
+test("a write that was sent during a restore is saved under the client's next id", async () => {
+  const { rig, connect } = await startWorld(`${memo}; CREATE TABLE other (id int PRIMARY KEY)`, ["memo", "other"]);
+  const client = connect();
+  await client.insert("memo", { id: 1, name: "lost" }).outcome;
+  const told: string[] = [];
+  client.status.subscribe(({ error }: any) => told.push(error?.code));
+  await rig.sql(`DROP TABLE memo; ${memo}`);
+  const waiting = client.insert("other", { id: 1 });
+  const [login, host] = rig.admin.split("@");
+  const metrics = () => fetch(`http://${host}/metrics`, { headers: { authorization: `Basic ${btoa(login!)}` } });
+  await expect.poll(async () => (await metrics()).text()).toMatch(/write_retries\S* [1-9]/);
+  await rig.ask({ do: "levada resume" });
+  expect(await waiting.outcome).toMatchObject({ status: "saved" });
+  expect(told).toContain("client_expired");
+});
+
+test.each([
+  ["after the sequences have been moved on, a queued delete of a lost row leaves its row alone", false, ["new"]],
+  ["before levada resume, a queued delete of a lost row reaches its row", true, []],
+])("if the app inserts %s", async (_, early, left) => {
+  const numbered = "CREATE TABLE memo (id serial PRIMARY KEY, name text)";
+  const insert = "INSERT INTO memo (name) VALUES ('new')";
+  const { rig, connect } = await startWorld(numbered, ["memo"]);
+  const client = connect();
+  const { id } = await client.insert("memo", { name: "lost" }).outcome;
+  await client.catchUp();
+  client.setOffline(true);
+  const removal = client.delete("memo", { id });
+  await rig.sql(`DROP TABLE memo; ${numbered}; ${early ? insert : ""}`);
+  await rig.ask({ do: "levada resume" });
+  await expect.poll(() => rig.sql("SELECT moved FROM levada.seal")).toEqual(["t"]);
+  if (!early) await rig.sql(insert);
+  client.setOffline(false);
+  await removal.outcome;
+  expect((await rig.saved("SELECT name FROM memo")) ?? []).toEqual(left);
 });

@@ -21,8 +21,6 @@ create table if not exists levada.meta (
 alter table levada.meta add if not exists applied text not null default '';
 -- An epoch has been minted here after one of another database, of which this one is a copy.
 alter table levada.meta add if not exists copied boolean not null default false;
--- Set from when a dump begins to replace synced tables until the next epoch, to the relations that showed it. Writes wait.
-alter table levada.meta add if not exists restoring oid[];
 
 create table if not exists levada.ledger (
   client   text primary key,
@@ -49,7 +47,4 @@ alter table levada.applied add if not exists copied_at bigint not null default 0
 insert into levada.applied (at) values (0) on conflict do nothing;
 -- A dump from before this table was made, if restored in place, brings back its rules and leaves the later time here.
 update levada.applied set at = 0 from levada.meta where version < 25;
-
--- The tables that a tailer has seen clients write, under the present secret. To restore one loses saved writes.
-create table if not exists levada.written (name text primary key);
 

@@ -45,7 +45,7 @@ begin
   end if;
   update levada.synced set note = was || levada.admit(last, was->'wanted', shape) || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'writer', pg_current_xact_id()::text::bigint,
+    'writer', pg_current_xact_id()::text::bigint, 'held', levada.hold(of_name, was->'wanted', (shape->>'oid')::oid),
     'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,

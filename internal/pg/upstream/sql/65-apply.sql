@@ -1,8 +1,3 @@
--- Tells this database from any that is made from a dump of it.
-create or replace function levada.place() returns text
-language sql stable set search_path = pg_catalog, pg_temp
-return (select system_identifier || ' ' || oid from pg_control_system(), pg_database where datname = current_database());
-
 -- Stores a configuration, and returns the names of the tables for which it is another. One that is only being
 -- stored again keeps the time at which it was applied.
 drop function if exists levada.want(jsonb);

@@ -407,37 +407,6 @@ begin
 end $$;
 revoke all on function levada.after_detach from public;
 
--- Whether this session is restoring a dump. Whatever program runs the script of pg_dump, that begins with these settings.
-create or replace function levada.runs_dump() returns boolean
-language sql stable set search_path = pg_catalog, pg_temp
-return case when current_setting('application_name') = 'pg_restore' then true
-  when current_setting('check_function_bodies')::bool or current_setting('row_security')::bool then false
-  else (select source = 'session' from pg_settings where name = 'xmloption') end;
-
--- Ends the epoch if a dump is being restored in place: it has dropped a part of a synced table, or made one of these
--- tables, which somebody had dropped for it. As a migration, that would show tables half made.
-create or replace function levada.notice_restore(event text, names text[]) returns void
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-declare
-  relations oid[];
-begin
-  if not levada.runs_dump() then
-    return;
-  elsif event = 'sql_drop' then
-    select array_agg(objid) into relations from pg_event_trigger_dropped_objects() join levada.watched on relation = objid
-    where classid = 'pg_class'::regclass and not exists ( -- no dump drops a column, which takes its indexes with it
-      select from pg_event_trigger_dropped_objects() where original and objsubid > 0)
-      -- Migrations often drop an index. A dump that this overlooks goes on to drop the table.
-      and (object_type <> 'index' or current_setting('application_name') = 'pg_restore'
-        or current_query() ~ 'DROP INDEX [^;]*[.]|ALTER TABLE [^;]*[.][^;]* DROP CONSTRAINT');
-  else
-    select array_agg(objid) into relations from pg_event_trigger_ddl_commands(), levada.synced
-    where command_tag = 'CREATE TABLE' and name = any (names) and objid = (levada.table_shape(note->'wanted')->>'oid')::oid;
-  end if;
-  update levada.meta set restoring = relations where restoring is null and relations is not null;
-  insert into levada.ended (reason) select 'a dump is replacing a synced table' where found;
-end $$;
-
 -- Does all that an event trigger must before its notes, and returns the synced tables that may need one.
 create or replace function levada.take_event(event text, tag text) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -455,9 +424,6 @@ begin
     return '{}';
   end if;
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
-  if names is distinct from '{}' then
-    perform levada.notice_restore(event, names);
-  end if;
   if names is null then
     insert into levada.ended (reason)
     select reason from levada.epoch e, levada.drift(e) reason

@@ -71,6 +71,7 @@ interface NodeError extends Problem {
   readonly retry_ms: number;
   readonly try?: string;
   readonly lost_from?: number;
+  readonly resend_from?: number;
 }
 
 type NodeMessage =
@@ -395,7 +396,7 @@ export class Session {
     if (this.#outbox.hearOfFormer(welcome.former) || named) this.#touch();
   }
 
-  #receiveError({ code, message, action, retry_ms, try: suggested, lost_from }: NodeError): void {
+  #receiveError({ code, message, action, retry_ms, try: suggested, lost_from, resend_from }: NodeError): void {
     const error = { code, message };
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
@@ -410,7 +411,7 @@ export class Session {
     if (code === "client_expired") this.#queries.reopenBad();
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
-    else if (error.code === "client_expired") this.#newGroup(error);
+    else if (error.code === "client_expired") this.#newGroup(error, resend_from);
     else if (action === "resync") this.#held = undefined;
     else if (action === "stop") this.#stopped = true;
     else elsewhere = error.code !== "slow" && error.code !== "write_gap";
@@ -418,8 +419,10 @@ export class Session {
   }
 
   /** With a reason, the writes that may have been applied are given up. */
-  #newGroup(reason?: Problem): void {
-    if (reason) this.#outbox.abandon(this.#outbox.retiring?.last ?? this.#state.sent, reason);
+  #newGroup(reason?: Problem, resendFrom = 0): void {
+    const { sent, settled } = this.#state;
+    const unsure = resendFrom > settled ? Math.min(sent, resendFrom - 1) : sent;
+    if (reason) this.#outbox.abandon(this.#outbox.retiring?.last ?? unsure, reason);
     this.#outbox.renumber();
     this.#held?.forgetRecord(this.#state.position.step);
     this.#touch();

@@ -1,0 +1,44 @@
+package project
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/write"
+)
+
+// resume does what an operator would after a reset of the database, or a migration that has replaced a table. The caller
+// has found that every table of the configuration is there. If the reset goes on to replace one, this is done again.
+func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
+	c, err := config.LoadWithoutSecrets(ConfigFile)
+	if err != nil {
+		return err
+	}
+	db, err := upstream.New(r.Upstream, c.UpstreamTables(), quiet)
+	if err != nil {
+		return err
+	}
+	s, err := upstream.ReadSeal(ctx, db)
+	if err != nil || s.Installed && !s.Foreign() && len(s.Replaced) == 0 { // for a table that is gone, an apply will do
+		return err
+	}
+	if !s.Installed && !nodeRuns {
+		_, noFolder := os.Stat(filepath.Join(DataDir, "node0"))
+		slots, err := db.Slots(ctx)
+		if err != nil || noFolder != nil && !slices.ContainsFunc(slots, func(s upstream.Slot) bool { return s.Ours }) {
+			return err // the database is a new one, in which the node installs
+		}
+	}
+	_, err = upstream.Resumption{
+		Reset: true, CheckRules: c.CheckRules,
+		InstallLedger: func(ctx context.Context) error { return write.Install(ctx, r.Upstream) },
+	}.Resume(ctx, db)
+	if err == nil {
+		r.Say("The database was reset or a table was replaced, so the node copies your tables again.")
+	}
+	return err
+}

@@ -1,0 +1,44 @@
+package follow
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/sequences"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+)
+
+const sequencesTimeout = time.Minute
+
+func (s *postgresState) line() sequences.Line {
+	return sequences.Line{History: s.origin.History, Ledger: s.ledger}
+}
+
+// handDown gives Postgres what only this folder may know after a restore. It comes before each new copy: whatever loses
+// commits calls for one, and the node writes nothing until it has that.
+func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
+	ctx, cancel := context.WithTimeout(ctx, sequencesTimeout)
+	defer cancel()
+	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error {
+		if had := f.copy.Origin().Epoch; had.Schema != nil && had.ID != current.origin.Epoch.ID {
+			if err := upstream.RecallColumns(ctx, conn, had.Schema); err != nil {
+				return err
+			}
+		}
+		denied, err := f.marks.MoveOn(ctx, conn, current.line())
+		if len(denied) > 0 {
+			f.logger.Warn("Postgres may have lost commits, and Levada's role may not move these sequences past the lost ids; "+
+				"if they are behind, run this as their owner", "sql", strings.Join(denied, "; "))
+		}
+		return err
+	})
+}
+
+func (f *Follower) sampleSequences(ctx context.Context, current *postgresState) error {
+	ctx, cancel := context.WithTimeout(ctx, sequencesTimeout)
+	defer cancel()
+	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return f.marks.Sample(ctx, conn, current.line()) })
+}

@@ -1,0 +1,164 @@
+// Package seal owns the record of which database, ledger and tables the clients' writes have gone to.
+//
+// The restore of a dump makes new objects, which have other OIDs. Nothing in Postgres says when that restore has ended,
+// or tells it from a migration that swaps a table. So the package promises that while the seal differs from the catalog,
+// no write is saved or rejected, and that only Renew accepts the difference. Its tables, and the check that each write
+// makes, are in upstream's sql/17-seal.sql.
+//
+// All its state is in Postgres. Any goroutine may call it, with a connection of its own.
+package seal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// ErrBroken marks the errors of work that waits for levada resume.
+var ErrBroken = errors.New("once the restore or the migration has ended, run levada resume")
+
+// State is how the catalog compares with the seal.
+type State struct {
+	Installed bool // levada.meta has its row
+	Partial   bool // the schema levada lacks a key, as while it is being restored
+	Unsealed  bool // it is installed, and has no seal
+	Moved     bool // the seal was made in another database or on another server
+	NewLedger bool
+
+	Gone, Replaced []string // the tables for which writes wait
+}
+
+// Foreign reports whether the schema levada itself is not the one that was sealed. Levada must then add nothing to the
+// database, since that could collide with what a restore has yet to make.
+func (s State) Foreign() bool { return s.Partial || s.Unsealed || s.Moved || s.NewLedger }
+
+// Broken reports whether writes wait.
+func (s State) Broken() bool { return !s.Installed || s.Foreign() || len(s.Gone)+len(s.Replaced) > 0 }
+
+// Explain says what has broken the seal, and which command ends the wait.
+func (s State) Explain() (why, command string) {
+	const afterRestore = "levada resume, once the restore has ended"
+	switch {
+	case s.Partial || s.Unsealed:
+		return "the schema levada is incomplete, as during a restore", afterRestore
+	case !s.Installed:
+		return "the schema levada is missing or empty, as after the restore of a backup that lacks it", afterRestore
+	case s.Foreign():
+		return "the database was restored from a dump, or upgraded by pg_upgrade", afterRestore
+	case len(s.Gone) > 0:
+		return "these synced tables were dropped or renamed: " + strings.Join(s.Gone, ", "),
+			"levada apply with a file that leaves them out, or levada resume once they are back"
+	}
+	return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
+		afterRestore + "; or levada resume --migrated, if a migration has kept every row"
+}
+
+// Err is Explain as an error, for a State that is Broken.
+func (s State) Err() error {
+	why, _ := s.Explain()
+	return fmt.Errorf("%s: %w", why, ErrBroken)
+}
+
+// Read works on the installation of any release, and on one that is half restored.
+func Read(ctx context.Context, conn *pgx.Conn) (s State, _ error) {
+	var hasMeta, hasSeal bool
+	err := conn.QueryRow(ctx, `select coalesce(bool_or(relname = 'meta'), false), coalesce(bool_or(relname = 'seal'), false),
+			coalesce(bool_or(not exists (select from pg_index where indrelid = c.oid and indisprimary)), false)
+		from pg_class c join pg_attribute on attrelid = c.oid where relnamespace = to_regnamespace('levada')
+			and (relname, attname) in (('meta', 'secret'), ('seal', 'turn'), ('synced', 'note'))`).Scan(&hasMeta, &hasSeal, &s.Partial)
+	if err != nil || !hasMeta || s.Partial {
+		return s, err
+	}
+	var version int
+	if err := conn.QueryRow(ctx, "select coalesce(max(version), 0) from levada.meta").Scan(&version); err != nil {
+		return s, err
+	}
+	switch s.Installed = version > 0; {
+	case !s.Installed:
+	case hasSeal:
+		err = conn.QueryRow(ctx, `select one is null, (place <> levada.place()) is true,
+				one is not null and ledger is distinct from to_regclass('levada.ledger'), gone, replaced
+			from (select array_agg(name order by name) filter (where c.oid is null) gone,
+					array_agg(name order by name) filter (where c.oid is not null) replaced
+				from levada.unsealed() cross join parse_ident(qualified) part
+				left join pg_namespace n on nspname = part[1]
+				left join pg_class c on (relnamespace, relname) = (n.oid, part[2]::name)) tables
+			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Gone, &s.Replaced)
+	case version >= firstVersion:
+		s.Unsealed = true
+	default:
+		err = s.readEarlier(ctx, conn)
+	}
+	return s, err
+}
+
+// firstVersion is that of the first installation that had a seal.
+const firstVersion = 27
+
+// readEarlier goes by an earlier release's epoch and its note of the ledger, as far as it has those.
+func (s *State) readEarlier(ctx context.Context, conn *pgx.Conn) error {
+	var hasEpoch, hasNotes bool
+	err := conn.QueryRow(ctx, "select to_regclass('levada.epoch') is not null, to_regclass('levada.synced') is not null").
+		Scan(&hasEpoch, &hasNotes)
+	if err == nil && hasEpoch {
+		err = conn.QueryRow(ctx, `select exists (select from levada.epoch, pg_control_system(), pg_database d
+			where datname = current_database() and (system_id, slot) <> (system_identifier::text, 'levada_' || d.oid))`).Scan(&s.Moved)
+	}
+	if err == nil && hasNotes {
+		err = conn.QueryRow(ctx, `select exists (select from levada.synced
+			where name = 'levada.ledger' and (note->'shape'->>'oid')::oid <> to_regclass('levada.ledger'))`).Scan(&s.NewLedger)
+	}
+	return err
+}
+
+// Begin seals a first installation. If that follows a restore, the seal fits no ledger, so that all waits for Renew.
+func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
+	_, err := conn.Exec(ctx, `insert into levada.seal (place, ledger, named, blind)
+		values (levada.place(), case when $1 then 0 else 'levada.ledger'::regclass::oid end, false, $1)
+		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, named = false, blind = $1`, restored)
+	return err
+}
+
+// Renew seals the database as it is now, and ends the epoch. It needs a transaction, and returns once the writes under
+// way have ended. With expire, the ledger has writes that the tables lack, so every client id expires.
+func Renew(ctx context.Context, conn *pgx.Conn, expire bool) error {
+	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
+		insert into levada.ended (reason) values ('levada resume was run');
+		insert into levada.seal (place, ledger) values (levada.place(), 'levada.ledger'::regclass)
+		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
+		`+TurnSQL+`;
+		update levada.synced set note = note - 'held' where note->'held' = 'true';
+		delete from levada.sealed;
+		insert into levada.sealed select s.*
+		from levada.synced, levada.seal_of(note->'wanted', (levada.table_shape(note->'wanted')->>'oid')::oid) s
+		where s.name <> 'levada.ledger' and s.relation is not null`)
+	if err == nil && expire {
+		_, err = conn.Exec(ctx, `update levada.seal set former = secret || former[:15] from levada.meta;
+			update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`)
+	}
+	return err
+}
+
+// TurnSQL tells the nodes that commits may have been lost. The turn is drawn and not counted, since a restore would
+// take a count back to a number that nodes have seen.
+const TurnSQL = "update levada.seal set turn = 1 + floor(random() * 2 ^ 31)"
+
+// Adopt settles the name of a new installation, unless that has been done. A backup need not have the schema levada, and
+// what is installed after its restore must have the name that the data folders and the log know. Here is the name that
+// the database at this address had. Known is that of the caller's folder or log, which counts only after levada resume.
+// Either may be empty, and known may be nil.
+func Adopt(ctx context.Context, conn *pgx.Conn, here string, known func(context.Context) string) error {
+	var named, resumed bool
+	if err := conn.QueryRow(ctx, "select named, copied from levada.seal, levada.meta").Scan(&named, &resumed); err != nil || named {
+		return err
+	}
+	if here == "" && resumed && known != nil {
+		here = known(ctx)
+	}
+	_, err := conn.Exec(ctx, `with unnamed as (update levada.seal set named = true where not named returning one)
+		update levada.meta set database = $1 from unnamed where $1 <> ''`, here)
+	return err
+}

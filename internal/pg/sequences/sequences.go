@@ -1,0 +1,147 @@
+// Package sequences owns a node's memory of the highest id that each sequence has given to a synced row.
+//
+// A restore or a lossy failover puts sequences back, while clients still hold the lost rows' ids in queued writes. Such a
+// write must not reach a new row. So the package promises that after MoveOn, no sequence gives out a value that was passed
+// to Note or found by Sample, even if the process was killed in between.
+//
+// One goroutine may use a Marks.
+package sequences
+
+import (
+	"context"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Line names a stretch of Postgres's life within which no commit was lost.
+type Line struct {
+	History uint64 // the run of the server
+	Ledger  uint32 // the ledger and its turn
+}
+
+type column struct{ Table, Column string }
+
+type mark struct {
+	column
+	Sequence string `json:",omitempty"` // its name, which finds it in a backup from before the table was renamed
+	Highest  int64
+}
+
+// Marks has a mark for each synced column that takes its values from a sequence. A mark never falls.
+type Marks struct {
+	line  Line // in which the sequences were last known to be past the marks
+	marks map[column]mark
+	file  journal
+
+	schema  *row.Schema
+	serials map[uint32][]int // that schema's columns that have a sequence, by table
+}
+
+// clientMade is where the ids begin that clients make themselves.
+const clientMade = 1 << 40
+
+// plausible reports whether a value may have come from the sequence. One that was chosen by hand must not use that up.
+func plausible(value, highest int64, t *row.Type) bool {
+	room := int64(clientMade)
+	switch t.Name {
+	case "int2":
+		room = math.MaxInt16 - highest
+	case "int4":
+		room = math.MaxInt32 - highest
+	}
+	return value-highest <= room/2+1
+}
+
+// Note takes transactions before any client is shown them. The schema is the one that holds before them.
+func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err error) {
+	raised := map[column]mark{}
+	for _, transaction := range transactions {
+		for _, op := range transaction.Ops {
+			if op.Kind == row.Migrate {
+				if schema, err = row.ParseSchema(op.Row); err != nil {
+					return err
+				}
+			}
+			if op.Kind != row.Insert && op.Kind != row.Update && op.Kind != row.Backfill {
+				continue
+			}
+			for _, place := range m.serialsOf(schema)[op.Table] {
+				t, cell := schema.Tables[op.Table], op.Row.Cell(place)
+				c := column{t.Name, t.Columns[place].Name}
+				if k := m.marks[c]; cell != nil && cell.Int() > k.Highest && plausible(cell.Int(), k.Highest, &t.Columns[place].Type) {
+					k.column, k.Highest = c, cell.Int()
+					m.marks[c], raised[c] = k, k
+				}
+			}
+		}
+	}
+	return m.append(raised)
+}
+
+func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
+	if schema != m.schema {
+		m.schema, m.serials = schema, map[uint32][]int{}
+		for _, t := range schema.Tables {
+			for place, c := range t.Columns {
+				if (c.Serial || c.Numbered) && c.Type.Kind == row.Int {
+					m.serials[t.ID] = append(m.serials[t.ID], place)
+				}
+			}
+		}
+	}
+	return m.serials
+}
+
+// sequencesSQL lists the sequences of the synced tables' columns, but for those that count down or go round.
+const sequencesSQL = `
+	select name, attname::text, seqrelid::regclass as sequence, seqstart
+	from levada.sealed join pg_attribute on attrelid = relation and attnum > 0 and (atthasdef or attidentity <> '')
+	cross join lateral (
+		select objid from pg_depend
+		where (refclassid, refobjid, refobjsubid, classid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass, 'i')
+		union select refobjid from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
+		where (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass)) used(oid)
+	join pg_sequence on seqrelid = used.oid and seqincrement > 0 and not seqcycle`
+
+// Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
+// If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
+func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
+	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, coalesce(
+		case when has_sequence_privilege(sequence, 'select, usage') then pg_sequence_last_value(sequence) end, seqstart - 1)
+		from (`+sequencesSQL+`) s`)
+	var k mark
+	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Highest}, func() error {
+		k.Highest = max(k.Highest, m.marks[k.column].Highest)
+		m.marks[k.column] = k
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.line = line
+	return m.rewrite()
+}
+
+// MoveOn moves each sequence past its mark, if commits may have been lost since the last Sample. It returns the
+// statements that Levada's role may not run.
+func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied []string, _ error) {
+	if m.line == line || m.line == (Line{}) {
+		return nil, nil
+	}
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "update levada.seal set moved = true"); err != nil { // first, so that nodes take turns
+			return err
+		}
+		return tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),
+			m as (select * from jsonb_to_recordset($1) m("Table" text, "Column" text, "Sequence" text, "Highest" bigint)),
+			marked as materialized (
+				select sequence, "Highest" from s join m on ("Table", "Column") = (name, attname collate "default")
+				union select sequence, "Highest" from s join m on "Sequence" = sequence::text)
+			select array_agg(format('SELECT setval(%L, %s)', sequence, "Highest")) from marked
+			where not levada.move_past(sequence, "Highest")`, m.list()).Scan(&denied)
+	})
+	return denied, err
+}

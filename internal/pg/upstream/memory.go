@@ -1,0 +1,113 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A backup need not have the schema levada. After its restore only Levada's processes know that the database is not a new
+// one, what its name was, which columns were synced, and which roles ran mutators.
+
+// Address says which database the URL names, without its credentials.
+func (db *DB) Address() string {
+	return fmt.Sprintf("%s:%d/%s", db.config.Host, db.config.Port, db.config.Database)
+}
+
+// Remember gives the Identity.Database that this address has had.
+func (db *DB) Remember(database string) { db.remembered.Store(&database) }
+
+// checkMayInstall fails if only levada resume may install or upgrade: the schema levada is from a dump, or is missing
+// from a database that has had it. No dump has a slot, so a slot shows the latter as well.
+func (db *DB) checkMayInstall(ctx context.Context, conn *pgx.Conn) error {
+	var hasSlot bool // asked first, since another process may be installing
+	err := conn.QueryRow(ctx, "select exists (select from pg_replication_slots where slot_name = "+slotNameSQL+")").Scan(&hasSlot)
+	if err != nil {
+		return err
+	}
+	s, err := seal.Read(ctx, conn)
+	if err == nil && (s.Foreign() || !s.Installed && (hasSlot || db.remembered.Load() != nil)) {
+		return s.Err()
+	}
+	return explainOwnership(err)
+}
+
+// identify is readIdentity for a process that goes on to use the database's name.
+func (db *DB) identify(ctx context.Context, conn *pgx.Conn) (Identity, error) {
+	if err := checkInstalled(ctx, conn); err != nil {
+		return Identity{}, err
+	}
+	if err := seal.Adopt(ctx, conn, *cmp.Or(db.remembered.Load(), new("")), db.Known); err != nil {
+		return Identity{}, err
+	}
+	id, err := readIdentity(ctx, conn)
+	if err == nil {
+		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+" from levada.meta").Scan(&id.Secret, &id.Ledger)
+	}
+	return id, err
+}
+
+// RecallColumns takes the schema of a node's copy. An installation over a backup takes every table for new, and so admits
+// all the columns of one that has no list. The backup may have a secret column that was since dropped. So the first node
+// that has a copy of the former installation makes each column wait that its copy lacks.
+func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
+	columns := map[string][]string{}
+	for _, t := range had.Tables { // a table that is being backfilled is there twice
+		for _, c := range t.Columns {
+			columns[t.Name] = append(columns[t.Name], c.Name)
+		}
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var narrowed []string
+		err := tx.QueryRow(ctx, `with told as (update levada.seal set blind = false where blind returning one),
+			unknown as (
+				select name, array_agg(c) names from told, jsonb_each($1) had join levada.synced on name = had.key,
+					jsonb_object_keys(note->'admitted') c
+				where not had.value ? c and not note->'wanted' ? 'columns' group by name),
+			narrowed as (
+				update levada.synced s set note = note || jsonb_build_object('guarded', true, 'admitted', (note->'admitted') - names)
+				from unknown u where u.name = s.name returning s.name)
+			select array(table narrowed)`, columns).Scan(&narrowed)
+		if err == nil && len(narrowed) > 0 {
+			_, err = tx.Exec(ctx, `with ended as (insert into levada.ended (reason) values ('a backup has brought back columns'))
+				select levada.renote(name, '{}', false) from unnest($1::text[]) name`, narrowed)
+		}
+		return err
+	})
+}
+
+// backends is the roles that may claim a mutator's write in one ledger.
+type backends struct {
+	ledger uint32
+	roles  []string
+}
+
+// keepBackends notes those roles. If another ledger has come without any, it first grants them what they had.
+func (db *DB) keepBackends(ctx context.Context, conn *pgx.Conn) error {
+	var now backends
+	err := conn.QueryRow(ctx, `select 'levada.ledger'::regclass::oid, array(
+			select rolname::text from aclexplode(proacl) join pg_roles r on r.oid = grantee where grantee <> proowner)
+		from pg_proc where oid = to_regprocedure('levada.claim(text)')`).Scan(&now.ledger, &now.roles)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	if was := db.backends.Load(); err == nil && was != nil && was.ledger != now.ledger && len(now.roles) == 0 {
+		var grants string
+		err = conn.QueryRow(ctx, `select coalesce(string_agg(format('grant usage on schema levada to %I; '
+			'grant execute on function levada.claim(text), levada.report(text, text) to %1$I', rolname), '; '), '')
+			from pg_roles where rolname = any ($1::text[])`, was.roles).Scan(&grants)
+		if now.roles = was.roles; err == nil {
+			_, err = conn.Exec(ctx, grants)
+		}
+	}
+	if err == nil {
+		db.backends.Store(&now)
+	}
+	return err
+}

@@ -1,0 +1,169 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Resumption is the operator's word that a restore, or a migration that replaced a table, has ended.
+type Resumption struct {
+	// Migrated says that no saved write was lost.
+	Migrated bool
+	// RowsOnly says that saved writes were lost although no table was replaced, as by the restore of rows or of a partition.
+	RowsOnly bool
+	// Reset says that the tables were made afresh and are no backup's, so none has a column that was dropped for a reason.
+	Reset bool
+	// CheckRules is Apply's check.
+	CheckRules func(*row.Schema) error
+	// InstallLedger installs the ledger's functions, before any write is let in.
+	InstallLedger func(context.Context) error
+}
+
+// Resume installs what is missing, applies the DB's tables and rules, and renews the seal. It reports whether the client
+// ids have expired. It refuses a database that plainly is not whole yet, and may be run again after any failure.
+func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return false, explainConnect(err)
+	}
+	defer hangUp(conn)
+	found, err := seal.Read(ctx, conn)
+	switch {
+	case err != nil:
+		return false, explainOwnership(err)
+	case found.Partial:
+		return false, errors.New("the schema levada lacks its keys, so the restore has not ended; if it has failed, run it again")
+	case r.Migrated && (found.NewLedger || !found.Installed):
+		return false, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
+	}
+	described, err := db.describeUninstalled(ctx, conn)
+	if err == nil {
+		err = r.CheckRules(described.schema)
+	}
+	if err != nil {
+		return false, fmt.Errorf("nothing was changed, since the restore has not ended or the file does not fit the database: %w", err)
+	}
+	if _, err := conn.Exec(ctx, "rollback"); err != nil {
+		return false, err
+	}
+	if err := db.runInstall(ctx, conn, true); err != nil {
+		return false, err
+	}
+	if err := r.InstallLedger(ctx); err != nil {
+		return false, err
+	}
+	if err := setIdentities(ctx, conn, described.notes); err != nil {
+		return false, err
+	}
+	err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+		if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+			return err
+		}
+		now, err := seal.Read(ctx, conn) // another resume may have had the lock
+		if err != nil {
+			return err
+		}
+		// A ledger that came with the tables knows by itself which writes are lost.
+		kept := found.Installed && !found.Moved && !found.NewLedger
+		expired = r.RowsOnly || !r.Migrated && kept && (now.Unsealed || len(now.Replaced) > 0)
+		if _, err := conn.Exec(ctx, "select levada.want($1)", db.sources); err != nil || r.Migrated && !now.Broken() {
+			return err
+		}
+		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
+			return err
+		}
+		return seal.Renew(ctx, conn, expired)
+	})
+	return expired || !found.Installed, err
+}
+
+// WithConn lends a connection to the app's database, with Levada's settings.
+func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	return use(conn)
+}
+
+// ReadSeal is seal.Read on a connection of its own.
+func ReadSeal(ctx context.Context, db *DB) (s seal.State, err error) {
+	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
+		s, err = seal.Read(ctx, conn)
+		return explainOwnership(err)
+	})
+	return s, err
+}
+
+func sealNeed(s seal.State) []Need {
+	if !s.Broken() {
+		return nil
+	}
+	why, command := s.Explain()
+	return []Need{{Kind: "resume", Why: "Writes wait, because " + why, Command: command}}
+}
+
+func brokenSealNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
+	s, err := seal.Read(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	return sealNeed(s), nil
+}
+
+// checkMayMint fails if a restore has dropped the publication along with tables, since it will make its own.
+func checkMayMint(ctx context.Context, conn *pgx.Conn) error {
+	s, err := seal.Read(ctx, conn)
+	if err != nil || !s.Broken() {
+		return err
+	}
+	var dropped bool
+	err = conn.QueryRow(ctx, `select exists (select from levada.epoch
+		where footing->'publication'->0 is distinct from levada.footing()->'publication'->0)`).Scan(&dropped)
+	if dropped {
+		return s.Err()
+	}
+	return err
+}
+
+// checkInstalled fails unless the schema levada is the sealed one, and at least of this release.
+func checkInstalled(ctx context.Context, conn *pgx.Conn) error {
+	if s, err := seal.Read(ctx, conn); err != nil {
+		return explainOwnership(err)
+	} else if s.Foreign() {
+		return s.Err()
+	}
+	switch version, err := installedVersion(ctx, conn); {
+	case err != nil || version >= installVersion:
+		return err
+	case version == 0:
+		return errNotInstalled
+	}
+	return setupError("the schema levada is an earlier release's, as after a restore: a tailer upgrades it, and so does a node that starts")
+}
+
+// CheckInstalled fails while nothing may be added to the schema levada, because it is missing or is being restored.
+func (db *DB) CheckInstalled(ctx context.Context) error {
+	return WithConn(ctx, db, func(conn *pgx.Conn) error { return checkInstalled(ctx, conn) })
+}
+
+// recordWritten adds to levada.written, before any client is told that its write to one of these tables is saved.
+func (t *Tail) recordWritten(tables map[string]bool) error {
+	if t.second || len(tables) == t.written {
+		return nil
+	}
+	t.written = len(tables)
+	_, err := t.guard.barriers.conn.Exec(t.running, `insert into levada.written select name
+		from unnest($1::text[]) name, set_config('synchronous_commit', 'local', true) on conflict do nothing`,
+		slices.Sorted(maps.Keys(tables)))
+	return err
+}

@@ -1,0 +1,247 @@
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/seal"
+)
+
+const (
+	sealedDDL = `create table item (id int primary key, n int, spare int); create index item_n on item (n);
+		create table event (id int primary key) partition by list (id); create table event_1 partition of event for values in (1);
+		create table rate (id int primary key); create schema report; create table report.item (id int primary key)`
+
+	dumpHeader    = "set check_function_bodies = false; set xmloption = content; set row_security = off; "
+	dropTriggers  = "drop event trigger if exists levada_ddl, levada_start, levada_drop, levada_rewrite"
+	replaceLedger = "alter table levada.ledger rename to lost; create table levada.ledger (like levada.lost including all)"
+	replaceItem   = "drop table item; create table item (id int primary key, n int)"
+	replaceRate   = "drop table rate; create table rate (id int primary key)"
+	secretSQL     = "select secret::text from levada.meta"
+
+	// beginWrite is what the claim of a write id does, as far as the seal goes.
+	beginWrite = "select levada.check_seal(false); insert into levada.ledger values (gen_random_uuid(), 1); "
+)
+
+// sealedTables has one table that a rule lets clients write, one for a mutator to write, and one that only the app writes.
+func sealedTables() []Table {
+	list := tables("item", "event", "rate")
+	list[0].Rules = json.RawMessage(`{"write": true}`)
+	return list
+}
+
+func followSealed(t *testing.T, triggered bool) (f *fixture) {
+	t.Parallel()
+	if triggered {
+		f = follow(t, pgtest.Database(t, sealedDDL), sealedTables())
+	} else {
+		f = followOwnServer(t, false, sealedDDL, sealedTables())
+	}
+	f.exec(beginWrite + "insert into event values (1)")
+	f.catchUp()
+	return f
+}
+
+func (f *fixture) writesWait() bool {
+	f.Helper()
+	_, err := pgtest.Connect(f, f.url).Exec(f.ctx, beginWrite)
+	if sqlState(err) != lockNotAvailable {
+		f.must(err)
+	}
+	return err != nil
+}
+
+func (f *fixture) resume(r Resumption) (expired bool, err error) {
+	r.CheckRules, r.InstallLedger = anySchema, func(context.Context) error { return nil }
+	return r.Resume(f.ctx, f.db)
+}
+
+func (f *fixture) wantResumed(r Resumption, wantExpired bool) {
+	f.Helper()
+	secret := ask[string](f, secretSQL)
+	expired, err := f.resume(r)
+	f.must(err)
+	if changed := ask[string](f, secretSQL) != secret; expired != wantExpired || changed != wantExpired {
+		f.Errorf("the ids are said to have expired: %t; the secret has changed: %t", expired, changed)
+	}
+	if f.writesWait() {
+		f.Fatal("writes still wait")
+	}
+}
+
+func (f *fixture) awaitClosed(table string) {
+	f.Helper()
+	f.await(table+" is closed", func() bool {
+		f.catchUp()
+		return f.schema.Table(table) == nil && f.schema.Lacks[table].Passing && f.tail.state.Load().Entries[table].Note.Held
+	})
+}
+
+// With the tailer stopped and no event trigger, only the write's own check can notice.
+func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		restore string
+		expires bool
+	}{
+		"of a table that a rule lets clients write": {replaceItem, true},
+		"of one that a mutator wrote":               {"drop table event; create table event (id int primary key)", true},
+		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
+		"that pauses after a commit":                {"drop publication levada; " + replaceItem + "; create index on item (n); commit", true},
+		"of the ledger too":                         {replaceItem + "; " + replaceLedger, false},
+		"into another database":                     {"update levada.seal set place = '1 1'", false},
+	} {
+		for _, triggered := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", triggered ", triggered), func(t *testing.T) {
+				f := followSealed(t, triggered)
+				f.tail.Close()
+				f.exec(c.restore)
+				if !f.writesWait() {
+					t.Fatal("a write was let in")
+				}
+				needs, err := f.db.Needs(f.ctx)
+				if f.must(err); !slices.ContainsFunc(needs, func(n Need) bool { return n.Kind == "resume" }) {
+					t.Errorf("the operator is told %v", needs)
+				}
+				f.wantResumed(Resumption{}, c.expires)
+				f.wantResumed(Resumption{}, false)
+				if f.wantNewEpoch(TailOptions{}); len(f.schema.Lacks) > 0 {
+					t.Errorf("these are not served: %v", f.schema.Lacks)
+				}
+			})
+		}
+	}
+}
+
+func TestUpkeepNeverNeedsResume(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered ", triggered), func(t *testing.T) {
+			f := followSealed(t, triggered)
+			conn := pgtest.Connect(t, f.url+"&application_name=pg_restore")
+			for _, sql := range []string{
+				"drop index public.item_n", "alter table item drop spare", "truncate item", "alter table item alter n type bigint",
+				"cluster item using item_pkey", "drop table report.item", replaceRate, "drop table event_1",
+				"create table event_1 partition of event for values in (1)", "alter table event detach partition event_1",
+				"alter table item rename to away; alter table away rename to item",
+			} {
+				if f.goOn(conn, dumpHeader+sql); f.writesWait() {
+					t.Fatalf("writes wait after %q", sql)
+				}
+				f.verify()
+			}
+			if f.wantSameEpoch(); len(f.schema.Lacks) > 0 {
+				t.Errorf("these are not served: %v", f.schema.Lacks)
+			}
+		})
+	}
+}
+
+func TestRetiringATableNeedsOnlyAnApply(t *testing.T) {
+	f := followSealed(t, true)
+	if f.exec("drop table item"); !f.writesWait() {
+		t.Error("a write was let in")
+	}
+	f.awaitClosed("item")
+	_, err := newFixture(t, f.url, sealedTables()[1:]).db.Apply(f.ctx, anySchema)
+	if f.must(err); f.writesWait() {
+		t.Error("writes still wait")
+	}
+	f.wantSameEpoch()
+}
+
+func TestEveryTableThatARestoreReplacesIsClosedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered ", triggered), func(t *testing.T) {
+			f := followSealed(t, triggered)
+			f.exec(replaceItem, replaceRate)
+			_, err := f.db.Apply(f.ctx, anySchema)
+			f.must(err)
+			f.awaitClosed("item")
+			f.awaitClosed("rate")
+			if ask[bool](f, "select count(*) > 0 from pg_publication_tables where tablename in ('item', 'rate')") || f.schema.Table("event") == nil {
+				t.Error("a replaced table was published, or another was closed")
+			}
+			f.tail.Close()
+			f.exec("drop publication levada")
+			f.await("the slot is free", func() bool {
+				_, err = f.db.Tail(f.ctx, TailOptions{})
+				return !errors.Is(err, ErrSlotBusy)
+			})
+			f.wantError(err, seal.ErrBroken, "item, rate")
+			f.exec("create publication levada") // as the dump does
+			f.wantResumed(Resumption{Migrated: true}, false)
+			f.wantNewEpoch(TailOptions{})
+		})
+	}
+}
+
+func TestResumeRefusesWhatIsPlainlyWrong(t *testing.T) {
+	f := followSealed(t, true)
+	f.tail.Close()
+	for _, step := range []struct{ sql, says string }{
+		{"drop table item", "there is no table"},
+		{"create table item (id int)", "no primary key"},
+		{"alter table item add primary key (id); alter table levada.meta drop constraint meta_pkey", "lacks its keys"},
+		{"alter table levada.meta add primary key (one); " + replaceLedger, "leave out --migrated"},
+	} {
+		f.exec(step.sql)
+		_, err := f.resume(Resumption{Migrated: true})
+		if err == nil || !f.writesWait() {
+			t.Fatalf("it resumed after %q", step.sql)
+		}
+		f.wantError(err, err, step.says)
+	}
+}
+
+func TestResumeTellsClientsOfARestoreOfRowsIfAskedTo(t *testing.T) {
+	f := followSealed(t, true)
+	f.exec("drop table event_1; create table event_1 partition of event for values in (1)")
+	f.wantResumed(Resumption{RowsOnly: true}, true)
+}
+
+// Among many tables a write looks only at those that it has locked, and a rejection at all.
+func TestAWriteThatBeganBeforeItsTableWasReplacedDoesNotCommit(t *testing.T) {
+	t.Parallel()
+	for _, more := range []int{0, 5000} {
+		t.Run(fmt.Sprint(more, " more tables"), func(t *testing.T) {
+			f := followSealed(t, false)
+			f.tail.Close()
+			f.exec(fmt.Sprintf("insert into levada.sealed select n, 'public.rate', 'rate'::regclass, true from generate_series(1, %d) n", more))
+			writer, rejecter := pgtest.Connect(t, f.url), pgtest.Connect(t, f.url)
+			f.goOn(writer, "begin isolation level serializable; "+beginWrite)
+			f.goOn(rejecter, "begin; "+beginWrite+"select levada.check_seal(true)")
+			f.exec(replaceItem)
+			f.goOn(writer, "insert into item values (1)")
+			_, written := writer.Exec(f.ctx, "commit")
+			_, rejected := rejecter.Exec(f.ctx, "commit")
+			if sqlState(written) != lockNotAvailable || sqlState(rejected) != lockNotAvailable {
+				t.Errorf("the write ended with %v, and the rejection with %v", written, rejected)
+			}
+		})
+	}
+}
+
+func TestAnUpgradeSealsWhatTheNotesHold(t *testing.T) {
+	f := followSealed(t, false)
+	f.tail.Close()
+	const earlier = "drop table levada.seal, levada.sealed cascade; update levada.meta set version = 26"
+	secret := ask[string](f, secretSQL)
+	for _, meanwhile := range []string{"select", replaceItem} {
+		f.exec(earlier, meanwhile)
+		_, err := f.db.Install(f.ctx)
+		if f.must(err); f.writesWait() != (meanwhile == replaceItem) || ask[string](f, secretSQL) != secret {
+			t.Errorf("after %q, the upgrade has made the wrong seal or another secret", meanwhile)
+		}
+	}
+	f.exec(earlier, replaceLedger)
+	_, err := f.db.Install(f.ctx)
+	f.wantError(err, seal.ErrBroken)
+	f.wantResumed(Resumption{}, false)
+}
