@@ -31,7 +31,7 @@ func TestEveryRecordedState(t *testing.T) {
 	if *recordedFor == 0 {
 		t.Skip("it runs only with -recorded-for")
 	}
-	w := start(t, forumApp, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 3})
+	w := start(t, forumApp.syncingNewColumns("post"), devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 3})
 	draws := func(stream int) *rand.Rand { return rand.New(rand.NewPCG(*recordedSeed, uint64(stream))) }
 	log := &forumLog{commits: map[int64]*forumCommit{}}
 
