@@ -23,7 +23,7 @@ Stored states do not say which write made which id (TypeScript), or which ids a 
 
 ## Evidence and cost
 
-The checker now allows a device to give up a real id only if the recorded history has lost that insert, and requires it to once it has been told. One run with 16 clients, 179 reloads and four restores held. Of 159 writes that used a temporary id from before a restore, 79 were sent with the real id, and 80 were rejected for a lost insert. The old rule rejects all 159. We did not run the old clients under the new checker.
+The checker now allows a device to give up a real id only if the recorded history has lost that insert, and requires it to once it has been told. One run with 16 clients, 179 reloads and four restores held. Of 159 writes that used a temporary id from before a restore, 79 were sent with the real id, and 80 were rejected for a lost insert. The old rule rejects all 159. With the clients of ee4c080f against the new nodes, and three restores, the checker reported 108 real ids that were given up needlessly, and nothing else.
 
 A hello lists at most 16 former ids, each of which costs a lookup in the copy. A client that has met no restore sends none. The change added 333 lines and deleted 49, without tests.
 
