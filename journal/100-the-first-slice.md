@@ -1,7 +1,7 @@
 # The first slice fell over, and what was slow in it
 
 All figures are single runs of the slice on a machine that other tests were using, with the node pinned to 3 cores. They
-guided the work; docs/performance.md has the alternating runs.
+guided the work; 945 has the alternating runs.
 
 **The first run** (ffc86c5) held for 20 s, lost its cores to other work for about two, and never came back: p99 80 s, and no
 client left after a minute. A goroutine dump showed 8,800 sockets waiting to leave the engine and 7,700 waiting to join.

@@ -2,7 +2,7 @@
 
 The tag `baseline` is `abc3e2b714b0`, the first commit that did the main job from start to finish. These are three runs
 of each case, which alternated with those of `35c3477` on a 32-core VM whose host was busy. All passed the checker, on a
-sample of 500 states. [The performance page](../docs/performance.md) has both sides, and the conditions.
+sample of 500 states. [The performance page](945-runs-of-the-first-engine.md) has both sides, and the conditions.
 
 | p99 in ms | the slice | the small install |
 |---|---|---|

@@ -40,6 +40,6 @@ These VMs lose up to 1.3 cores to their host, so no fixed pace is both safe and 
 window to shrink, and all that lost a frame retransmit together, outside our pace. Retransmissions would be a bad signal
 too: any client in a train causes them. But Linux counts what an interface drops on the way *out*, and only this
 machine can cause that. The senders read the counters every 4 ms. If they have risen, sending pauses for 15 ms and slows
-by a step that wears off in 20 s. [docs/target.md](../docs/target.md) has the runs made with it.
+by a step that wears off in 20 s. [947](947-the-target-on-the-second-engine.md) has the runs made with it.
 
 We left the machines' queues and kernel settings alone, as losing packets in bursts is part of the problem.

@@ -24,7 +24,7 @@ clients a second, of which 83 were the run's newcomers. Its loop was busy 85% of
 holding the nodes to six cores had been a wrong guess, and left them waiting for a core while the machine was 16% idle.
 And only 32 openings went out in each round of the loop, which fits the 3,500 views a second that we saw.
 
-**Third try** (`035907a`): 128 openings at once, all eight cores, and ticks of 20 ms. [docs/target.md](../docs/target.md)
+**Third try** (`035907a`): 128 openings at once, all eight cores, and ticks of 20 ms. [947](947-the-target-on-the-second-engine.md)
 has the results.
 
 **What it costs.** With a beat of 6 s a client needs 9.6 s to notice a dead node, so the aim of 5 s is out of reach. It is

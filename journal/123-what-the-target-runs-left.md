@@ -1,6 +1,6 @@
 # What the runs at full size left open
 
-[docs/target.md](../docs/target.md) has the figures. These are the causes that we know, and what we would try next.
+[947](947-the-target-on-the-second-engine.md) has the figures. These are the causes that we know, and what we would try next.
 
 **The hot row misses its second** in a third of the tries. The step of slowing in [120](120-the-link-overflows.md) wears off in 20 s,
 and one machine that stalls now and then stays slow: in the ten minutes it sent 35,000 packets a second where the others sent 40,000.

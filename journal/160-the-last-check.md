@@ -78,7 +78,7 @@ generators' rates are not checked either. Since `c2b6728` it never has a fault o
 
 ## What was not checked
 
-- Speed and scale: promises 7 and 14, and any run of over 400 clients at this commit. [The target's runs](../docs/target.md) are of earlier ones.
+- Speed and scale: promises 7 and 14, and any run of over 400 clients at this commit. [The target's runs](947-the-target-on-the-second-engine.md) are of earlier ones.
 - The TypeScript client and named mutators under these faults; migrations, restores and a change of rules under load.
 - The records failing together with Postgres; Postgres 17; TLS; skewed clocks.
 - Most states against SQL: six in seven had only their position, digest and ledger checked.

@@ -13,7 +13,7 @@ saves a tenth of its cores with 60 and keeps its p99, which the hot row sets.
 **Choice.** 3 (4bd4690): 2 µs of gap for each patch a second, between 10 and 40 ms. A longer gap makes fewer patches, so it
 settles by itself. The slice settles near 36 ms. I did not go to 100 ms, though the aim for the wait would allow it and it
 saves a fifth of the cores: the wait is the first number, and a workload with no hot row would pay all of it.
-`--patch-gap` still fixes the gap. [performance.md](../docs/performance.md) has it measured on an idle machine.
+`--patch-gap` still fixes the gap. [945](945-runs-of-the-first-engine.md) has it measured on an idle machine.
 
 **Afterwards.** On an idle machine, one run each of the slice at 0b2d6c1: a fixed 10 ms used 1.13 cores, this gap 1.16, and 100 ms 1.11,
 for a p99 without the hot row of 34, 56 and 115 ms. So the saving that this rests on did not show, and a fixed 10 ms may simply be better.

@@ -43,7 +43,7 @@ collection a little early, after taking all the cores.
 | dab6cd2 | 0.83 | 3,100 | 97 | 65 | 56 | 105 |
 
 **What it costs.** About 2 ms at the median, a stop of the world at each change, and up to 12 ms and a look before a sudden load has its
-cores. Two runs cannot tell whether the p99 pays too; [performance.md](../docs/performance.md) has runs on an idle machine.
+cores. Two runs cannot tell whether the p99 pays too; [945](945-runs-of-the-first-engine.md) has runs on an idle machine.
 
 The [hour of churn](243-a-second-hour-of-churn.md) ran with this turned off. Nineteen minutes of the same at fe20f93, with it on, had no miss or violation,
 a p99 of 15 ms, and from 114 to 140 MiB for a node, with its goroutines level.

@@ -1,7 +1,7 @@
 # Hiding the death of a tailer or a log server
 
 **Problem.** No single death outside Postgres should delay a client by over 1 s. At the full target the tailer's took 1.5 s, its machine's
-silent death 3.7 s, and a log machine's 2.9 s ([target.md](../docs/target.md)). Taking over cannot be made quick enough: Postgres
+silent death 3.7 s, and a log machine's 2.9 s ([947](947-the-target-on-the-second-engine.md)). Taking over cannot be made quick enough: Postgres
 must first give up on the holder, and then decode the WAL again. [020](020-delivery-beside-the-stream.md) had left two tailers unbuilt, for fear of a second slot's WAL.
 
 **The second slot is a temporary copy of the first** (`575b978`). Postgres drops it with its connection, and ends that after 2 s of silence,

@@ -1,6 +1,6 @@
 # What the final runs showed
 
-[docs/target.md](../docs/target.md) has the figures. These are the causes, and what we would try next.
+[947](947-the-target-on-the-second-engine.md) has the figures. These are the causes, and what we would try next.
 
 **The hot row still misses its second** in a quarter of the tries. During the final runs one host took 28% of its VM's time. That
 machine's pace settled at 12,000 to 23,000 writes a second for each node, against 22,000 to 57,000 on the others, and it lost no packet.

@@ -1,6 +1,6 @@
 # Fewer records, in a table that bounds itself
 
-**Problem.** With 1,000 new clients a second, the records filled a 21 GB disk in 25 minutes (132, and docs/target.md). On the slice they
+**Problem.** With 1,000 new clients a second, the records filled a 21 GB disk in 25 minutes (132, and 947). On the slice they
 were also 0.05 cores, at 300 µs each, and a fifth of the node's garbage.
 
 **The record on leaving was worth nothing.** A client resumes from the last record that it was told of, and nobody can tell a client

@@ -10,7 +10,7 @@ mended. The ledger grew without end, and 8,000 to 12,000 records took a database
 **After them** (`8b5a07f`), there were 71,812 first loads, no miss, and no violation in 1,000 states compared with SQL. Commit to client was 17 ms at p99, and 455 at most.
 Three bounds were narrowed so that the hour reaches them: `records_mib` 64, `ledger_s` 1,200, and the log 8 MiB. The nodes had `GOMAXPROCS=3`, and each sample forces a collection.
 
-![An hour of churn](../docs/hour.svg)
+![An hour of churn](runs/hour.svg)
 
 Means of a sample each minute; sizes in MiB; a pair is the two nodes.
 
@@ -31,4 +31,4 @@ Means of a sample each minute; sizes in MiB; a pair is the two nodes.
 The copy stayed at half the database's size. Memory is level at a higher figure than before, since a small heap is now left more room between collections.
 
 **What it does not show.** It is a fiftieth of the target's rows and commits, so it has no large merge, and it has no fault. Counted strictly, the largest sample was 36 s, and
-among the smallest audiences 6.7 s. We did not trace those; the lab can date a row that moves into view [too early](../docs/lab.md#how-it-counts).
+among the smallest audiences 6.7 s. We did not trace those; the lab can date a row that moves into view [too early](../lab/README.md#how-it-counts).

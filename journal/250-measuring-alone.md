@@ -5,7 +5,7 @@ and shared a disk, so nobody could tell the node's waits from theirs. And the cr
 
 **What changed.** One run at a time on an idle 32-core VM. To save minutes, a run's check overlaps the next one's first copy, and should end
 before that one's measured seconds; one ran 3 s into them. The crash has two nodes, and the one that dies has a fifth of the clients (`--first-share`, ea63820). So the other
-holds the slice and takes 3,333, as at the target. [The performance page](../docs/performance.md) has every run.
+holds the slice and takes 3,333, as at the target. [The performance page](945-runs-of-the-first-engine.md) has every run.
 
 **What it showed.**
 

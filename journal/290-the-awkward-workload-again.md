@@ -2,7 +2,7 @@
 
 **Problem.** Quaydesk served 5,700 to 6,200 clients a core, and should serve half of Tallyboard's. With 13,333 clients it ran two loops.
 All runs here are of 30 s on 3 cores of a shared machine, where one build took 0.89 cores in one minute and 1.22 in another, and
-the load often lacked cores. So I went by shares and counts; [the performance page](../docs/performance.md) has runs on an idle machine.
+the load often lacked cores. So I went by shares and counts; [the performance page](945-runs-of-the-first-engine.md) has runs on an idle machine.
 
 | of 0.94 cores, with 6,667 clients, by `perf` | |
 |---|---|

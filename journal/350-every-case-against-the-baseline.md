@@ -3,7 +3,7 @@
 **Problem.** Only the slice and the small install had been run in turns with the baseline. The crash, the deletes and Quaydesk rested on single
 runs, and [250](250-measuring-alone.md) had drawn a conclusion about the gap from one run of each setting.
 
-**What we did.** Three alternating runs of each side on an idle 32-core VM, under the later commit's lab. [The performance page](../docs/performance.md) has them all.
+**What we did.** Three alternating runs of each side on an idle 32-core VM, under the later commit's lab. [The performance page](945-runs-of-the-first-engine.md) has them all.
 
 | | at | baseline | now |
 |---|---|---|---|

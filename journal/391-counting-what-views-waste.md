@@ -41,7 +41,7 @@ the ties up the tree, to where two such texts part. Searches gained 4%, which is
 
 Keeping private columns from steering a plan cost it at first 12%, and nearly doubled its updates; entry 410 says what was won back.
 On an idle machine the whole node took 1.07 cores in two runs at a213702, and 1.13, 1.02 and 1.09 in turns with them at ca91bdb. So it serves 6,200 clients a core, and **the aim is missed** as before.
-[The performance page](../docs/performance.md) has the runs. I had planned three of each, but a run took 200 s and not the 160 that I had allowed.
+[The performance page](945-runs-of-the-first-engine.md) has the runs. I had planned three of each, but a run took 200 s and not the 160 that I had allowed.
 
 **Quaydesk's slice is harder than it says.** Its `clients.sql` means to spread any run of clients over the tenants, by a stride of 1,000,003. Among 250,000 agents that is a stride of 3, so the first 20,833 clients all work for
 the giant tenant, in its teams of 250. Its hot row reaches all of them, and not a quarter. Mending that would make the workload easier, so it stays.

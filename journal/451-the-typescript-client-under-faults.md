@@ -6,7 +6,7 @@ Every run with faults had used the Go client. The TypeScript one, which is what 
 
 We could have taught TypeScript to read a workload, or made it one more kind of the lab's device. The first repeats the lab. The second needs
 the protocol's query ids, which this client keeps to itself. So the lab decides what a dozen **guests** do and tells a program, which records their
-histories (`1478dd4`, [the orders](../docs/lab.md#guests)). The checker did not change, and a client in another language can come in the same way.
+histories (`1478dd4`, [the orders](../lab/README.md#guests)). The checker did not change, and a client in another language can come in the same way.
 
 A history is of one client, but two tabs share a socket and their writes, and are at different steps. Each tab therefore gets its own history, with the
 frames and writes of both. A tab posts each line and waits for the answer, so the lines have one order and a crash loses none. That slows the

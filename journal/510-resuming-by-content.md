@@ -43,20 +43,20 @@ The first six runs are at `9accaf3`, and had no violation. The last is at `8e8d1
 
 | fault | workload | until the last client is current, s | resent | uploaded |
 |---|---|--:|--:|--:|
-| a lost slot, and a new epoch | [Tallyboard](../docs/runs/resume-lose-slot-tallyboard.json) | 5.4 | 3.6% | 18.8% |
-|  | [Quaydesk](../docs/runs/resume-lose-slot-quaydesk.json) | 8.1 | 6.9% | 6.9% |
-| a failover without the slot | [Tallyboard](../docs/runs/resume-failover-postgres-tallyboard.json) | 14.9 | 5.9% | 25.5% |
-|  | [Quaydesk](../docs/runs/resume-failover-postgres-quaydesk.json) | 10.5 | 7.4% | 7.1% |
-| every node wiped, and a fresh copy | [Tallyboard](../docs/runs/resume-wipe-all-nodes-tallyboard.json) | 13.6 | 6.5% | 83.8% |
-|  | [Quaydesk](../docs/runs/resume-wipe-all-nodes-quaydesk.json) | 15.2 | 6.9% | 44.3% |
-| a restart of everything, and then a restore | [Quaydesk](../docs/runs/resume-restore-quaydesk.json) | 16.3 | **15.1%** | 13.0% |
+| a lost slot, and a new epoch | [Tallyboard](runs/resume-lose-slot-tallyboard.json) | 5.4 | 3.6% | 18.8% |
+|  | [Quaydesk](runs/resume-lose-slot-quaydesk.json) | 8.1 | 6.9% | 6.9% |
+| a failover without the slot | [Tallyboard](runs/resume-failover-postgres-tallyboard.json) | 14.9 | 5.9% | 25.5% |
+|  | [Quaydesk](runs/resume-failover-postgres-quaydesk.json) | 10.5 | 7.4% | 7.1% |
+| every node wiped, and a fresh copy | [Tallyboard](runs/resume-wipe-all-nodes-tallyboard.json) | 13.6 | 6.5% | 83.8% |
+|  | [Quaydesk](runs/resume-wipe-all-nodes-quaydesk.json) | 15.2 | 6.9% | 44.3% |
+| a restart of everything, and then a restore | [Quaydesk](runs/resume-restore-quaydesk.json) | 16.3 | **15.1%** | 13.0% |
 
 **What is resent is within the bound, except after the restore. With uploads added, only two of the seven runs are within it.** Two things make the uploads.
 
 - **Content is not small beside a small row.** Tallyboard's whole first load is 36 KB here. Its usual hello is 4% of that, and the content makes up the rest of the 19%. A shorter hash would raise the odds of a reset, and a tree of hashes is what we would try next.
 - **A refused hello is sent again whole.** While no node had a copy, each client was refused about four times, with its queries and its content in each hello. A client could leave its content out after a refusal, and wait to be asked. We have not built that.
 
-An earlier build, whose hellos were not compressed, did worse when the outage lasted 25 s: [24.1% resent](../docs/runs/resume-wipe-all-nodes-quaydesk-earlier.json) after a wipe, and [114% uploaded](../docs/runs/resume-failover-postgres-tallyboard-earlier.json) after a failover.
+An earlier build, whose hellos were not compressed, did worse when the outage lasted 25 s: [24.1% resent](runs/resume-wipe-all-nodes-quaydesk-earlier.json) after a wipe, and [114% uploaded](runs/resume-failover-postgres-tallyboard-earlier.json) after a failover.
 What is resent probably grows with the outage because rows really change and users go on opening queries; we did not separate those.
 
 **The restore's figures are weak.** That fault took a backup of Postgres and of all of Levada's disks, and put it back 10 s later. Its figures cover both outages. The checker cannot follow a history that goes back within one epoch:

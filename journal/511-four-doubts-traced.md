@@ -1,7 +1,7 @@
 # Four doubts, traced
 
 Earlier entries left four things unexplained, and any of them could have been a wrong answer. Two were bugs that a user could have met, one was a bug in how seeds replay, and one was an ordinary miss under another name.
-None was a wrong row. The logs of the first two were not kept. So each is proved by making it happen again on the old code, `18a7216` with [this patch](../docs/runs/doubts-18a7216.patch), and by showing that it does not happen without its cause.
+None was a wrong row. The logs of the first two were not kept. So each is proved by making it happen again on the old code, `18a7216` with [this patch](runs/doubts-18a7216.patch), and by showing that it does not happen without its cause.
 
 ## The migration test that hung after VACUUM FULL
 
@@ -39,16 +39,16 @@ So this is the miss "an update never arrived because the client stopped while be
 Since `1f84203`, a node that is cut off from the log hands its clients over.
 
 **That left two holes.** Six clients had not been matched to a cut, and a client that has left cannot show that it would have got the column. So we ran the seven seeds on `18a7216` again, logged every cut with its address, and asked
-ten times a second which clients *would* count as this miss if they left. The reports are `docs/runs/column-SEED-18a7216.json`, and none has a violation.
+ten times a second which clients *would* count as this miss if they left. Commit `ee4c080f` has the reports, as `docs/runs/column-SEED-18a7216.json`, and none has a violation.
 
 | times that a client was overdue | where it stood | what became of it |
 |--:|---|---|
-| 519 | on a node that had been cut off since the column came back, and behind that commit | 518 had the column within 4 s of the cut's end. One left first, and was [counted as this very miss](../docs/runs/column-46104-18a7216.json). |
+| 519 | on a node that had been cut off since the column came back, and behind that commit | 518 had the column within 4 s of the cut's end. One left first, and was [counted as this very miss](runs/column-46104-18a7216.json). |
 | 11 | one of the clients that misbehave on purpose, as by going offline or reading slowly | All got it, the last after 43 s. |
 | 0 | a healthy client on any other node | |
 
 So no group was left on an old schema. `TestAClientLacksAColumnOnlyWhileItsOnlyNodeIsCutOff` now has both halves: a client with other addresses gets the column during the cut, and one without gets it afterwards.
-[The same seed on the new code](../docs/runs/column-46104-11d100f.json) had no such miss.
+[The same seed on the new code](runs/column-46104-11d100f.json) had no such miss.
 
 **A wrong first try found a second cause.** Our first three runs, which we cut short, called 1,891 clients of healthy nodes overdue. Those clients were *ahead* of the lab's own slot, which had yet to hear that a further migration had hidden the column again.
 The real audit had the same gap, for a client that had never had the column and left in that second. It now waits for the slot (`523e8c7`), and `TestAClientThatIsAheadOfTheLabsSlotIsJudgedOnceThatHasCaughtUp` fails without that.

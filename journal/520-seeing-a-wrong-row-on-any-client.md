@@ -27,11 +27,11 @@ old hash with Postgres's row at the version that the patch starts from. That nee
 
 ## Numbers
 
-Each bug ran on three seeds, with 1,200 clients of which 12 were full ([the runs](../docs/runs/mutants-without-spot-checks-or-drills.txt), and [the whole set](../docs/runs/mutants.txt)).
+Each bug ran on three seeds, with 1,200 clients of which 12 were full ([the runs](runs/mutants-without-spot-checks-or-drills.txt), and [the whole set](runs/mutants.txt)).
 
 | planted bug | without spot checks | with them |
 |---|---|---|
 | New comments skip one client in a hundred. | fired 3 times, **never caught** | caught 3 times |
 | The hot row is stale for a quarter. | caught 3 times, by 306, 289 and 295 stale rows; the full clients saw 1, 0 and 0 | caught 3 times |
 
-So each check covers what the other cannot. A stale row is all but certain to be seen. A row that is missing, or needless, is still seen only by sampling; [the promises](../docs/promises.md#how-the-checker-works) give the odds.
+So each check covers what the other cannot. A stale row is all but certain to be seen. A row that is missing, or needless, is still seen only by sampling; [the promises](../lab/check/README.md) give the odds.

@@ -14,14 +14,14 @@ Only the last was built (778caa0).
 | Count the paths in the server, and fail a run that took none. | That makes runs fail by chance, and trusts the server's word. |
 | **The lab forces each path, and proves from the clients' side that it was taken.** | Chosen. |
 
-Each [drill](../docs/lab.md#drills) works from the workload's own definitions. The grants are the tables in which a read rule's subquery compares a column with the token's `sub`. The list to empty is one that a full client shows
+Each [drill](../lab/README.md#drills) works from the workload's own definitions. The grants are the tables in which a read rule's subquery compares a column with the token's `sub`. The list to empty is one that a full client shows
 up to its limit. The rows are deleted and put back with foreign keys and triggers off, so nothing else changes. A list loses all its rows at once, because a node keeps a few spare ones, and one delete would never reach the copy.
 
 A drill's states are always compared with SQL, since the wrong state may last for only one patch. Runs of over 1,000 clients drill only before the load: emptying a list that thousands watch would distort the measurement.
 
 ## Numbers
 
-Three planted bugs, each on three seeds, in ten-second runs of Tallyboard with 120 clients. The first column had [no fault and no drill](../docs/runs/mutants-without-spot-checks-or-drills.txt). The second had [a crash, with its drills](../docs/runs/mutants.txt).
+Three planted bugs, each on three seeds, in ten-second runs of Tallyboard with 120 clients. The first column had [no fault and no drill](runs/mutants-without-spot-checks-or-drills.txt). The second had [a crash, with its drills](runs/mutants.txt).
 
 | planted bug | without drills | with them |
 |---|---|---|

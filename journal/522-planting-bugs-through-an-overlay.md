@@ -21,7 +21,7 @@ The price is that a bug quotes the code. `make test` compiles each of them, and 
 
 ## What it showed
 
-There were 29 bugs then, and all were caught, as they were in [the latest run](../docs/runs/mutants.txt), which has more. Five were not at first:
+There were 29 bugs then, and all were caught, as they were in [the latest run](runs/mutants.txt), which has more. Five were not at first:
 
 | planted bug | at first | the gap, and how it was closed |
 |---|---|---|

@@ -22,9 +22,9 @@ These are single runs on a busy shared machine, and give the load process alone.
 
 | | before | after |
 |---|--:|--:|
-| Longview, 2,000 clients, TLS | [3.3 GB, 0.58 cores](../docs/runs/lab-rows-longview-before.json) | [1.3 GB, 0.45 cores](../docs/runs/lab-rows-longview-after.json) |
-| Tallyboard, 5,000 clients; the two ran side by side | [1.17 GB, 0.71 cores](../docs/runs/lab-rows-tallyboard-before.json) | [0.75 GB, 0.72 cores](../docs/runs/lab-rows-tallyboard-after.json) |
-| Longview, 10,000 clients; the server differed too, and the first report was not kept | 11 GB, 2.5 cores | [3.9 GB, 1.46 cores](../docs/runs/lab-rows-longview-10000.json), with TLS |
+| Longview, 2,000 clients, TLS | [3.3 GB, 0.58 cores](runs/lab-rows-longview-before.json) | [1.3 GB, 0.45 cores](runs/lab-rows-longview-after.json) |
+| Tallyboard, 5,000 clients; the two ran side by side | [1.17 GB, 0.71 cores](runs/lab-rows-tallyboard-before.json) | [0.75 GB, 0.72 cores](runs/lab-rows-tallyboard-after.json) |
+| Longview, 10,000 clients; the server differed too, and the first report was not kept | 11 GB, 2.5 cores | [3.9 GB, 1.46 cores](runs/lab-rows-longview-10000.json), with TLS |
 
 Of the 1.3 GB that is live in that last run, 0.3 is the clients' tables, and most of the rest is buffers, of TLS and of the recorded histories.
 

@@ -40,8 +40,8 @@ With 6,000 clients over TLS, **the bound was missed.** These runs, at `3909f86`,
 
 | cut | the longest wait, s | disconnected | violations |
 |---|--:|--:|--:|
-| [from the log](../docs/runs/cut-from-log-busy.json) | 9.3, for a commit | 0 | 0 |
-| [from Postgres](../docs/runs/cut-from-postgres-busy.json) | 9.2, for a write | 0 | 0 |
+| [from the log](runs/cut-from-log-busy.json) | 9.3, for a commit | 0 | 0 |
+| [from Postgres](runs/cut-from-postgres-busy.json) | 9.2, for a write | 0 | 0 |
 
 An earlier run with both cuts, as overloaded, failed, and its report is lost: 165 clients were still on the node 8 s after the second cut. In its logs each node knew that it was unfit after about 2 s. The rest is the time that the other nodes
 take to load 2,000 or more clients, with their TLS handshakes. A full node's clients will take longer still, as a dead node's do.

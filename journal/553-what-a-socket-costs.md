@@ -2,7 +2,7 @@
 
 **The problem.** The bounds, 15,000 clients a core and 100 KB a client, now hold with TLS on. This entry is about the part of that which lies outside the engine.
 
-[A profile](../docs/runs/tls-profile-busy.json) of Tallyboard at scale 0.025, with 13,333 clients over TLS on three cores of a busy machine, and 0.5% of them replaced each second:
+[A profile](runs/tls-profile-busy.json) of Tallyboard at scale 0.025, with 13,333 clients over TLS on three cores of a busy machine, and 0.5% of them replaced each second:
 
 | | share of the node's time |
 |---|--:|
@@ -28,7 +28,7 @@ An idle socket already had no goroutine and no buffer of ours ([040](040-sockets
 
 A TLS socket now has 4.4 KB of live heap in the gateway and in TLS together, of which 1.6 KB is the cipher's tables.
 
-In two alternating pairs of runs, those buffers went from 97 and 87 MB to 2.5 and 1.5, and the node's memory for each client from [79](../docs/runs/tls-buffers-before-2.json) and [83 KB](../docs/runs/tls-buffers-before.json) to [68](../docs/runs/tls-buffers-after.json) and [73](../docs/runs/tls-buffers-after-2.json).
+In two alternating pairs of runs, those buffers went from 97 and 87 MB to 2.5 and 1.5, and the node's memory for each client from [79](runs/tls-buffers-before-2.json) and [83 KB](runs/tls-buffers-before.json) to [68](runs/tls-buffers-after.json) and [73](runs/tls-buffers-after-2.json).
 That was before the engine was rebuilt. The machine was so overloaded that three of the four runs dropped most of their clients for a while, so their times and cores say nothing, and the memory is rough.
 
 ## System calls

@@ -23,7 +23,7 @@ before it. In a test, 100 patches that share 20,000 rows at different offsets ha
 
 ## Where it pays
 
-The first version (`fdfe9dd`) compressed every patch of 8 KiB or more. On Tallyboard it saved 22% of the bytes sent, and took 8% of the node's time, which is four times what I had expected from the table ([that run](../docs/runs/tls-profile-busy.json)).
+The first version (`fdfe9dd`) compressed every patch of 8 KiB or more. On Tallyboard it saved 22% of the bytes sent, and took 8% of the node's time, which is four times what I had expected from the table ([that run](runs/tls-profile-busy.json)).
 So I counted the round trips that slow start needs for each recorded load, with 3 KB for the welcome. These are calculated, not measured on a network.
 
 | mean round trips | Tallyboard | Quaydesk | Longview |

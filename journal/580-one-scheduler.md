@@ -2,7 +2,7 @@
 
 **The problem.** At `18a7216`, each way of overloading a node had been given a limit of its own, about thirty in all. Each limit had been set
 against one attack, on one schema. On other apps they fell on honest users. An outside trial had honest queries refused in two of seven
-apps. Our own run of a chat app that the engine had never seen (Parleyhall) had [102 refusals](../docs/runs/old-parleyhall.json), on a node with two of its three cores idle.
+apps. Our own run of a chat app that the engine had never seen (Parleyhall) had [102 refusals](runs/old-parleyhall.json), on a node with two of its three cores idle.
 A limit that counts one user's work cannot know whether anybody else wants the core.
 
 **What we chose** (`9accaf3`). Compiling a query, computing its rows, repairing a view and making a patch are all tasks in one queue, in
@@ -49,15 +49,15 @@ We first gave each user a hundredth of a core. The simulation was content with t
 
 | share | the most debt | commit, p99 | longest | first load, p99 | honest queries refused |
 |---|---|---|---|---|---|
-| [1/100](../docs/runs/share-100.json) (`54649f7`) | 10 s | 1,002 | 5,680 | 9,129 | 0 |
-| [the same](../docs/runs/share-100-spare-core.json), and users in debt may not take the last core | 10 s | 899 | 7,960 | 7,845 | 0 |
-| [1/400](../docs/runs/share-400-debt-120.json) | 120 s | 501 | 31,713 | 490 | 9 |
-| [1/1,000](../docs/runs/share-1000-debt-300.json) | 300 s | 807 | 39,487 | 1,357 | 11 |
-| [1/1,000](../docs/runs/share-1000-debt-20.json) | 20 s | 1,024 | 18,613 | 3,091 | 0 |
-| [**1/400**](../docs/runs/share-400-debt-12.json) | **12 s** | 395 | 10,517 | 939 | 0 |
+| [1/100](runs/share-100.json) (`54649f7`) | 10 s | 1,002 | 5,680 | 9,129 | 0 |
+| [the same](runs/share-100-spare-core.json), and users in debt may not take the last core | 10 s | 899 | 7,960 | 7,845 | 0 |
+| [1/400](runs/share-400-debt-120.json) | 120 s | 501 | 31,713 | 490 | 9 |
+| [1/1,000](runs/share-1000-debt-300.json) | 300 s | 807 | 39,487 | 1,357 | 11 |
+| [1/1,000](runs/share-1000-debt-20.json) | 20 s | 1,024 | 18,613 | 3,091 | 0 |
+| [**1/400**](runs/share-400-debt-12.json) | **12 s** | 395 | 10,517 | 939 | 0 |
 
 Only the first and the last were committed; the others differ from them in four constants of `price.go`, or in ten lines of the engine. The last four rows were run with 4 or 5 ms
-of credit, and `3a9305d` keeps the 2 ms that it had. [The measurements](../docs/any-app.md#under-attack) have three runs of that commit.
+of credit, and `3a9305d` keeps the 2 ms that it had. [The measurements](946-two-engines-on-eight-apps.md#under-attack) have three runs of that commit.
 
 **Two wrong guesses.**
 

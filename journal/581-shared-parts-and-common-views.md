@@ -16,9 +16,9 @@ agent again had their own copy of each queue. So common views came back, in a sm
 
 | | Longview, 10,000 clients | Quaydesk, 6,667 clients |
 |---|---|---|
-| 1, at `18a7216` | 4,511 had loaded after nine minutes, and we stopped it, so it has no report | [p99 123 ms](../docs/runs/old-quaydesk.json), 0.87 cores, 110 KB a client |
-| 2, at `2c4ab5f` | not run | [p99 19 s](../docs/runs/parts-alone-quaydesk.json), 1.79 cores, 281 KB, 1,161 refusals |
-| 3, near `3a9305d` | [p99 149 ms](../docs/runs/parts-and-common-longview.json), 1.18 cores, 97 KB a client | [p99 332 ms](../docs/runs/parts-and-common-quaydesk.json), 1.27 cores, 173 KB |
+| 1, at `18a7216` | 4,511 had loaded after nine minutes, and we stopped it, so it has no report | [p99 123 ms](runs/old-quaydesk.json), 0.87 cores, 110 KB a client |
+| 2, at `2c4ab5f` | not run | [p99 19 s](runs/parts-alone-quaydesk.json), 1.79 cores, 281 KB, 1,161 refusals |
+| 3, near `3a9305d` | [p99 149 ms](runs/parts-and-common-longview.json), 1.18 cores, 97 KB a client | [p99 332 ms](runs/parts-and-common-quaydesk.json), 1.27 cores, 173 KB |
 
 Each is one run on an 8-core VM, with the node on 3 cores. `2c4ab5f` is the third design with its common views switched off.
 
@@ -26,5 +26,5 @@ Each is one run on an 8-core VM, with the node on 3 cores. `2c4ab5f` is the thir
 take 18%, computing and repairing views 16%, making patches 14%, garbage collection 10%, compiling 7% and routing 6%. Seven in ten repairs change nothing.
 
 **A second wrong guess.** We first turned "the projects that I may read" into a list of ids in the query, also when the rule had a branch for public projects. Making one project public then changed every
-user's list, and so recompiled all their queries. Longview's p99 was [3.6 s](../docs/runs/first-longview.json). With the public branch left in the query, it fell to [0.7 s](../docs/runs/public-branch-longview.json) (`9b021fa`). It fell to under 0.2 s in the runs after
+user's list, and so recompiled all their queries. Longview's p99 was [3.6 s](runs/first-longview.json). With the public branch left in the query, it fell to [0.7 s](runs/public-branch-longview.json) (`9b021fa`). It fell to under 0.2 s in the runs after
 each user's share of the cores was made smaller ([580](580-one-scheduler.md)), though other changes came between those runs too.

@@ -12,7 +12,7 @@ and shared nothing with the first. And each client had a table of reference coun
   A row is deleted if none of its sets has it any more, so reference counts are derived and not stored.
 
 The other side of both trade-offs, fixed shards and stored counts, is `18a7216`. We did not build it again inside the new engine, so the comparison is of two whole
-engines, and cannot say what each part costs. [The measurements](../docs/any-app.md) have it. In short, the new engine serves four workloads that the old one did not, and **is slower and costs more on the two
+engines, and cannot say what each part costs. [The measurements](946-two-engines-on-eight-apps.md) have it. In short, the new engine serves four workloads that the old one did not, and **is slower and costs more on the two
 that the old one was tuned on.**
 
 **Where the cost went.** A patch now looks for each changed row in the client's other sets, which is 4% of a node on Quaydesk. A view keeps its set of rows beside its sorted

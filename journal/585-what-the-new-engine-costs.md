@@ -1,7 +1,7 @@
 # 585. What the new engine costs on Tallyboard
 
 **The problem.** We tuned the new engine on five workloads that each fit on one VM. Tallyboard at full scale does not, so we ran it only once, on a busy machine, and took its
-[p99 of 325 ms](../docs/runs/first-slice.json) for that machine's noise. **That was a wrong guess.** Alternating runs on an idle machine, and the full target, both show a real loss.
+[p99 of 325 ms](runs/first-slice.json) for that machine's noise. **That was a wrong guess.** Alternating runs on an idle machine, and the full target, both show a real loss.
 
 | | `18a7216` | the new engine |
 |---|---|---|
@@ -15,7 +15,7 @@
 **What we know.** The median has hardly moved, so the node is not short of cores. It stalls now and then.
 
 We suspect garbage collection, since the slice's live heap is now 1.4 GB and Quaydesk's slow seconds are those in which the node uses the most cores. **Our one test of that showed nothing.** Three runs of Quaydesk
-on one VM had a p99 of [279](../docs/runs/collections-quaydesk.json) and 650 ms as it is, and 535 ms with hardly any collections (`GOMAXPROCS=3 GOGC=3000`). In the last two, the load processes themselves added 137 and 501 ms, so the VM was too slow to tell, and their reports are lost.
+on one VM had a p99 of [279](runs/collections-quaydesk.json) and 650 ms as it is, and 535 ms with hardly any collections (`GOMAXPROCS=3 GOGC=3000`). In the last two, the load processes themselves added 137 and 501 ms, so the VM was too slow to tell, and their reports are lost.
 The first was meant to be the test, but a node starts its own collections whatever `GOGC` says, unless `GOMAXPROCS` is set too. That is a bug. The next step is an execution trace of the slice, on a quiet machine.
 
 **The recovery has a second cause.** A node that is 2 s behind, while another is not, now asks its clients to move ([550](550-a-node-that-asks-how-the-others-are.md)). That is right for a node that

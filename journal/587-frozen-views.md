@@ -18,6 +18,6 @@ the view, which takes a microsecond or two. A build with the tag `invariants` th
 
 **A mistake, found later.** A view that was frozen again gave its lists to a `sync.Pool`, for the next new view. But far more were put in than taken out, and a pool keeps its contents through one collection.
 So much of the memory that freezing should have freed was still counted as live. Now only a new view's lists are reused, and the freezer looks only at the views that are thawed (`810324c`).
-The lists of thawed views went from about 190 to 50 MB ([before](../docs/runs/patches-before-tallyboard.json), at three times the commit rate; [after](../docs/runs/garbage-after-tallyboard.json)).
+The lists of thawed views went from about 190 to 50 MB ([before](runs/patches-before-tallyboard.json), at three times the commit rate; [after](runs/garbage-after-tallyboard.json)).
 
 **What is left.** Of 1,000 MB that are live, 350 are rows, 130 the sets that list them, 110 the views themselves and 70 the subscriptions. With the room that the collector needs, a client still takes more than in `18a7216`.

@@ -1,7 +1,7 @@
 # 588. A patch that reads only what has changed
 
 **The problem.** Making a patch took about 15 µs, where `18a7216` took about 4. That was the largest difference between the two profiles: 21 of the new node's 78 seconds of processor time, against 6 of 40
-([new](../docs/runs/patches-before-tallyboard.json), [old](../docs/runs/patches-old-tallyboard.json); Tallyboard at scale 0.3 with 3,000 commits a second, on a very busy machine).
+([new](runs/patches-before-tallyboard.json), [old](runs/patches-old-tallyboard.json); Tallyboard at scale 0.3 with 3,000 commits a second, on a very busy machine).
 
 The cause was the design of [582](582-route-first-and-immutable-sets.md). A group stores no reference counts, so each patch asked all of its forty views how far they had come and whether they had changed. It then looked for each row that came or went in all of its
 other sets. On a node with 260,000 views, nearly every one of those reads is a cache miss.
@@ -22,5 +22,5 @@ other sets. On a node with 260,000 views, nearly every one of those reads is a c
 
 **A mistake on the way.** The first version copied the group's list of sets twice for each patch. That is cheap, except during a garbage collection, when each pointer that is copied has to be marked. The patch now borrows the list.
 
-**What it gained.** Looking in other sets went from 6% of the node's time to 1.5%, and all the work on patches from 27% to 15% ([after](../docs/runs/garbage-after-tallyboard.json)). These are single runs on a busy machine, and the second had a third of the commits, so they overstate the gain.
-[The comparison on idle machines](../docs/any-app.md) has the sum of this and the other changes.
+**What it gained.** Looking in other sets went from 6% of the node's time to 1.5%, and all the work on patches from 27% to 15% ([after](runs/garbage-after-tallyboard.json)). These are single runs on a busy machine, and the second had a third of the commits, so they overstate the gain.
+[The comparison on idle machines](946-two-engines-on-eight-apps.md) has the sum of this and the other changes.

@@ -10,7 +10,7 @@ at scale 0.5 with 6,667 clients on 3 cores. No answer was wrong. **Two of the th
 | Silverfold | **18,258 ms** | **53** | **329 KB** |
 | Cratewright | 159 ms | 0 | **206 KB** |
 
-Cratewright also missed the bound of 7,000 clients a core, with 5,674. The reports of these runs were lost. [The page on any app](../docs/any-app.md) has a second run of the same commit, and the present figures.
+Cratewright also missed the bound of 7,000 clients a core, with 5,674. The reports of these runs were lost. [The page on any app](946-two-engines-on-eight-apps.md) has a second run of the same commit, and the present figures.
 
 **The causes, and what we changed.** Each was general, and none was in the plans that we had spent most time on.
 

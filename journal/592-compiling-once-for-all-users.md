@@ -10,7 +10,7 @@
 
 The second passed the random test that compares a used compiler with a new one, on 5,000 schemas. Three bugs that we planted in it failed that test, and a fourth needed a test of its own.
 
-**What it gained.** These are shares of one node's profile, in one run of Quaydesk each on a busy machine ([the first design](../docs/runs/generic-forms-before-quaydesk.json), [the second](../docs/runs/generic-forms-quaydesk.json)).
+**What it gained.** These are shares of one node's profile, in one run of Quaydesk each on a busy machine ([the first design](runs/generic-forms-before-quaydesk.json), [the second](runs/generic-forms-quaydesk.json)).
 
 | | compile every request | generic forms |
 |---|---|---|

@@ -48,7 +48,7 @@ reported four wrong answers through a mistake of its own: it took a token that t
 
 Most had three nodes, 200 clients, 100 commits a second and scale 0.004, with clients that misbehave and named mutators. Those with TypeScript clients had 40 others, and Films had 60 or 120.
 A seed was run again only after a fix, or with more Go clients for its drill, and every run is listed. "Passed" is about answers. Every such run was `MISSED`, since small runs miss the bounds on cores and memory, and many also took over 8 s to recover.
-The reports are `docs/runs/check-SEED-COMMIT.json`; only the run that crashed has none. The second recorder's runs made no reports.
+Commit `ee4c080f` has the reports, as `docs/runs/check-SEED-COMMIT.json`; only the run that crashed has none. The second recorder's runs made no reports.
 
 | commit | seed | workload | faults | with | states: with SQL, of all | passed |
 |---|--:|---|---|---|--:|---|

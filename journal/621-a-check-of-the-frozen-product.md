@@ -68,7 +68,7 @@ and 167 when a group looked for a row only in its first 64 views.
 
 Unless the table says otherwise, a run had three nodes, 200 clients, 100 commits a second and scale 0.004, with clients that misbehave and named mutators. Films had 120 clients, and runs with TypeScript clients had 40 others.
 Runs with attackers or TypeScript clients had no mutators. "Passed" is about answers: every such run was `MISSED`, as small runs are on cores and memory. At `1d4d339`, 20 runs also took over 8 s to recover, and 12 resent more than their bound.
-The reports are `docs/runs/check-SEED-COMMIT.json`, without their nodes' counters and their histograms, and but for 62232 without their timelines.
+Commit `ee4c080f` has the reports, as `docs/runs/check-SEED-COMMIT.json`, without their nodes' counters and their histograms, and but for 62232 without their timelines.
 
 | commit | seed | workload | faults | with | states: with SQL, of all | passed |
 |---|--:|---|---|---|--:|---|
@@ -133,7 +133,7 @@ when the protocol demands it. It affects no check of an answer. Its one weakness
 ## What this check cannot see
 
 - Scale and speed. The largest run had 6,000 clients, all on one machine, with no skewed clock and no real power cut.
-- A wrong answer in one of the lab's states that was not drawn, and all else that [the checker does not see](../docs/promises.md#how-the-checker-works).
+- A wrong answer in one of the lab's states that was not drawn, and all else that [the checker does not see](../lab/check/README.md).
 - The TypeScript client through a restore, and what it shows of an aggregate.
 - Signed-out clients, secret columns and partitions under faults. Temporary ids, which the lab learned only after `1d4d339`.
 

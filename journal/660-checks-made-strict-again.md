@@ -32,7 +32,7 @@ A tab handled a drop 5.6 s after it had come, and the checker blamed the node. A
 | Have a tab say that it was busy, as the Go client does. | Not built. The run would then fail as not valid, which is the same alarm under another name. |
 | **Connect through a relay that stamps each message.** | Chosen (`c1c21b2`). The bound stays 5 s, and now applies to the node alone. |
 
-In [the first run](../docs/runs/strict-62032-c1c21b2.json) with the relay, frozen tabs handled messages up to 14.6 s after their stamps. The price is that a guest no longer makes a node wait by reading slowly. The scenario `slow-readers` still does.
+In [the first run](runs/strict-62032-c1c21b2.json) with the relay, frozen tabs handled messages up to 14.6 s after their stamps. The price is that a guest no longer makes a node wait by reading slowly. The scenario `slow-readers` still does.
 
 ## Drops and refusals in the simulation
 
@@ -56,10 +56,10 @@ These are the seeds whose false alarms had led to the looser checks, and an over
 
 | seed | workload | faults |
 |---|---|---|
-| [62001](../docs/runs/strict-62001-11d100f.json) | Parleyhall | `migrate+kill-node` |
-| [62002](../docs/runs/strict-62002-11d100f.json) | Ledgerwick | `migrate+overload` |
-| [62032](../docs/runs/strict-62032-11d100f.json) | Longview | `mixed`, with TypeScript clients |
-| [66001](../docs/runs/strict-66001-11d100f.json) | Tallyboard | `rolling-restart+kill-log` |
+| [62001](runs/strict-62001-11d100f.json) | Parleyhall | `migrate+kill-node` |
+| [62002](runs/strict-62002-11d100f.json) | Ledgerwick | `migrate+overload` |
+| [62032](runs/strict-62032-11d100f.json) | Longview | `mixed`, with TypeScript clients |
+| [66001](runs/strict-66001-11d100f.json) | Tallyboard | `rolling-restart+kill-log` |
 
-`make mutants` then [caught all 39 bugs](../docs/runs/mutants.txt) on three new seeds, at `a03391d`. We had cut an earlier run short, after it showed two faults of our own. The bug that shortens a grace period
+`make mutants` then [caught all 39 bugs](runs/mutants.txt) on three new seeds, at `a03391d`. We had cut an earlier run short, after it showed two faults of our own. The bug that shortens a grace period
 never fired on one seed, so it moved to a path that every case takes. And a test of the gateway failed with no bug planted, because its flood of pings outran its own pongs.

@@ -63,9 +63,9 @@ No missing claim granted anything, and `TestAnUnusableClaimPassesNoDenialOfARowA
 All were on a very busy machine.
 
 - **The twins** agreed on the seeds 1 to 8,000 with the fix, both for hidden rows and for hidden cells.
-- **[The planted bugs](../docs/runs/mutants-dc649f7.txt),** at `dc649f7`: 40 of 41 were caught on all three seeds. The other never fired on one seed, because ten seconds of Quaydesk updated no row with a large value.
+- **[The planted bugs](runs/mutants-dc649f7.txt),** at `dc649f7`: 40 of 41 were caught on all three seeds. The other never fired on one seed, because ten seconds of Quaydesk updated no row with a large value.
   The same bug is now tried in the simulation (`7626408`), which caught it on those three seeds.
-- **[100,000 new seeds of the simulation](../docs/runs/simulation-929ec08.txt)** passed at `929ec08`, with the invariants on. They had 6.0 million answers, of which 277,916 were also asked of Postgres.
+- **[100,000 new seeds of the simulation](runs/simulation-929ec08.txt)** passed at `929ec08`, with the invariants on. They had 6.0 million answers, of which 277,916 were also asked of Postgres.
 
 **Our first start on those seeds failed at seed 4038444,** where two unchanged rows were sent again. The client had resumed by [a brief content](692-a-brief-content.md), in which the two had the same bucket and check, and the protocol then has both sent.
 The check for needless puts was older than brief contents. It now excuses a row only if the content was brief, and another offered row has its very place (`929ec08`). We then ran all the same seeds again.

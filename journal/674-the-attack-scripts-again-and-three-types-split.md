@@ -3,7 +3,7 @@
 ## The scripts
 
 The eight scripts that had found the weaknesses of `18a7216` were run against real processes at `30fe842`, with default settings. Each app declared one query for each table, and the script on long numbers also
-declared its own queries. The one that spells out hidden values was run under `--any-query` too, and recovered none. No script did its harm. [The security page](../docs/security.md#attacks-that-once-worked) has the outcomes and their tests.
+declared its own queries. The one that spells out hidden values was run under `--any-query` too, and recovered none. No script did its harm. [The security page](949-attacks-that-once-worked.md) has the outcomes and their tests.
 
 Two parts could not be run as written. The forged list of keys uses a hello of the old protocol, so `TestHiddenRowsChangeNothingThatAHostileClientHears` stands in for it. The cost of unrelated DDL was lost in the noise of a very busy machine:
 3.0 ms a statement before Levada was installed, and 1.1 ms after.

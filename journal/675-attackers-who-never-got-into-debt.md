@@ -4,7 +4,7 @@
 Measured with no warm-up at `696d7f1`, first loads took 1.1 to 3.4 s at p99 on Ledgerwick. On Tallyboard, with 100 attackers of each kind, they took 8.7 s, and commits took 4 s.
 
 All runs here are single ones of 60 s, with TLS and `--any-query`. The node had 3 cores of an 8-core VM. The VMs differed much in speed, so compare only the pairs, which each ran in turn on one VM.
-[The measurements](../docs/any-app.md#under-attack) have the first runs and the last.
+[The measurements](946-two-engines-on-eight-apps.md#under-attack) have the first runs and the last.
 
 ## Shares that add up to the whole node
 
@@ -23,10 +23,10 @@ That first load now takes under 50 ms. In the lab:
 
 | p99, ms | commit | open | first load | waits of over a second |
 |---|--:|--:|--:|--:|
-| Tallyboard, [without](../docs/runs/attack-backlog-off-tallyboard.json) | 3,158 | 2,834 | 4,096 | 114,579 |
-| … [with](../docs/runs/attack-backlog-on-tallyboard.json) | 1,328 | 1,272 | 2,489 | 24,999 |
-| Ledgerwick, [without](../docs/runs/attack-backlog-off-ledgerwick.json) | 1,069 | 1,069 | 2,233 | 3,640 |
-| … [with](../docs/runs/attack-backlog-on-ledgerwick.json) | 1,300 | 1,300 | 1,760 | 4,632 |
+| Tallyboard, [without](runs/attack-backlog-off-tallyboard.json) | 3,158 | 2,834 | 4,096 | 114,579 |
+| … [with](runs/attack-backlog-on-tallyboard.json) | 1,328 | 1,272 | 2,489 | 24,999 |
+| Ledgerwick, [without](runs/attack-backlog-off-ledgerwick.json) | 1,069 | 1,069 | 2,233 | 3,640 |
+| … [with](runs/attack-backlog-on-ledgerwick.json) | 1,300 | 1,300 | 1,760 | 4,632 |
 
 In the first of these the lab's own clients lagged by 3 s at p99, so not all of that gain is ours. On Ledgerwick only first loads gained.
 
@@ -40,15 +40,15 @@ over 100 ms late fell from 42 to 12 on Tallyboard, and from 13 to 7 on Ledgerwic
 
 | p99, ms | commit | open | first load | waits of over a second |
 |---|--:|--:|--:|--:|
-| Tallyboard, [without](../docs/runs/attack-short-turns-tallyboard.json) | 1,961 | 2,489 | 5,087 | 21,398 |
-| … [with](../docs/runs/attack-long-turns-tallyboard.json) | 1,141 | 1,117 | 3,756 | 10,255 |
-| Ledgerwick, [without](../docs/runs/attack-short-turns-ledgerwick.json) | 679 | 939 | 1,545 | 253 |
-| … [with](../docs/runs/attack-long-turns-ledgerwick.json) | 899 | 740 | 1,878 | 2,604 |
+| Tallyboard, [without](runs/attack-short-turns-tallyboard.json) | 1,961 | 2,489 | 5,087 | 21,398 |
+| … [with](runs/attack-long-turns-tallyboard.json) | 1,141 | 1,117 | 3,756 | 10,255 |
+| Ledgerwick, [without](runs/attack-short-turns-ledgerwick.json) | 679 | 939 | 1,545 | 253 |
+| … [with](runs/attack-long-turns-ledgerwick.json) | 899 | 740 | 1,878 | 2,604 |
 
 ## What did not help
 
 In the first five seconds, 500 to 900 of the attackers' sockets stood in the line of arriving clients. We let a newcomer pass the further sockets of users who keep arriving (`f0c8959`). Its test passed, but
-[first loads in those seconds](../docs/runs/attack-long-turns-tallyboard.json) were no faster, most likely since 200 attackers' first sockets look like anybody's. We removed it (`19cb4da`).
+[first loads in those seconds](runs/attack-long-turns-tallyboard.json) were no faster, most likely since 200 attackers' first sockets look like anybody's. We removed it (`19cb4da`).
 
 Two small things went too. Under `--any-query`, a node matched each query against the declarations only to log it, which took 4% of its time even after the log was full. And the lab's attackers encoded each message once for each socket,
 in the process that times the honest clients. They now send the same bytes for an eighth of the work.

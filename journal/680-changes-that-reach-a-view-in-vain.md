@@ -34,11 +34,11 @@ Each figure is one run of 40 s with 2,500 clients at scale 0.2 (Longview 0.025),
 
 | | vain repairs at `b9051ec` | of all repairs | at `7255650` | of all repairs |
 |---|--:|--:|--:|--:|
-| Quaydesk | [149,192](../docs/runs/plans-before-quaydesk.json) | 71% | [21,795](../docs/runs/plans-counts-quaydesk.json) | 27% |
-| Parleyhall | [139,528](../docs/runs/plans-before-parleyhall.json) | 70% | [10,528](../docs/runs/plans-counts-parleyhall.json) | 14% |
-| Quillnest | [60,915](../docs/runs/plans-before-quillnest.json) | 65% | [19,919](../docs/runs/plans-counts-quillnest.json) | 38% |
-| Ledgerwick | [20,357](../docs/runs/plans-before-ledgerwick.json) | 34% | [5,503](../docs/runs/plans-counts-ledgerwick.json) | 13% |
-| Longview | [15,886](../docs/runs/plans-before-longview.json) | 83% | [3,075](../docs/runs/plans-counts-longview.json) | 47% |
+| Quaydesk | [149,192](runs/plans-before-quaydesk.json) | 71% | [21,795](runs/plans-counts-quaydesk.json) | 27% |
+| Parleyhall | [139,528](runs/plans-before-parleyhall.json) | 70% | [10,528](runs/plans-counts-parleyhall.json) | 14% |
+| Quillnest | [60,915](runs/plans-before-quillnest.json) | 65% | [19,919](runs/plans-counts-quillnest.json) | 38% |
+| Ledgerwick | [20,357](runs/plans-before-ledgerwick.json) | 34% | [5,503](runs/plans-counts-ledgerwick.json) | 13% |
+| Longview | [15,886](runs/plans-before-longview.json) | 83% | [3,075](runs/plans-counts-longview.json) | 47% |
 
 On three newer apps the share is 2% (Cratewright), 3% (Murmurwell) and 18% (Silverfold); [682](682-counting-against-racing.md) links those runs. We have not repeated Quaydesk at scale 0.5, where the share was 72%.
 

@@ -34,12 +34,12 @@ A *driver* is a subquery that is read first, so that its rows say which rows of 
 
 ## What real apps then showed
 
-The random test was at 99%, and Silverfold still spent [94 million units of work](../docs/runs/plans-first-silverfold.json) on hydration, where it now spends [14 million](../docs/runs/plans-counts-silverfold.json). The test's queries have at most one subquery
+The random test was at 99%, and Silverfold still spent [94 million units of work](runs/plans-first-silverfold.json) on hydration, where it now spends [14 million](runs/plans-counts-silverfold.json). The test's queries have at most one subquery
 or `or` at each level, and lists of three values. So it could not show these faults (`23c7a0c`), each of which now has a test in `internal/hub`.
 
 - **We tried drivers before unions.** "My photos or my partner's, within this part of the map" read 160,000 positions to save a scan of all photos, although the user's own are far fewer. Drivers are now read in rounds,
   the cheapest anywhere in the condition first.
-- Keys from a driver were all fetched and then sorted, although the list was ordered by that key. [Murmurwell's](../docs/runs/plans-first-murmurwell.json) posts by tag took 10,300 units, and then 2,000 to 3,500.
+- Keys from a driver were all fetched and then sorted, although the list was ordered by that key. [Murmurwell's](runs/plans-first-murmurwell.json) posts by tag took 10,300 units, and then 2,000 to 3,500.
 - "Is this photo in one of my 100 albums" made a seek for each album, since every index ends with the key's columns. A lookup may now stop its prefix before a list.
 
 ## What did not help

@@ -20,11 +20,11 @@ building the other, on the guess that a race costs more than most subqueries do.
 
 | | work of hydration, millions: counts | racing | cores: counts | racing | own indexes, MiB: counts | racing |
 |---|--:|--:|--:|--:|--:|--:|
-| Quaydesk | [3.6](../docs/runs/plans-counts-quaydesk.json) | [4.2](../docs/runs/plans-racing-quaydesk.json) | 0.67 | 0.68 | 76 | 76 |
-| Murmurwell | [15.3](../docs/runs/plans-counts-murmurwell.json) | [18.2](../docs/runs/plans-racing-murmurwell.json) | 0.57 | 0.65 | 11 | 41 |
-| Silverfold | [14.5](../docs/runs/plans-counts-silverfold.json) | [18.6](../docs/runs/plans-racing-silverfold.json) | 0.50 | 0.63 | 132 | 135 |
-| Cratewright | [5.9](../docs/runs/plans-counts-cratewright.json) | [8.8](../docs/runs/plans-racing-cratewright.json) | 0.29 | 0.32 | 109 | 185 |
-| Parleyhall | [10.9](../docs/runs/plans-counts-parleyhall.json) | [**10.2**](../docs/runs/plans-racing-parleyhall.json) | 0.41 | **0.38** | 24 | 41 |
+| Quaydesk | [3.6](runs/plans-counts-quaydesk.json) | [4.2](runs/plans-racing-quaydesk.json) | 0.67 | 0.68 | 76 | 76 |
+| Murmurwell | [15.3](runs/plans-counts-murmurwell.json) | [18.2](runs/plans-racing-murmurwell.json) | 0.57 | 0.65 | 11 | 41 |
+| Silverfold | [14.5](runs/plans-counts-silverfold.json) | [18.6](runs/plans-racing-silverfold.json) | 0.50 | 0.63 | 132 | 135 |
+| Cratewright | [5.9](runs/plans-counts-cratewright.json) | [8.8](runs/plans-racing-cratewright.json) | 0.29 | 0.32 | 109 | 185 |
+| Parleyhall | [10.9](runs/plans-counts-parleyhall.json) | [**10.2**](runs/plans-racing-parleyhall.json) | 0.41 | **0.38** | 24 | 41 |
 
 **We kept counts,** and removed racing in `e941f17`. It does less work on four apps of five. A race pays for every loser, and the node takes that for waste and builds further indexes.
 

@@ -24,15 +24,15 @@ These are alternating runs of 100 s with TLS, each workload on an otherwise idle
 | | | commit to client, p99 | a large change, to its last client | a client that it does not touch, longest | cores | updates that never came |
 |---|---|--:|--:|--:|--:|--:|
 | bound | | 250 | 1,000 | 100 | | 0 |
-| Murmurwell | [before](../docs/runs/large-before-murmurwell-1.json) | 4,467 | 16,052 | 7,646 | 2.04 | 23 |
-| | [after](../docs/runs/large-after-murmurwell-1.json) | 1,093 | 1,320 | 1,932 | 1.53 | 0 |
-| | [before](../docs/runs/large-before-murmurwell-2.json) | 1,272 | 2,387 | 2,301 | 1.71 | 0 |
-| | [after](../docs/runs/large-after-murmurwell-2.json) | 981 | 2,363 | 1,490 | 1.75 | 0 |
-| Longview | [before](../docs/runs/large-before-longview-1.json) | 622 | 2,141 | 1,917 | 1.65 | 0 |
-| | [after](../docs/runs/large-after-longview-1.json) | 386 | 1,303 | 1,113 | 1.59 | 0 |
-| | [before](../docs/runs/large-before-longview-2.json) | 440 | 2,036 | 1,297 | 1.63 | 0 |
-| | [after](../docs/runs/large-after-longview-2.json) | 193 | 746 | 145 | 0.87 | 0 |
-| Silverfold | [after](../docs/runs/large-after-silverfold-1.json) | 501 | 3,225 | 98 | 1.15 | 0 |
+| Murmurwell | [before](runs/large-before-murmurwell-1.json) | 4,467 | 16,052 | 7,646 | 2.04 | 23 |
+| | [after](runs/large-after-murmurwell-1.json) | 1,093 | 1,320 | 1,932 | 1.53 | 0 |
+| | [before](runs/large-before-murmurwell-2.json) | 1,272 | 2,387 | 2,301 | 1.71 | 0 |
+| | [after](runs/large-after-murmurwell-2.json) | 981 | 2,363 | 1,490 | 1.75 | 0 |
+| Longview | [before](runs/large-before-longview-1.json) | 622 | 2,141 | 1,917 | 1.65 | 0 |
+| | [after](runs/large-after-longview-1.json) | 386 | 1,303 | 1,113 | 1.59 | 0 |
+| | [before](runs/large-before-longview-2.json) | 440 | 2,036 | 1,297 | 1.63 | 0 |
+| | [after](runs/large-after-longview-2.json) | 193 | 746 | 145 | 0.87 | 0 |
+| Silverfold | [after](runs/large-after-silverfold-1.json) | 501 | 3,225 | 98 | 1.15 | 0 |
 
 Each pair is better after than before, but **the bounds are still missed.** The hosts' speed also changed between runs: nothing here explains Longview's 0.87 cores, so that run had a faster host, and its figures show what the host does as much as what we did.
 Silverfold's run is long enough to include the sharing of its folder, which a run of 60 s is not, and we have no such run from before.

@@ -11,12 +11,12 @@ These are single runs of 45 s, one after the other on an otherwise idle 8-core V
 
 | | | commit to client: median, p99 ms | first load, p99 | cores | KB a client | work of hydration a second, thousands | the generator's cores |
 |---|---|--:|--:|--:|--:|--:|--:|
-| Quaydesk | [one registry](../docs/runs/tradeoff-quaydesk-plain.json) | 13, 354 | 450 | 1.31 | 137 | 93 | 0.78 |
-| | [shards](../docs/runs/tradeoff-quaydesk-shards.json) | 85, 960 | 1,614 | 1.60 | 148 | 92 | 0.93 |
-| Tallyboard | [one registry](../docs/runs/tradeoff-tallyboard-plain.json) | 12, 108 | 137 | 1.30 | 132 | 98 | 1.34 |
-| | [shards](../docs/runs/tradeoff-tallyboard-shards.json) | 12, 152 | 197 | 1.45 | 178 | 175 | 1.39 |
-| Longview | [one registry](../docs/runs/tradeoff-longview-plain.json) | 42, 386 | 225 | 1.55 | 94 | 203 | 1.52 |
-| | [shards](../docs/runs/tradeoff-longview-shards.json) | **19, 108** | **61** | **1.08** | 114 | 284 | 0.99 |
+| Quaydesk | [one registry](runs/tradeoff-quaydesk-plain.json) | 13, 354 | 450 | 1.31 | 137 | 93 | 0.78 |
+| | [shards](runs/tradeoff-quaydesk-shards.json) | 85, 960 | 1,614 | 1.60 | 148 | 92 | 0.93 |
+| Tallyboard | [one registry](runs/tradeoff-tallyboard-plain.json) | 12, 108 | 137 | 1.30 | 132 | 98 | 1.34 |
+| | [shards](runs/tradeoff-tallyboard-shards.json) | 12, 152 | 197 | 1.45 | 178 | 175 | 1.39 |
+| Longview | [one registry](runs/tradeoff-longview-plain.json) | 42, 386 | 225 | 1.55 | 94 | 203 | 1.52 |
+| | [shards](runs/tradeoff-longview-shards.json) | **19, 108** | **61** | **1.08** | 114 | 284 | 0.99 |
 
 No run had a wrong answer or a miss.
 

@@ -11,12 +11,12 @@ These are single runs of 45 s, one after the other on an otherwise idle 8-core V
 
 | | | KB a client | commit to client: median, p99 ms | cores | for each of the generator's |
 |---|---|--:|--:|--:|--:|
-| Quaydesk | [derived](../docs/runs/tradeoff-quaydesk-plain.json) | 137 | 13, 354 | 1.31 | 1.68 |
-| | [stored](../docs/runs/tradeoff-quaydesk-counts.json) | 152 | 14, 197 | 1.38 | 1.76 |
-| Tallyboard | [derived](../docs/runs/tradeoff-tallyboard-plain.json) | 132 | 12, 108 | 1.30 | 0.97 |
-| | [stored](../docs/runs/tradeoff-tallyboard-counts.json) | 149 | 12, 123 | 1.32 | 0.98 |
-| Longview | [derived](../docs/runs/tradeoff-longview-plain.json) | 94 | 42, 386 | 1.55 | 1.02 |
-| | [stored](../docs/runs/tradeoff-longview-counts.json) | 161 | 33, 185 | 1.22 | 0.94 |
+| Quaydesk | [derived](runs/tradeoff-quaydesk-plain.json) | 137 | 13, 354 | 1.31 | 1.68 |
+| | [stored](runs/tradeoff-quaydesk-counts.json) | 152 | 14, 197 | 1.38 | 1.76 |
+| Tallyboard | [derived](runs/tradeoff-tallyboard-plain.json) | 132 | 12, 108 | 1.30 | 0.97 |
+| | [stored](runs/tradeoff-tallyboard-counts.json) | 149 | 12, 123 | 1.32 | 0.98 |
+| Longview | [derived](runs/tradeoff-longview-plain.json) | 94 | 42, 386 | 1.55 | 1.02 |
+| | [stored](runs/tradeoff-longview-counts.json) | 161 | 33, 185 | 1.22 | 0.94 |
 
 No run had a wrong answer or a miss. The p99 of one run of 45 s varies by a factor of two on these machines, so only the memory and the last column are worth comparing.
 

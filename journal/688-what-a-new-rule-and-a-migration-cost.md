@@ -5,7 +5,7 @@
 **How we measured.** The lab's fault `migrate` takes the most written small table through every kind of migration, one straight after another, under the workload's full load. Each is one run with TLS, with the node on 3 cores of a machine
 that others were using. In Ledgerwick (6,667 clients) the table is `activity`. In Longview (10,000 clients) it is `person`, which nearly every view reads, so that is the worst case.
 
-| the longest wait of any commit | [Ledgerwick](../docs/runs/migrate-ledgerwick.json) | [Longview](../docs/runs/migrate-longview.json) |
+| the longest wait of any commit | [Ledgerwick](runs/migrate-ledgerwick.json) | [Longview](runs/migrate-longview.json) |
 |---|--:|--:|
 | add a column with a default | 0.16 s | 0.45 s |
 | add one that must be backfilled | 2.2 s | 1.3 s |

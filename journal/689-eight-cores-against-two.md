@@ -7,12 +7,12 @@ in rows read, over 20 s. Each is one run without TLS, with the node pinned to it
 
 | | the node's cores | how many were busy | view work a second, millions | against 2 cores | for each busy core |
 |---|--:|--:|--:|--:|--:|
-| Murmurwell | [2](../docs/runs/cores-2-murmurwell.json) | 1.84 | 1.35 | | 0.73 |
-| | [8](../docs/runs/cores-8-murmurwell.json) | 4.86 | 3.55 | **2.6** | 0.73 |
-| | [7](../docs/runs/cores-7-murmurwell.json), loading 128 clients at once in the place of 32 | 5.23 | 4.13 | 3.1 | 0.79 |
-| Silverfold | [2](../docs/runs/cores-2-silverfold.json) | 1.96 | 1.27 | | 0.65 |
-| | [6](../docs/runs/cores-6-silverfold.json) | 5.02 | 3.75 | 2.9 | 0.75 |
-| | [8](../docs/runs/cores-8-silverfold.json) | 4.79 | 3.72 | **2.9** | 0.78 |
+| Murmurwell | [2](runs/cores-2-murmurwell.json) | 1.84 | 1.35 | | 0.73 |
+| | [8](runs/cores-8-murmurwell.json) | 4.86 | 3.55 | **2.6** | 0.73 |
+| | [7](runs/cores-7-murmurwell.json), loading 128 clients at once in the place of 32 | 5.23 | 4.13 | 3.1 | 0.79 |
+| Silverfold | [2](runs/cores-2-silverfold.json) | 1.96 | 1.27 | | 0.65 |
+| | [6](runs/cores-6-silverfold.json) | 5.02 | 3.75 | 2.9 | 0.75 |
+| | [8](runs/cores-8-silverfold.json) | 4.79 | 3.72 | **2.9** | 0.78 |
 
 Silverfold's runs on 2 and 6 cores are of a commit half an hour older than the others.
 

@@ -1,6 +1,6 @@
 # 690. Why the storm after a death fed itself
 
-**The problem.** In [the full target](../docs/target.md), a dead machine's 39,400 clients took 45 s to be current again, against a bound of 8. We went through [that run's report](../docs/runs/target-death.json), and then
+**The problem.** In [the full target](947-the-target-on-the-second-engine.md), a dead machine's 39,400 clients took 45 s to be current again, against a bound of 8. We went through [that run's report](runs/target-death.json), and then
 froze one node of three on a single machine, with a profile. Loading those clients was only a part of the work. We found four ways in which the cluster made more for itself.
 
 ## Busy nodes sent their own clients away
@@ -18,14 +18,14 @@ This makes [promise 34](../docs/promises.md) 10 s later for a busy node. We have
 
 ## TLS handshakes starved everything else
 
-The first run on one machine did not recover, it [collapsed](../docs/runs/death-handshakes-before.json). **TLS handshakes were 39% of the survivors' time, and opening views under 3%.** Each connection has a goroutine, and Go shares its cores equally
+The first run on one machine did not recover, it [collapsed](runs/death-handshakes-before.json). **TLS handshakes were 39% of the survivors' time, and opening views under 3%.** Each connection has a goroutine, and Go shares its cores equally
 among those that can run. With 3,000 handshakes under way, ticks and heartbeats got almost nothing. So the survivors' own clients left too, and each dial timed out just before its handshake was done. The gateway already
 decoded hellos one at a time for this very reason, but that was written before we measured with TLS.
 
 Now only one handshake for each four cores is computed at once, and none for a client that has hung up meanwhile (`0e8b3ff`). These are single runs with 24,000 clients, of which 6,000 were on the frozen node. The survivors
 had two cores each, but shared them with other work: the machine's load was 60 to 75 on 32 cores. So trust the counts, and not the times.
 
-| | [before](../docs/runs/death-handshakes-before.json) | [after](../docs/runs/death-handshakes-after.json) |
+| | [before](runs/death-handshakes-before.json) | [after](runs/death-handshakes-after.json) |
 |---|--:|--:|
 | clients that lost their connection | 10,778 | 5,997 |
 | dials that timed out | 55,161 | 371 |
@@ -46,7 +46,7 @@ A client looks for another node after 2 s of silence, and an active one was sent
 They are now 1.4 s apart (`ee0d5ca`), with the same 2 s. That leaves a late frame 0.6 s where it had 1 s. To make up for that, a socket that is due a heartbeat no longer waits its turn in a burst.
 One pair of runs, with 15,000 clients on three nodes that were each held to 9,000 frames a second, and no fault:
 
-| | [1 s](../docs/runs/heartbeats-1000ms.json) | [1.4 s](../docs/runs/heartbeats-1400ms.json) |
+| | [1 s](runs/heartbeats-1000ms.json) | [1.4 s](runs/heartbeats-1400ms.json) |
 |---|--:|--:|
 | heartbeats a second | 10,200 | 6,400 |
 | all frames a second | 20,900 | 18,600 |
@@ -80,10 +80,10 @@ What is resent counts from when a client gives its node up, so it leaves out the
 
 | clients; on the frozen node | scale | the longest wait, s | the others' p99, s | resent | |
 |---|--:|--:|--:|--:|---|
-| [15,000; 3,000](../docs/runs/death-without-standby.json) | 0.1 | 4.5 | 0.3 | 3.5% | |
-| [15,000; 3,000](../docs/runs/death-15000-scale-0.2.json) | 0.2 | 5.9 | 1.1 | 4.3% | |
-| [24,000; 4,800](../docs/runs/death-24000.json) | 0.1 | 6.4 | 1.2 | 4.4% | at `8502035`; the load process added 0.5 s |
-| [24,000; 6,000](../docs/runs/death-short-of-load-cores-1.json) | 0.2 | 18.5 | 4.6 | 8.4% | before `ee0d5ca`; the load process itself lagged by 2.8 s |
-| [24,000; 6,000](../docs/runs/death-short-of-load-cores-2.json) | 0.2 | 37.6 | 11.6 | 14.5% | it lagged by 4.9 s, and the nodes got under half of their cores for a time; we did not find out why |
+| [15,000; 3,000](runs/death-without-standby.json) | 0.1 | 4.5 | 0.3 | 3.5% | |
+| [15,000; 3,000](runs/death-15000-scale-0.2.json) | 0.2 | 5.9 | 1.1 | 4.3% | |
+| [24,000; 4,800](runs/death-24000.json) | 0.1 | 6.4 | 1.2 | 4.4% | at `8502035`; the load process added 0.5 s |
+| [24,000; 6,000](runs/death-short-of-load-cores-1.json) | 0.2 | 18.5 | 4.6 | 8.4% | before `ee0d5ca`; the load process itself lagged by 2.8 s |
+| [24,000; 6,000](runs/death-short-of-load-cores-2.json) | 0.2 | 37.6 | 11.6 | 14.5% | it lagged by 4.9 s, and the nodes got under half of their cores for a time; we did not find out why |
 
 The third row has about the target's clients for each core. But it has a tenth of the commits, views that are shared more, and no network, so these runs do not show that the target's bounds hold.

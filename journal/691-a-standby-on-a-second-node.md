@@ -17,7 +17,7 @@ That needs no connection, no handshake and no view. It took 60 lines, for the la
 
 One run each, of the same build: Tallyboard at scale 0.1, with 15,000 clients over TLS on three nodes of two cores. A fifth of them were on the node that froze.
 
-| | [afresh](../docs/runs/death-without-standby.json) | [with a standby](../docs/runs/death-with-standby.json) |
+| | [afresh](runs/death-without-standby.json) | [with a standby](runs/death-with-standby.json) |
 |---|--:|--:|
 | the nodes' cores, median of the five seconds before the death | 1.1 | 2.2 |
 | memory for each client, KB | 166 | 268 |

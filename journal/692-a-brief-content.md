@@ -32,12 +32,12 @@ The runs of 510 again, with the same flags and seed, at `a90fcf1`: 1,000 clients
 
 | fault | workload | resent | uploaded | both | both, before |
 |---|---|--:|--:|--:|--:|
-| a lost slot | [Tallyboard](../docs/runs/brief-lose-slot-tallyboard.json) | 3.8% | 10.5% | 14.3% | 22.4% |
-| | [Quaydesk](../docs/runs/brief-lose-slot-quaydesk.json) | 7.0% | 4.1% | 11.1% | 13.8% |
-| a failover | [Tallyboard](../docs/runs/brief-failover-postgres-tallyboard.json) | 3.6% | 10.5% | 14.1% | 31.4% |
-| | [Quaydesk](../docs/runs/brief-failover-postgres-quaydesk.json) | 6.2% | 4.9% | 11.1% | 14.5% |
-| every node wiped | [Tallyboard](../docs/runs/brief-wipe-all-nodes-tallyboard.json) | 4.7% | 19.6% | **24.3%** | 90.3% |
-| | [Quaydesk](../docs/runs/brief-wipe-all-nodes-quaydesk.json) | 6.0% | 9.4% | **15.4%** | 51.2% |
+| a lost slot | [Tallyboard](runs/brief-lose-slot-tallyboard.json) | 3.8% | 10.5% | 14.3% | 22.4% |
+| | [Quaydesk](runs/brief-lose-slot-quaydesk.json) | 7.0% | 4.1% | 11.1% | 13.8% |
+| a failover | [Tallyboard](runs/brief-failover-postgres-tallyboard.json) | 3.6% | 10.5% | 14.1% | 31.4% |
+| | [Quaydesk](runs/brief-failover-postgres-quaydesk.json) | 6.2% | 4.9% | 11.1% | 14.5% |
+| every node wiped | [Tallyboard](runs/brief-wipe-all-nodes-tallyboard.json) | 4.7% | 19.6% | **24.3%** | 90.3% |
+| | [Quaydesk](runs/brief-wipe-all-nodes-quaydesk.json) | 6.0% | 9.4% | **15.4%** | 51.2% |
 
 The uploads include the hello's queries, which are 4.1% on Tallyboard and 2.4% on Quaydesk. The outages were also shorter than in 510, so not all of the gain is this change's.
 

@@ -15,7 +15,7 @@ The connection that fills a new table is not watched. A stream that loses only w
 
 ## A rolling restart, on quiet cores
 
-[551](551-connect-first-and-disconnect-second.md) could not show its bound of 1 s with 6,000 clients over TLS, for want of a quiet machine. [The same run](../docs/runs/hand-over-rolling-restart-quiet.json) on ten quiet cores, at `ee0d5ca`, had 8,480 hand-overs
+[551](551-connect-first-and-disconnect-second.md) could not show its bound of 1 s with 6,000 clients over TLS, for want of a quiet machine. [The same run](runs/hand-over-rolling-restart-quiet.json) on ten quiet cores, at `ee0d5ca`, had 8,480 hand-overs
 and disconnected nobody. The longest wait was 0.66 s for a commit, and 0.35 s for a write.
 
 ## Distant clients were not measured
@@ -23,5 +23,5 @@ and disconnected nobody. The longest wait was 0.66 s for a commit, and 0.35 s fo
 We meant to time first loads on loopback with delay and loss, but our machine's kernel has no `netem`. So the bounds for real networks remain unmeasured on this engine, and the [three round trips](555-the-hello-in-the-upgrade.md) of a first load
 or a resume are counted, not timed. A client that leaves a silent node takes a fourth, since its spare is dialed before it knows that it will use it.
 
-The lab's [guests](../docs/lab.md#guests), three of them in Chromium, can now join a run with TLS (`a90fcf1`). [One such run](../docs/runs/guests-with-tls.json), through a fresh copy and a lost slot, had no violation.
+The lab's [guests](../lab/README.md#guests), three of them in Chromium, can now join a run with TLS (`a90fcf1`). [One such run](runs/guests-with-tls.json), through a fresh copy and a lost slot, had no violation.
 The lab's relay speaks TLS for them, and their waits are still not measured.

@@ -17,12 +17,12 @@ Tallyboard is at scale 0.3, with 13,333 clients and 1,500 commits a second. A ca
 
 | | patches a second | cores | commit to client: median, ms | p99 | p99 in a calm second |
 |---|---|---|---|---|---|
-| Tallyboard, before: [1](../docs/runs/busy-hold-tallyboard-before-1.json), [2](../docs/runs/busy-hold-tallyboard-before-2.json), [3](../docs/runs/busy-hold-tallyboard-before-3.json) | 26,200; 27,800; 26,700 | 1.62; 1.55; 1.69 | 28; 17; 24 | 981; 558; 861 | 89; 74; 80 |
-| after: [1](../docs/runs/busy-hold-tallyboard-after-1.json), [2](../docs/runs/busy-hold-tallyboard-after-2.json), [3](../docs/runs/busy-hold-tallyboard-after-3.json) | 18,200; 17,900; 18,300 | 1.44; 1.53; 1.49 | 57; 61; 55 | 596; 861; 843 | 124; 120; 97 |
-| Quaydesk, before: [1](../docs/runs/busy-hold-quaydesk-before-1.json), [2](../docs/runs/busy-hold-quaydesk-before-2.json) | 16,500; 17,000 | 1.83; 1.84 | 68; 60 | 1,649; 596 | 197; 247 |
-| after: [1](../docs/runs/busy-hold-quaydesk-after-1.json), [2](../docs/runs/busy-hold-quaydesk-after-2.json) | 16,200; 16,600 | 1.83; 1.07 | 91; 16 | 880; 861 | 230; 71 |
-| Longview, before: [1](../docs/runs/busy-hold-longview-before-1.json), [2](../docs/runs/busy-hold-longview-before-2.json) | 23,500; 23,800 | 1.91; 1.88 | 57; 49 | 596; 386 | 120; 101 |
-| after: [1](../docs/runs/busy-hold-longview-after-1.json), [2](../docs/runs/busy-hold-longview-after-2.json) | 21,100; 22,200 | 1.85; 1.85 | 56; 50 | 501; 347 | 121; 110 |
+| Tallyboard, before: [1](runs/busy-hold-tallyboard-before-1.json), [2](runs/busy-hold-tallyboard-before-2.json), [3](runs/busy-hold-tallyboard-before-3.json) | 26,200; 27,800; 26,700 | 1.62; 1.55; 1.69 | 28; 17; 24 | 981; 558; 861 | 89; 74; 80 |
+| after: [1](runs/busy-hold-tallyboard-after-1.json), [2](runs/busy-hold-tallyboard-after-2.json), [3](runs/busy-hold-tallyboard-after-3.json) | 18,200; 17,900; 18,300 | 1.44; 1.53; 1.49 | 57; 61; 55 | 596; 861; 843 | 124; 120; 97 |
+| Quaydesk, before: [1](runs/busy-hold-quaydesk-before-1.json), [2](runs/busy-hold-quaydesk-before-2.json) | 16,500; 17,000 | 1.83; 1.84 | 68; 60 | 1,649; 596 | 197; 247 |
+| after: [1](runs/busy-hold-quaydesk-after-1.json), [2](runs/busy-hold-quaydesk-after-2.json) | 16,200; 16,600 | 1.83; 1.07 | 91; 16 | 880; 861 | 230; 71 |
+| Longview, before: [1](runs/busy-hold-longview-before-1.json), [2](runs/busy-hold-longview-before-2.json) | 23,500; 23,800 | 1.91; 1.88 | 57; 49 | 596; 386 | 120; 101 |
+| after: [1](runs/busy-hold-longview-after-1.json), [2](runs/busy-hold-longview-after-2.json) | 21,100; 22,200 | 1.85; 1.85 | 56; 50 | 501; 347 | 121; 110 |
 
 The VMs' hosts move the times and the cores by more than the change does, as Quaydesk's two later runs show. The counts of patches are steady.
 To see through that noise, one node switched its settings every second. Without the hold it used 1.68 cores, with it 1.50, with the prefetching too 1.47, and with the slower ticks as well 1.46.
@@ -40,9 +40,9 @@ One run each of `7e074ca`, with TLS; the repeats and the hold are those at the e
 
 | | repeats a second | hold, ms | patches a second | commit to client: median and p99, ms | cores |
 |---|--:|--:|--:|---|--:|
-| [Tallyboard](../docs/runs/busy-hold-tallyboard-counted.json) | 5,300 | 33 | 14,300 | 33; 68 | 0.56 |
-| [Quaydesk](../docs/runs/busy-hold-quaydesk-counted.json) | 1,500 | 0 | 18,500 | 10; 67 | 0.71 |
-| [Longview](../docs/runs/busy-hold-longview-counted.json) | 4,700 | 16 | 21,500 | 46; 386 | 1.71 |
+| [Tallyboard](runs/busy-hold-tallyboard-counted.json) | 5,300 | 33 | 14,300 | 33; 68 | 0.56 |
+| [Quaydesk](runs/busy-hold-quaydesk-counted.json) | 1,500 | 0 | 18,500 | 10; 67 | 0.71 |
+| [Longview](runs/busy-hold-longview-counted.json) | 4,700 | 16 | 21,500 | 46; 386 | 1.71 |
 
 The same VM's speed changed by up to twice within minutes, so these times and cores cannot be compared with those above. The runs show only when the hold comes on.
 

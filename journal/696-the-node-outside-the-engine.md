@@ -37,7 +37,7 @@ The first and the last row are from a busy machine. Together these are worth abo
 | Go's scheduler and its monitor | 3 to 10% | Doing small work in rounds saved next to nothing ([695](695-holding-busy-clients.md)). |
 | Compression, on Longview | 11% | Leaving it out for near clients would flatter the lab, and fail behind a proxy. |
 
-**Heartbeats are 44% of the frames** of [the full target](../docs/runs/target-steady.json): 9,400 a second for each node, where one every 3 s would be at most 4,400. The difference buys the promise that an active client leaves a silent node after 2 s.
+**Heartbeats are 44% of the frames** of [the full target](runs/target-steady.json): 9,400 a second for each node, where one every 3 s would be at most 4,400. The difference buys the promise that an active client leaves a silent node after 2 s.
 We worked out two ways to send fewer, and built neither. Each would save about 2,500 frames a second, or 4% of a node.
 
 - *A quick heartbeat every 1.8 s, in place of 1.4.* That leaves a frame 200 ms to be late. Any longer stall would have hundreds of clients dial a spare socket, and each handshake costs as much as 30 heartbeats.
@@ -45,6 +45,6 @@ We worked out two ways to send fewer, and built neither. Each would save about 2
 
 ## A failure that we saw and did not mend
 
-In [one run](../docs/runs/starved-late-drops.json), other programs left a node with 13,333 clients 0.55 of a core, and commits waited for half a minute. The checker failed it for 27 closed queries that were dropped too late:
+In [one run](runs/starved-late-drops.json), other programs left a node with 13,333 clients 0.55 of a core, and commits waited for half a minute. The checker failed it for 27 closed queries that were dropped too late:
 those that we looked at after 35 to 37 s, where the grace period is 30 and the checker allows 5 more. A node that uses over a third of a core counts as at work, and so goes on sending heartbeats while it owes a drop ([300](300-a-beat-must-mean-something.md)).
 Promise 12 lets such a node be late by as long as the patch waits for a core, but the checker does not. The checker found no wrong row.

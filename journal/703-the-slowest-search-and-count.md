@@ -38,7 +38,7 @@ So `not exists` meets the aim with no room to spare, and misses it on a crowded 
 
 ## Under a fault
 
-The films workload has counts, chosen columns, human order and tests of arrays and JSON. [With a node killed](../docs/runs/language-films-kill-node.json), and TypeScript clients among the Go ones, the checker found no violation.
+The films workload has counts, chosen columns, human order and tests of arrays and JSON. [With a node killed](runs/language-films-kill-node.json), and TypeScript clients among the Go ones, the checker found no violation.
 
 Two earlier attempts at that run, at a load of 157, ended with "a tab never learned of write", before the checker ran. We traced the second. A tab records each frame with a synchronous request, which then took longer than the time between
 two frames, so its other tasks starved: writes that were made in the first 17 s were sent after 83 s. We changed no limit of the test.

@@ -19,7 +19,7 @@ A query may still `select` any columns. It is sent the families that have them.
 A wiki of 40,000 documents with nine columns, on the real hub and copy in one process. Each of 2,000 clients has three overlapping lists that choose different columns, and one open document.
 Spaces, visits and commits are skewed as 1/x. Of 20,000 commits, 40% save a body, 25% change a title or a status, and 35% change a count of views that no list shows. Fifty clients apply their patches, and are compared with the data at the end.
 
-Bodies have a median of 8 KB. Each figure is the median of three runs on new data. The machine was shared and very busy, so the times have their range. [The output](../docs/runs/column-designs.txt) has every run.
+Bodies have a median of 8 KB. Each figure is the median of three runs on new data. The machine was shared and very busy, so the times have their range. [The output](runs/column-designs.txt) has every run.
 
 | | whole rows | the body in a family | the body, the summary and the count in three | any set |
 |---|--:|--:|--:|--:|
@@ -68,13 +68,13 @@ jq '.rules.document.families = [{columns: ["body"]}] | .queries |= (walk(if type
   | del(.document.select, .editing.select))' examples/quillnest/workload/workload.json > bin/quillnest-columns/workload.json
 ```
 
-These are alternating runs at `201b2e1` with 1,000 clients at scale 0.05, a tenth of the size at which [the bounds](../docs/any-app.md) apply. The machine was shared, so the latencies differ more between runs than between the two workloads. No run had a violation.
+These are alternating runs at `201b2e1` with 1,000 clients at scale 0.05, a tenth of the size at which [the bounds](946-two-engines-on-eight-apps.md) apply. The machine was shared, so the latencies differ more between runs than between the two workloads. No run had a violation.
 
 | | sent, MB/s | memory for each client, KB | clients for each core | commit p99, ms | open p99, ms | first load p99, ms |
 |---|--:|--:|--:|--:|--:|--:|
-| whole rows, [seed 71](../docs/runs/families-quillnest-whole-1.json) | 0.54 | 214 | 7,353 | 47 | 16 | 29 |
-| with the family, [seed 71](../docs/runs/families-quillnest-columns-1.json) | 0.39 | 205 | 7,194 | 27 | 12 | 20 |
-| whole rows, [seed 72](../docs/runs/families-quillnest-whole-2.json) | 0.54 | 207 | 7,463 | 22 | 12 | 23 |
-| with the family, [seed 72](../docs/runs/families-quillnest-columns-2.json) | 0.34 | 187 | 8,197 | 43 | 14 | 28 |
+| whole rows, [seed 71](runs/families-quillnest-whole-1.json) | 0.54 | 214 | 7,353 | 47 | 16 | 29 |
+| with the family, [seed 71](runs/families-quillnest-columns-1.json) | 0.39 | 205 | 7,194 | 27 | 12 | 20 |
+| whole rows, [seed 72](runs/families-quillnest-whole-2.json) | 0.54 | 207 | 7,463 | 22 | 12 | 23 |
+| with the family, [seed 72](runs/families-quillnest-columns-2.json) | 0.34 | 187 | 8,197 | 43 | 14 | 28 |
 
 It saves about a third of the bytes, and costs nothing that these runs can show. The open document still gets every save of its body, and the search page still gets the bodies that it finds.

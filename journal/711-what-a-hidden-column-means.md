@@ -47,5 +47,5 @@ A hidden cell decided how a query was split, and so whether a refusal was sent w
 The bytes are now counted anew in both cases, and otherwise after a number of patches that the split cannot change. Of 6,000 seeds, one still fails, 1858, for hidden rows and hidden cells alike. It is the case that
 [we do not promise](../docs/promises.md#what-is-not-promised): a row that changes in the very commit that takes away its user's access counts against a budget for that tick.
 
-The lab's checker knows pieces too, and catches three [planted bugs](../docs/lab.md#mutants) on three seeds each. A workload with families had no violation under [mixed faults](../docs/runs/families-films-mixed.json)
-or [migrations](../docs/runs/families-films-migrate.json), with twelve TypeScript clients among the Go ones. Both ran on a busy shared machine, and missed bounds on time. In the first, the lab's own drill that empties a list could not name the rows of a divided table; `201b2e1` mends that.
+The lab's checker knows pieces too, and catches three [planted bugs](../lab/README.md#mutants) on three seeds each. A workload with families had no violation under [mixed faults](runs/families-films-mixed.json)
+or [migrations](runs/families-films-migrate.json), with twelve TypeScript clients among the Go ones. Both ran on a busy shared machine, and missed bounds on time. In the first, the lab's own drill that empties a list could not name the rows of a divided table; `201b2e1` mends that.

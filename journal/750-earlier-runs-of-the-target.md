@@ -1,12 +1,12 @@
 # 750. Earlier runs of the target
 
-[The page on the target](../docs/target.md) has only the latest runs. This entry keeps what that page said before: two runs of the rebuilt engine at `3a9305d`, and all the runs of the engine up to `18a7216`.
+[The page on the target](947-the-target-on-the-second-engine.md) has only the latest runs. This entry keeps what that page said before: two runs of the rebuilt engine at `3a9305d`, and all the runs of the engine up to `18a7216`.
 The load is Tallyboard at scale 1, on five 8-core VMs with three nodes each, and every flag is at its default.
 
 ## The rebuilt engine, before it was tuned
 
 **It misses nearly every bound of this target, and is slower here than the last engine.** These are the only two runs of `3a9305d`, both with TLS, on [the same kinds of machine](#the-machines) but with no spare:
-[ten minutes of steady load](../docs/runs/target-steady.json), and [70 s in which one machine falls silent](../docs/runs/target-death.json). The figures of `18a7216` were measured by others, on another day and without TLS.
+[ten minutes of steady load](runs/target-steady.json), and [70 s in which one machine falls silent](runs/target-death.json). The figures of `18a7216` were measured by others, on another day and without TLS.
 
 | | `3a9305d` | `18a7216` | bound |
 |---|---|---|---|
@@ -73,8 +73,8 @@ In the first, the median commit took 49 ms and the median hot row 362. There was
 node's machine. The checker compared 1,500 states (34,929 queries) with SQL and followed 1,296 writes: no violation. The late samples that the lab names were all of rows new to the client.
 The longest was 18.5 s. Before SQL had shown which rows were out of sight when they last changed, it was 146 s.
 
-![Ten minutes](../docs/target/steady.svg)
-![Ten minutes on busy hosts](../docs/target/steady-busy.svg)
+![Ten minutes](runs/target/steady.svg)
+![Ten minutes on busy hosts](runs/target/steady-busy.svg)
 
 The hot row is 30,000 frames for each machine, on top of 45,000 a second. Journal [210](210-a-pace-that-listens-for-the-queue.md)
 and [211](211-holding-changes-and-three-lanes.md) say how they are sent.
@@ -102,7 +102,7 @@ probably the order of addresses: it raised that machine's pace by a third, while
 60 s at `8c3074a` on the busy hosts, 2,989 deletes a second, no clients replaced. `pg_stat_statements` shows **no read** by Levada. Commit to client was
 450 ms at p99, with no miss or violation, on 10.2 cores. The hot row missed its bound in 2 of 12 tries (1,207 ms at most).
 
-![Deletes](../docs/target/deletes.svg)
+![Deletes](runs/target/deletes.svg)
 
 ## A machine dies
 
@@ -129,8 +129,8 @@ in five loses half a second on it. Journal [212](212-a-storm-is-short-of-cores.m
 **Coming back with an empty disk** (`09d3abe`), a machine's nodes were ready after 40, 78 and 79 s. It had 38,000 clients after 146 s, and its full 40,000 after 160. With its
 disk, 38,000 took 75 s. Nearly all were new arrivals, which the others sent on. But 2,254 clients were handed over in that run, half of them as it ended, and the lab counts each as a miss. In the run with the fix, 179 were.
 
-![Three deaths and returns](../docs/target/deaths.svg)
-![A spare](../docs/target/spare.svg)
+![Three deaths and returns](runs/target/deaths.svg)
+![A spare](runs/target/spare.svg)
 
 ## Other failures, under the same load
 
@@ -145,8 +145,8 @@ The aim is that no healthy client waits over 1 s. With no fault, the worst secon
 | all 15 nodes restart, 21 s apart | **1.1 s** | 278,000 hand-overs. The hot row took up to 2.3 s. Single samples reached 49 s, probably of rows new to a client. |
 | at once after that, a machine with about 43,000 clients is cut off for a minute | | Its clients' p99 was back near 1 s after 35 s, but **some waited 61 s**. The restarts had left the nodes uneven, and full ones turned 21,000 tries away. |
 
-![Faults of the log](../docs/target/log.svg)
-![Restarts and a cut](../docs/target/restarts.svg)
+![Faults of the log](runs/target/log.svg)
+![Restarts and a cut](runs/target/restarts.svg)
 
 ## Faults between machines, at a smaller scale
 
@@ -189,13 +189,13 @@ speeds cancel out. Each run was compared with SQL, and had no miss or violation.
 
 So the bound of 15% **holds**. The machines differ among themselves by a third, which probably explains why we once saw 37% (`8c3074a`, on the busy hosts, one quick machine against all five).
 
-![Growth](../docs/target/growth.svg)
+![Growth](runs/target/growth.svg)
 
 **A thousand readers** of the log, on eight machines, beside one machine's clients (the code of `6733d3d`, nearly). All got the same 3,011 commits a second, in 87 ms at p99 or less.
 The three log machines were busy on 0.9 to 1.2 cores. With one of them cut off for 15 s, the p99 was 140 ms and the longest wait 661.
 The clients' median rose from 55 to 92 ms, as batches grow with the readers. That run was not compared with SQL. The plot is of the clients' waits.
 
-![A thousand readers](../docs/target/readers.svg)
+![A thousand readers](runs/target/readers.svg)
 
 ## A million clients, on paper
 

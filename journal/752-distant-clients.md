@@ -15,10 +15,10 @@ One 8-core VM with three nodes served 40,000 Tallyboard clients at scale 0.2, wi
 | | VM | commit to client, p99 | first load, p50; p99 | hot row, to 99.9% of its clients | dropped connections |
 |---|---|---|---|---|---|
 | bound | | 500 | 400; 1,000 | 1,000 | 0 |
-| [no delay](../docs/runs/networks-near.json), `b8dea10` | first | 440 | 33; 412 | under 700 | 0 |
-| [that mix](../docs/runs/networks-mix-1.json), `b8dea10`; clocks within only 60 ms | first | **501** | 318; 919 | **1,002** | **1** |
-| [that mix](../docs/runs/networks-mix-2.json), `7fa9352` | second | **558** | 311; 919 | 843 | **1** |
-| [the same, with changes held for half as long](../docs/runs/networks-mix-short-hold.json); not compared with SQL | second | **1,024** | 339; **1,798** | **1,357** | **4** |
+| [no delay](runs/networks-near.json), `b8dea10` | first | 440 | 33; 412 | under 700 | 0 |
+| [that mix](runs/networks-mix-1.json), `b8dea10`; clocks within only 60 ms | first | **501** | 318; 919 | **1,002** | **1** |
+| [that mix](runs/networks-mix-2.json), `7fa9352` | second | **558** | 311; 919 | 843 | **1** |
+| [the same, with changes held for half as long](runs/networks-mix-short-hold.json); not compared with SQL | second | **1,024** | 339; **1,798** | **1,357** | **4** |
 
 **No round trip can be saved.** In the second row, the quickest fifth of the first loads took under 120 ms, which is three round trips of 30 ms and the 30 ms that a first load takes with no delay. Four would be 150.
 TCP, TLS and the upgrade are the three ([555](555-the-hello-in-the-upgrade.md)). A resume takes the same path, but the lab does not time it apart.

@@ -1,6 +1,6 @@
 # 753. What a failover at full size showed
 
-**The test.** We failed Postgres over under the target's load, at `1d4d339`. The slot was lost, so all 15 nodes needed a new copy. [The page on the target](../docs/target.md#postgres-fails-over) has the figures: after six minutes, a fifth of the clients were served.
+**The test.** We failed Postgres over under the target's load, at `1d4d339`. The slot was lost, so all 15 nodes needed a new copy. [The page on the target](947-the-target-on-the-second-engine.md#postgres-fails-over) has the figures: after six minutes, a fifth of the clients were served.
 On one machine, with a small database, the same fault is over in seconds. Neither cause below can show there.
 
 **Refusing a client costs a handshake.** The first node had its copy after a minute. The other 14 had to fetch it from nodes that had one, while up to 200,000 clients dialed them, each at least every 5 s.
@@ -18,4 +18,4 @@ That is mended in `bd97bdf`, which passes over a silent host. We have not repeat
 
 **Two faults of the lab.** It gives the clients five minutes to converge, and then leaves no report. And it ends a run when one machine of clients is lost, which cost us the comparison with `18a7216`. The rolling restart was lost with three VMs.
 
-**A mistake of ours.** In a rehearsal, our script restarted the nodes on wrong ports. The lab rightly failed that run, for clients that were never served. We mended the script, and ran [the rehearsal](../docs/runs/failover-small.json) again.
+**A mistake of ours.** In a rehearsal, our script restarted the nodes on wrong ports. The lab rightly failed that run, for clients that were never served. We mended the script, and ran [the rehearsal](runs/failover-small.json) again.

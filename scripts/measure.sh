@@ -1,5 +1,5 @@
 #!/bin/sh
-# Makes one of the runs of docs/performance.md, and prints its figures in one line.
+# Makes one of the usual runs on one machine, and prints its figures in one line. Add --tls to compare with docs/figures.md.
 #
 #   scripts/measure.sh CASE [further flags of levada-lab run]
 #

@@ -1,6 +1,6 @@
 // Draws a lab report's seconds as an SVG for the documents: the waits above, and the nodes' busy cores below.
 //
-//   node scripts/plot.mjs docs/runs/target-steady.json "200,000 clients, ten minutes" > docs/target/steady.svg
+//   node scripts/plot.mjs journal/runs/target-steady.json "200,000 clients, ten minutes" > steady.svg
 import { readFileSync } from "node:fs";
 
 const [path, title] = process.argv.slice(2);

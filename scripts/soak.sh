@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs every fault, and hostile clients, on both example workloads, and prints the table of docs/faults.md. Arguments go
+# Runs every fault, and hostile clients, on both example workloads, and prints a table of the results. Arguments go
 # to each run. The fault full-disk mounts a tmpfs, and so needs root or user namespaces. guests:NAME is that fault
 # with the TypeScript client.
 #

@@ -38,7 +38,7 @@ func TestAReportNamesTheCommitThatTheLinkerWasGivenOrWarns(t *testing.T) {
 }
 
 func TestEveryKeptReportHasItsCommandAndCommit(t *testing.T) {
-	paths, _ := filepath.Glob("../../docs/runs/*.json")
+	paths, _ := filepath.Glob("../../journal/runs/*.json")
 	if len(paths) == 0 {
 		t.Fatal("no report is kept")
 	}
@@ -51,7 +51,7 @@ func TestEveryKeptReportHasItsCommandAndCommit(t *testing.T) {
 		o := kept.Origin
 		unexplained := (o.Command == "unknown" || o.Commit == "unknown") && o.Note == ""
 		if err != nil || o.Command == "" || o.Commit == "" || unexplained {
-			t.Errorf("%s lacks its command or its commit; see docs/runs/README.md: %+v, %v", path, o, err)
+			t.Errorf("%s lacks its command or its commit; see journal/runs/README.md: %+v, %v", path, o, err)
 		}
 	}
 }

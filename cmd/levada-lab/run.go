@@ -71,7 +71,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&mutators, "mutators", false, "send half of the full clients' writes through an unreliable backend")
 	output.add(flags)
 	// This tests the install that has one process, and has no measured gain. It is off because faults need the log and
-	// the tailer apart. Turn it on to measure that install, as docs/any-app.md does. It has no journal entry.
+	// the tailer apart. Turn it on to measure that install, as docs/figures.md does. It has no journal entry.
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")
 	// These two have a run pay what real clients cost a node. They are off because that is more: with TLS, 0.57 cores

@@ -40,7 +40,7 @@ type guest struct {
 	params map[string]workload.Values // by pane
 }
 
-// order is a line of the program's input. docs/lab.md describes them.
+// order is a line of the program's input. lab/README.md describes them.
 type order map[string]any
 
 // guestAnswer is the line of its output that follows each of the orders settle and end.

@@ -1,5 +1,5 @@
 // Package report turns what a run measured into its figures and its verdict, as JSON, a summary and a page.
-// docs/lab.md says how each figure is counted. A Report is plain data.
+// lab/README.md says how each figure is counted. A Report is plain data.
 package report
 
 import (

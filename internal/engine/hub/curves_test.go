@@ -15,7 +15,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// These benchmarks draw the curves of docs/performance.md. Each times a commit in a tick of its own, from the copy to
+// These benchmarks draw the curves of journal 945. Each times a commit in a tick of its own, from the copy to
 // the encoded patches, without sockets. The commit changes the rank of a task on a board.
 
 const tasksInProject = 40 // so that a board shows all of them, and every commit makes a patch

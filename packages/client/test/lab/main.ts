@@ -1,4 +1,4 @@
-/** Takes the lab's orders for its guests, as docs/lab.md has them. scripts/guests.sh runs this. */
+/** Takes the lab's orders for its guests, as lab/README.md has them. scripts/guests.sh runs this. */
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { pathToFileURL } from "node:url";
