@@ -16,3 +16,5 @@ does not list the name, the note is set to "nothing is queued".
 **What is left, and why it stays open.** IndexedDB may be missing or forbidden altogether, which is ordinary in some browsers and frames. Such a page must write. It sees just the same if IndexedDB was switched off with writes in it,
 and the note was cleared as well. Once that page has saved a write and IndexedDB is back, the older writes can only be applied out of order or be dropped. Dropping them would certainly lose work that was done offline,
 and most of it conflicts with nothing. packages/client/test/c80.known.ts shows this case.
+
+**Since then.** What was left is a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/chromium.test.ts.

@@ -1,6 +1,6 @@
 # C81. A client whose SQLite file "is not a database" rejects every write
 
-**Open.** No write is lost or repeated. Each is rejected at once, and the error says to delete a damaged file.
+No write is lost or repeated. Each is rejected at once, and the error says to delete a damaged file.
 
 **Found by.** The second attack on [the fix for C40](C40-a-page-without-storage-writes-ahead.md).
 
@@ -16,3 +16,5 @@ An encrypted file looks like random bytes by design. Its queue will be sent at t
 Only the app knows whether it encrypts the file, and it can delete it.
 
 **Test.** packages/client/test/c81.known.ts.
+
+**Since then.** This is a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/unread.test.ts.

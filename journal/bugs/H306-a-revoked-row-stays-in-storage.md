@@ -1,7 +1,5 @@
 # H306. A row that a user may no longer read stays in the device's storage
 
-This bug is open.
-
 **Found by.** A tester.
 
 **How it shows.** After a device has synced a revocation, no query shows the row, but its text is still in a record of the TypeScript client's storage,
@@ -15,3 +13,5 @@ query closes. So a snapshot after each such patch, or at the next start, would r
 until it commits, so a nearly full disk would fail sooner. A timer that grows with the size of the rows is the likeliest fix.
 
 **Test.** packages/client/test/h306.known.ts.
+
+**Since then.** This is fixed: see [907](../907-revoked-rows-and-formats.md). The test is now in packages/client/test/revoked.test.ts.

@@ -29,3 +29,5 @@ The tests of this bug and of [H50](H50-unknown-before-the-first-connection.md) t
 - It applied writes twice. A node can say that the row is full before the patches that settle the last writes have come, and a write that was sent at once has no origin. With those patches held back, six imports of 1,000 rows made 9,000 rows; without the change they made 6,000.
   The client would have to know that it has seen the whole of the old row, which the protocol does not say.
 - The search reads all of a user's results. For 1,024 rows of 400 results it took 160 ms, and a user can cause it at will by repeating a write.
+
+**Since then.** This is fixed: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.

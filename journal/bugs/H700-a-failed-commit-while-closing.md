@@ -1,4 +1,4 @@
-# H700. A commit that throws and stands while the client closes costs a later write (open)
+# H700. A commit that throws and stands while the client closes costs a later write
 
 **How it shows.** SQLite's `COMMIT` of an insert throws and yet stands, while `close()` is under way. Another write waits, which uses that insert's temporary id. The next start saves the insert once, but rejects the other write as `missing_id`. `onFailedWrite` hears of that.
 
@@ -10,3 +10,5 @@ The copy settles as `unknown`, and that takes away the ids that the first had be
 **Not tried.** No fix was built, for lack of time to have one tested. A closing client could store nothing more after a failure, or pass over a write that the device already has.
 
 **Test.** packages/client/test/h700.known.ts, which is expected to fail.
+
+**Since then.** This is fixed: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/stray.test.ts.

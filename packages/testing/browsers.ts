@@ -4,7 +4,7 @@
  */
 import { execFileSync } from "node:child_process";
 import type { Page } from "playwright-core";
-import puppeteer from "puppeteer-core";
+import puppeteer, { type Browser as Driven } from "puppeteer-core";
 import { expect } from "vitest";
 import { launchChromium, root } from "./dev.ts";
 
@@ -53,6 +53,11 @@ export async function startChromium(): Promise<Browser<Page>> {
 export async function startFirefox(extraPrefsFirefox: Record<string, unknown> = {}): Promise<Browser<BrowserTab>> {
   const executablePath = execFileSync(`${root}scripts/program.sh`, ["firefox"], { encoding: "utf8" }).trim();
   const browser = await puppeteer.launch({ browser: "firefox", executablePath, extraPrefsFirefox, timeout: 120_000 });
+  return devicesOf(browser);
+}
+
+/** Gives each device a context of its own, in a browser that Puppeteer drives. */
+export function devicesOf<T extends Tab>(browser: Driven): Browser<T> {
   return {
     async newDevice() {
       const context = await browser.createBrowserContext();
@@ -61,7 +66,7 @@ export async function startFirefox(extraPrefsFirefox: Record<string, unknown> = 
         const page = await context.newPage();
         page.setDefaultTimeout(120_000);
         page.on("pageerror", (error) => errors.push(error));
-        return page as unknown as BrowserTab;
+        return page as unknown as T;
       }
       return { errors, newTab, close: () => context.close() };
     },

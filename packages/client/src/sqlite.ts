@@ -6,6 +6,14 @@ export type Execute = (sql: string, params: (string | number)[]) => readonly unk
 
 const JOURNAL_BYTES = 1 << 20;
 
+/** It has a table of its own, since `PRAGMA user_version` may be the app's. */
+const FORMAT = 1;
+/** A file with no number has the tables of format 1. So it is whole also if there is no room to number it yet. */
+const addFormat = [
+  "CREATE TABLE IF NOT EXISTS levada_format (version INTEGER NOT NULL)",
+  `INSERT INTO levada_format SELECT ${FORMAT} WHERE NOT EXISTS (SELECT 1 FROM levada_format)`,
+];
+
 const setUp = [
   // With a rollback journal, anything less can leave the file malformed after a power cut.
   "PRAGMA synchronous = FULL",
@@ -91,6 +99,16 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     await run(overwriteReserve).catch(() => run(dropReserve));
   }
 
+  /** Gives the file's format, or 0 if it has no number. A later format is refused before anything is changed. */
+  async function readFormat(): Promise<number> {
+    const [table] = await execute("SELECT 1 FROM sqlite_master WHERE name = 'levada_format'", []);
+    const [row] = table ? await execute("SELECT version FROM levada_format", []) : [];
+    const version = Number((row as { version: unknown } | undefined)?.version ?? 0);
+    if (version <= FORMAT) return version;
+    const message = `the SQLite file has format ${version}, and this client reads up to ${FORMAT}: update the app`;
+    throw Object.assign(new Error(message), { name: "VersionError" });
+  }
+
   return {
     sharedByTabs: false,
     queueNote: {
@@ -99,8 +117,10 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       get: (name, error) => (/disk image is malformed/.test(String(error)) ? false : queued.get(name)),
     },
     async open(name) {
+      const format = await inTurn(readFormat).catch(rethrow);
       await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
+      if (!format) await run(addFormat).catch(() => {});
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
       return {
@@ -110,6 +130,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     },
     async wipe(name) {
       execute = waitingForLocks(withoutWaiting); // a logout is worth a full wait, even just after one in vain
+      await inTurn(readFormat);
       await run(setUp);
       await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
       // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.

@@ -4,7 +4,7 @@ import { drained, hang, leads, outcomes, setOffline, shown, status, texts, setUp
 import { chromium } from "./platforms.ts";
 import { tokenFor } from "./rig.ts";
 
-const { open, load, blank, origin, rig, applied, limitStorage } = setUpDevice(chromium);
+const { open, load, blank, origin, rig, applied, limitStorage, withQueuedWrites } = setUpDevice(chromium);
 
 describe("a reload", () => {
   test("after the log has been compacted has the same rows, as has a tab that slept through it", async () => {
@@ -148,6 +148,25 @@ describe("storage", () => {
     expect(await applied()).toEqual(["1"]);
   });
 
+  test("that is cleared, and does not open again, lets no tab write ahead of the leader's queue", async () => {
+    const [a, b] = [await withQueuedWrites(), await load(await blank())];
+    await b.evaluate(() => {
+      indexedDB.open = () => {
+        throw new DOMException("the site's data is being cleared", "AbortError");
+      };
+      indexedDB.databases = async () => [];
+    });
+    const cdp = await a.context().newCDPSession(a);
+    await cdp.send("Storage.clearDataForOrigin", { origin: origin(), storageTypes: "indexeddb,local_storage" });
+    await expect.poll(async () => (await status(b)).storageError).toBeDefined();
+    await b.evaluate(() => tab.comment(3, 100, "ahead"));
+    await setOffline(b, false);
+    await expect.poll(() => outcomes(b)).toHaveLength(1);
+    expect(await outcomes(b)).toEqual(["rejected"]);
+    await drained(a);
+    expect(await applied()).toEqual(["1", "2"]);
+  });
+
   test("that the browser closes, leaving a transaction unanswered, holds up no write", async () => {
     const page = await open();
     // Chromium does this when the disk is really full, which a test cannot bring about without privileges.
@@ -156,6 +175,9 @@ describe("storage", () => {
       IDBDatabase.prototype.transaction = function () {
         IDBDatabase.prototype.transaction = transaction;
         this.close();
+        indexedDB.open = () => {
+          throw new DOMException("the disk is full", "UnknownError");
+        };
         setTimeout(() => this.dispatchEvent(new Event("close")));
         const never = new Proxy({}, { get: () => () => ({}) });
         return { objectStore: () => never } as never;
@@ -164,6 +186,37 @@ describe("storage", () => {
     });
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
     expect(await status(page)).toMatchObject({ storage: "memory", storageError: { code: "storage" } });
+  });
+
+  test("that is switched off, when its note is gone too, lets a page write ahead of the queue, and loses none", async () => {
+    const page = await withQueuedWrites();
+    await page.evaluate(() => tab.client.close().then(() => localStorage.clear()));
+    await load(page, { without: "indexedDB" });
+    await page.evaluate(() => tab.comment(3, 100, "ahead"));
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    await drained(await load(page));
+    expect(await applied()).toEqual(["3", "1", "2"]);
+  });
+
+  test("that is far over its quota has its queue sent, and no other tab takes a rejected write for saved", async () => {
+    const [page, other] = [await blank(), await blank()];
+    await limitStorage(page, 400_000);
+    for (const each of [page, other]) await drained(await load(each));
+    await setOffline(other, true);
+    await other.evaluate(() => Promise.all([tab.comment(1, 100, "forged", 2), tab.comment(2, 100, "queued")]));
+    await expect.poll(() => status(page)).toMatchObject({ pendingWrites: 2 });
+    await limitStorage(page, 1);
+    // Chromium asks for the quota again only when a write exceeds the room that it remembers.
+    const large = () =>
+      tab.comment(3, 100, Array.from({ length: 60_000 }, () => Math.random().toString(36).slice(2)).join(""));
+    expect(await page.evaluate(large)).toBe(false);
+    await setOffline(page, false);
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    expect(await page.evaluate(() => tab.failed)).toMatchObject([{ code: "forbidden" }]);
+    await drained(other);
+    expect((await outcomes(other))[0]).toBe("unknown");
+    expect(await applied()).toEqual(["2", "3"]);
+    expect((await status(await load(page, { cutOff: true }))).pendingWrites).toBe(0);
   });
 
   test("whose connection is lost brings back no rejected write at a reload", async () => {
@@ -180,7 +233,8 @@ describe("storage", () => {
     await setOffline(page, false);
     await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
     await load(page, { cutOff: true });
-    expect([await texts(page), (await status(page)).pendingWrites]).toEqual([[], 0]);
+    expect(await texts(page)).not.toContain("forged");
+    expect([(await shown(page)).issues, (await status(page)).pendingWrites]).toEqual([30, 0]);
   });
 
   test("that is full loses no write that the leader has in memory, when another tab takes the lead", async () => {
@@ -196,11 +250,12 @@ describe("storage", () => {
       return [await tab.comment(1, 100, "queued"), await tab.comment(2, 100, noise), await tab.comment(3, 100, "last")];
     });
     expect(queued).toEqual([true, false, false]);
-    await expect.poll(() => outcomes(page)).toEqual(["unknown"]);
+    await other.evaluate(() => tab.client.refreshToken());
+    await expect.poll(() => leads(other)).toBe(true);
     for (const each of [page, other]) await setOffline(each, false);
     for (const each of [page, other]) await drained(each);
-    expect([await outcomes(page), (await applied()).sort()]).toEqual([
-      ["unknown", "saved", "saved"],
+    expect([await outcomes(page), await applied()]).toEqual([
+      ["saved", "saved", "saved"],
       ["1", "2", "3"],
     ]);
   });

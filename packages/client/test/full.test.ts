@@ -4,7 +4,7 @@ import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync } from "node:f
 import { tmpdir } from "node:os";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { createClient, defineSchema, queries } from "../src/index.ts";
+import { createClient, defineSchema, queries, type Client } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";
 
@@ -25,12 +25,22 @@ beforeAll(async () => {
 });
 afterAll(() => rig.stop());
 
-/** The disk has no room for the statements that match `disk.refuses`. */
+const paused = (client: Pick<Client, "status">) => expect.poll(() => client.status.current.error?.code).toBe("storage");
+
+/** Never gets a child to the node. */
+class Losing extends WebSocket {
+  override send(message: string) {
+    if (!String(message).includes("child of")) super.send(message);
+  }
+}
+
+/** The disk has no room for the statements that match `disk.refuses`, until one matches `disk.frees`. */
 function newDevice(user: number, file = ":memory:") {
   const db = new DatabaseSync(file);
-  const disk = { refuses: /^$/ };
+  const disk = { refuses: /^$/, frees: undefined as RegExp | undefined };
   const storage = sqliteStorage(async (sql, params) => {
     if (disk.refuses.test(sql)) throw new Error("database or disk is full");
+    if (disk.frees?.test(sql)) disk.refuses = /^$/;
     return db.prepare(sql).all(...params);
   });
   const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log() {} };
@@ -95,13 +105,9 @@ test.each(["before", "as"])("what could not be deleted goes once there is room, 
   const { load, disk, db } = newDevice(3);
   const client = load(false);
   await client.fetch(first);
-  client.setOffline(true);
-  const write = client.update("reading", { id: 1, body: "bad" });
-  expect(await write.queued).toBe(true);
   disk.refuses = /^(REPLACE|DELETE)/;
   await rig.sql("UPDATE reading SET body = 'new' WHERE id = 1");
-  client.setOffline(false);
-  expect(await write.outcome).toMatchObject({ status: "rejected" });
+  expect(await client.update("reading", { id: 1, body: "bad" }).outcome).toMatchObject({ status: "rejected" });
   await expect.poll(() => client.watch(first).current.data?.body).toBe("new");
   disk.refuses = /^$/;
   if (when === "before")
@@ -139,7 +145,7 @@ test("SQLite needs no new room to open its file and to delete, and keeps nothing
 
 test.each([
   ["deleted", /^REPLACE/],
-  ["left on the device", /^(REPLACE|DELETE)/],
+  ["sent once there is room", /^(REPLACE|DELETE)/],
 ])("writes that were queued before the first connection have their true outcomes, and are %s", async (how, refuses) => {
   const { load, disk } = newDevice(4);
   const client = load(true);
@@ -148,6 +154,7 @@ test.each([
   disk.refuses = refuses;
   client.setOffline(false);
   writes.push(client.insert("reading", { body: `${how} later` }));
+  if (how !== "deleted") await paused(client).then(() => (disk.refuses = /^$/));
   const outcomes = await Promise.all(writes.map((write) => write.outcome));
   expect(outcomes.map(({ status }) => status)).toEqual(["saved", "rejected", "saved"]);
   await client.close();
@@ -157,7 +164,7 @@ test.each([
   const failed: string[] = [];
   after.onFailedWrite(({ status }) => failed.push(status));
   await after.catchUp();
-  expect(failed).toEqual(how === "deleted" ? [] : ["unknown", "unknown"]);
+  expect(failed).toEqual([]);
   const saved = await rig.saved(`SELECT body FROM reading WHERE body LIKE '${how}%' ORDER BY id`);
   expect(saved).toEqual([how, `${how} later`]);
 });
@@ -201,55 +208,149 @@ test.each([
   expect(sent.map((message) => JSON.parse(message))).toMatchObject([{ id: 1, settled: 0 }]);
 });
 
-test.for([
-  ["nothing", /^(REPLACE|DELETE)/, ["unknown"]],
-  ["only deletions", /^REPLACE/, []],
-] as const)(
-  "a child is saved after a restart, if its parent was sent while the disk took %s",
-  async ([name, refuses, failures]) => {
-    class Losing extends WebSocket {
-      override send(message: string) {
-        if (!String(message).includes("child of")) super.send(message);
-      }
-    }
-    const { load, disk } = newDevice(70);
-    const client = load(false, Losing as typeof WebSocket);
-    await client.catchUp();
-    client.setOffline(true);
-    const [parent, bad] = [client.insert("reading", { body: name }), client.insert("reading", { body: "bad" })];
-    expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
-    disk.refuses = refuses;
-    client.setOffline(false);
-    expect([(await parent.outcome).status, (await bad.outcome).status]).toEqual(["saved", "rejected"]);
-    await client.close();
+test("a child is saved after a restart, if its parent was sent while the disk took only deletions", async () => {
+  const name = "only deletions";
+  const { load, disk } = newDevice(70);
+  const client = load(false, Losing as typeof WebSocket);
+  await client.catchUp();
+  client.setOffline(true);
+  const [parent, bad] = [client.insert("reading", { body: name }), client.insert("reading", { body: "bad" })];
+  expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
+  disk.refuses = /^REPLACE/;
+  client.setOffline(false);
+  expect([(await parent.outcome).status, (await bad.outcome).status]).toEqual(["saved", "rejected"]);
+  await client.close();
 
-    disk.refuses = /^$/;
-    const [after, failed] = [load(false), [] as string[]];
-    after.onFailedWrite(({ status }) => failed.push(status));
-    await after.catchUp();
-    const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${name}' AND c.body = 'child of ' || p.id`;
-    expect(await rig.saved(family)).toEqual(["1"]);
-    expect(failed).toEqual(failures);
-  },
-);
+  disk.refuses = /^$/;
+  const [after, failed] = [load(false), [] as string[]];
+  after.onFailedWrite(({ status }) => failed.push(status));
+  await after.catchUp();
+  const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${name}' AND c.body = 'child of ' || p.id`;
+  expect(await rig.saved(family)).toEqual(["1"]);
+  expect(failed).toEqual([]);
+});
 
 test("a write that needs another's id survives a disk that is full before the first connection", async () => {
-  class Losing extends WebSocket {
-    override send(message: string) {
-      if (!String(message).includes("child of")) super.send(message);
-    }
-  }
   const { load, disk } = newDevice(7);
   const client = load(true, Losing as typeof WebSocket);
   const parent = client.insert("reading", { body: "parent" });
   expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
   disk.refuses = /^(REPLACE|DELETE)/;
   client.setOffline(false);
-  await parent.outcome;
+  await paused(client);
   await client.close();
 
   disk.refuses = /^$/;
   await load(false).catchUp();
   const family = "SELECT count(*) FROM reading p, reading c WHERE p.body = 'parent' AND c.body = 'child of ' || p.id";
   expect(await rig.saved(family)).toEqual(["1"]);
+});
+
+test.for([
+  ["once the reserve is given back", /^DELETE/],
+  ["only later", undefined],
+] as const)(
+  "a parent and its child that were queued before the first connection are saved, if there is room %s",
+  async ([when, frees]) => {
+    const { load, disk } = newDevice(8);
+    const client = load(true);
+    const parent = client.insert("reading", { body: when });
+    const child = client.insert("reading", { body: `child of ${parent.id}` });
+    expect(await child.queued).toBe(true);
+    Object.assign(disk, { refuses: /^REPLACE/, frees });
+    client.setOffline(false);
+    if (!frees) await paused(client).then(() => (disk.refuses = /^$/));
+    expect([await parent.outcome, await child.outcome]).toMatchObject([{ status: "saved" }, { status: "saved" }]);
+    const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${when}' AND c.body = 'child of ' || p.id`;
+    expect(await rig.saved(family)).toEqual(["1"]);
+  },
+);
+
+test.for(["makes", "makes no"])(
+  "a queued child is saved after more results than the ledger holds, if deleting %s room",
+  async (how) => {
+    const { load, disk, db } = newDevice(9);
+    const client = load(false, Losing as typeof WebSocket);
+    await client.catchUp();
+    client.setOffline(true);
+    const parent = client.insert("reading", { body: how });
+    const imports = Array.from({ length: 6 }, () =>
+      client.write((rows) => Array.from({ length: 1000 }, () => rows.insert("reading", { body: `${how} import` }))),
+    );
+    await client.insert("reading", { body: `child of ${parent.id}` }).queued;
+    if (how === "makes") db.exec("PRAGMA max_page_count = 1");
+    else disk.refuses = /^REPLACE/;
+    const ledgerFull = new Promise((resolve) =>
+      client.status.subscribe(({ error }) => error?.code === "write_gap" && resolve(0)),
+    );
+    client.setOffline(false);
+    if (how === "makes") expect(await imports.at(-1)!.outcome).toMatchObject({ status: "saved" });
+    else await ledgerFull;
+    await client.close();
+
+    db.exec("PRAGMA max_page_count = 1000000");
+    disk.refuses = /^$/;
+    await load(false).catchUp();
+    const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${how}' AND c.body = 'child of ' || p.id`;
+    expect(await rig.saved(family)).toEqual(["1"]);
+    expect(await rig.saved(`SELECT count(*) FROM reading WHERE body = '${how} import'`)).toEqual(["6000"]);
+  },
+);
+
+test("a queue whose results outgrow the ledger is saved by a device that can only delete", async () => {
+  const { load, disk } = newDevice(10);
+  const client = load(false);
+  await client.catchUp();
+  client.setOffline(true);
+  const writes = Array.from({ length: 6 }, () =>
+    client.write((rows) => Array.from({ length: 1000 }, () => rows.insert("reading", { body: "drained" }))),
+  );
+  expect(await writes.at(-1)!.queued).toBe(true);
+  disk.refuses = /^REPLACE/;
+  client.setOffline(false);
+  for (const write of writes) expect(await write.outcome).toEqual({ status: "saved" });
+  await client.close();
+  await load(false).catchUp();
+  expect(await rig.saved("SELECT count(*) FROM reading WHERE body = 'drained'")).toEqual(["6000"]);
+});
+
+test("a rejection is reported only once the device has taken the write off its queue", async () => {
+  const { load, disk } = newDevice(11);
+  const [client, failed] = [load(false), [] as string[]];
+  client.onFailedWrite(({ code }) => failed.push(code));
+  await client.catchUp();
+  const write = client.insert("reading", { body: "bad" });
+  expect(await write.queued).toBe(true);
+  disk.refuses = /^(REPLACE|DELETE)/;
+  await paused(client);
+  await client.insert("reading", { body: "behind it" }).outcome;
+  expect([failed, client.status.current.pendingWrites]).toEqual([["storage"], 1]);
+  disk.refuses = /^$/;
+  expect(await write.outcome).toMatchObject({ status: "rejected", code: "constraint" });
+  await expect
+    .poll(() => client.status.current)
+    .toMatchObject({ connection: "online", storage: "device", storageError: undefined });
+  disk.refuses = /^(REPLACE|DELETE)/;
+  await client.close();
+
+  const after = load(true);
+  await after.loaded;
+  expect(after.status.current.pendingWrites).toBe(0);
+});
+
+test("earlier rows come back, until the client connects, from a device that took no change until the app ended", async () => {
+  await rig.sql("UPDATE reading SET body = 'old' WHERE id = 1");
+  await rig.caughtUp();
+  const { load, disk } = newDevice(12);
+  const client = load(false);
+  await client.fetch(first);
+  disk.refuses = /^(REPLACE|DELETE)/;
+  expect(await client.update("reading", { id: 1, body: "new" }).outcome).toEqual({ status: "saved" });
+  await client.close();
+
+  const after = load(true);
+  await after.loaded;
+  expect(after.watch(first).current).toMatchObject({ status: "partial", data: { body: "old" } });
+  after.setOffline(false);
+  expect(await after.fetch(first)).toMatchObject({ body: "new" });
 });

@@ -76,8 +76,9 @@ test("a session whose storage fails as it gives up its id sends none of the devi
   await expect.poll(() => link.sent.join()).toContain("only once");
   [broken, link.loses] = [true, "\0"];
   link.tell({ type: "error", code: "ledger_behind", message: "", action: "retry", retry_ms: 0 });
-  await write.outcome;
+  await expect.poll(() => client.status.current.error?.code).toBe("storage");
   await client.close();
+  expect(await write.outcome).toMatchObject({ status: "unknown", code: "closed" });
 
   broken = false;
   await load(storage).client.catchUp();

@@ -1,3 +1,4 @@
+/** SQLite may report an error for a commit that stands all the same. */
 import { DatabaseSync } from "@photostructure/sqlite";
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
@@ -41,7 +42,7 @@ test("a commit that throws and yet stands stops no later write, and brings no re
 });
 
 test.for(["can", "cannot"])(
-  "if such a write %s be deleted, the queue before it is applied once, in order",
+  "if the device %s delete afterwards, such a write and the queue before it are applied once, in order",
   async (how) => {
     const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
     onTestFinished(() => rig.stop());
@@ -67,12 +68,13 @@ test.for(["can", "cannot"])(
     second.setOffline(true);
     expect(await second.insert("note", { body: "queued too" }).queued).toBe(true);
     armed = true;
-    expect(await second.insert("note", { body: "in doubt" }).queued).toBe(false);
+    expect(await second.insert("note", { body: "in doubt" }).queued).toBe(true);
     second.setOffline(false);
+    if (broken) await expect.poll(() => second.status.current.error?.code).toBe("storage");
+    broken = false;
     expect(await second.insert("note", { body: "later" }).outcome).toMatchObject({ status: "saved" });
     await second.close();
 
-    broken = false;
     const failed: unknown[] = [];
     const third = createClient({ ...options, schema, storage });
     third.onFailedWrite((write) => void failed.push(write));
@@ -85,6 +87,41 @@ test.for(["can", "cannot"])(
       "later",
       "last",
     ]);
-    if (how === "can") expect(failed).toEqual([]);
+    expect(failed).toEqual([]);
   },
 );
+
+test("a commit that throws and yet stands while the client closes costs no write that uses its id", async () => {
+  const sql = "CREATE TABLE note (id serial PRIMARY KEY, parent int REFERENCES note);";
+  const rig = await startRig({ sql, more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const id = { kind: "int", name: "int4", serial: true, default: true } as const;
+  const parent = { kind: "int", name: "int4", nullable: true } as const;
+  const schema = { note: { key: ["id"], columns: { id, parent } } } as const;
+  const db = new DatabaseSync(":memory:");
+  let [fault, hasWrite] = [undefined as (() => void) | undefined, false];
+  const storage = sqliteStorage((sql, params) => {
+    const rows = db.prepare(sql).all(...params);
+    hasWrite ||= !!fault && sql.startsWith("REPLACE") && params[1] === "writes";
+    if (!hasWrite || sql !== "COMMIT") return rows;
+    fault!();
+    [fault, hasWrite] = [undefined, false];
+    throw new Error("disk I/O error");
+  });
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const first = createClient({ ...options, schema, storage });
+  await first.catchUp();
+  first.setOffline(true);
+  await new Promise<void>((closed) => {
+    const write = first.insert("note", { parent: null });
+    fault = () => {
+      first.insert("note", { parent: write.id });
+      void first.close().then(closed);
+    };
+  });
+
+  const second = createClient({ ...options, schema, storage });
+  onTestFinished(() => second.close());
+  await second.catchUp();
+  expect(await rig.saved("SELECT id FROM note"), "the child was not saved").toHaveLength(2);
+});

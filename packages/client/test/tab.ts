@@ -86,7 +86,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     comment(id: number, issue_id: number, body: string, author_id = 1) {
       return tab.follow(tab.client.insert("comment", { id, issue_id, author_id, body }));
     },
-    openStorage: async (name: string) => new DeviceStorage(await driver.open(name, () => {})),
+    openStorage: async (name: string) => new DeviceStorage(driver, name, () => {}),
     async records(store: StoreName) {
       return (await db.transaction("read", (tx) => tx.range(store, 0, END))).length;
     },

@@ -172,7 +172,9 @@ test("a queued write gets its real id after storage has filled up and the app is
 
   db.exec("PRAGMA max_page_count = 1000000");
   await connect({ db }).client.catchUp();
-  expect(await lastNote()).toEqual([`linked to ${client.realId(first.id)}`]);
+  expect(await rig.saved("SELECT name FROM note WHERE name NOT LIKE 'xxx%' ORDER BY id DESC LIMIT 1")).toEqual([
+    `linked to ${client.realId(first.id)}`,
+  ]);
 });
 
 test("a write that used a rejected row's id is `missing_id`, also if one ledger settles both after a reload", async () => {

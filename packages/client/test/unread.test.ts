@@ -131,36 +131,14 @@ test.each([false, true])("a failed tab writes again once the leader (failed: %s)
   await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
   [tabs[0]!.broken, tabs[1]!.broken] = [both, true];
   const ahead = other.update("issue", { id: 102, title: "ahead" });
-  await ahead.queued;
-  other.setOffline(false);
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
   leader.setOffline(false);
+  if (both) await expect.poll(() => leader.status.current.error?.code).toBe("storage");
+  tabs[0]!.broken = false;
   expect(await earlier.outcome).toEqual({ status: "saved" });
   expect(await other.update("issue", { id: 102, title: "later" }).outcome).toEqual({ status: "saved" });
   await Promise.all([leader.close(), other.close()]);
   expect(await rig.saved("SELECT title FROM issue WHERE id = 102")).toEqual(["later"]);
-});
-
-test("what a failed leader has in memory waits for the queue that another tab has taken over", async () => {
-  const revoke = fakeLocks();
-  const tabs = twoTabs();
-  const failed = tabs[0]!.load();
-  await failed.catchUp();
-  failed.setOffline(true);
-  const earlier = failed.update("issue", { id: 103, title: "earlier" });
-  await earlier.queued;
-  tabs[0]!.broken = true;
-  const later = failed.update("issue", { id: 103, title: "later" });
-  expect(await later.queued).toBe(false);
-  revoke();
-  expect(await earlier.outcome).toMatchObject({ status: "unknown" });
-  failed.setOffline(false);
-  await failed.fetch(queries(schema).issue.where("id", "=", 103)); // so it could have sent its write
-  const next = tabs[1]!.load();
-  expect(await later.outcome).toEqual({ status: "saved" });
-  await next.catchUp();
-  await Promise.all([failed.close(), next.close()]);
-  expect(await rig.saved("SELECT title FROM issue WHERE id = 103")).toEqual(["later"]);
 });
 
 /** Tabs of one device. While `fails` gives a promise for a transaction, that fails once the promise resolves. */
@@ -195,11 +173,10 @@ test("a tab with no localStorage, whose storage is full, writes again once the q
   await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
   full = true;
   const ahead = other.update("issue", { id: 106, title: "ahead" });
-  await ahead.queued;
-  other.setOffline(false);
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
   leader.setOffline(false);
   expect(await earlier.outcome).toEqual({ status: "saved" });
+  expect(await other.update("issue", { id: 106, title: "next" }).outcome).toEqual({ status: "saved" });
   leader.setOffline(true);
   await leader.update("issue", { id: 107, title: "queued since the other tab has left" }).queued;
   expect(await other.update("issue", { id: 106, title: "later" }).outcome).toEqual({ status: "saved" });
@@ -218,7 +195,6 @@ test("a tab that can read neither its database nor localStorage writes again onc
   await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
   broken = true;
   await other.update("issue", { id: 106, title: "finds the failure" }).queued;
-  other.setOffline(false);
   const write = () => other.update("issue", { id: 106, title: "later" }).outcome;
   expect(await write()).toMatchObject({ status: "rejected", code: "storage" });
   leader.setOffline(false);
@@ -244,13 +220,52 @@ test("a tab that can read nothing, and that no other tab answers, does not write
   other.setOffline(false);
   const ahead = other.update("issue", { id: 106, title: "ahead" });
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+});
 
-  // A catchUp overtakes nothing, so it does not wait for an answer.
-  const posted = vi.spyOn(BroadcastChannel.prototype, "postMessage");
-  onTestFinished(() => posted.mockRestore());
-  const asked = () => posted.mock.calls.filter(([message]) => message.type === "read").length;
-  await other.catchUp();
-  expect(asked()).toBe(0);
+test("a tab that can read nothing, and never hears that the queue was sent, rejects writes until it can read", async () => {
+  fakeLocks();
+  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
+  const leader = newTab();
+  await leader.catchUp();
+  let broken = false;
+  const other = newTab(() => broken && Promise.resolve());
+  await other.loaded;
+  leader.setOffline(true);
+  const earlier = leader.update("issue", { id: 106, title: "earlier" });
+  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  broken = true;
+  const silence = vi.spyOn(BroadcastChannel.prototype, "postMessage").mockImplementation(() => {});
+  onTestFinished(() => silence.mockRestore());
+  leader.setOffline(false);
+  await earlier.outcome;
+  await leader.close();
+  other.setOffline(false);
+  const write = () => other.update("issue", { id: 106, title: "later" }).outcome;
+  expect(await write()).toMatchObject({ status: "rejected", code: "storage" });
+  broken = false;
+  expect(await write()).toEqual({ status: "saved" });
+});
+
+test("what a failed leader has in memory waits for the queue that another tab has taken over", async () => {
+  const revoke = fakeLocks();
+  const newTab = fullDevice();
+  let full = false;
+  const failed = newTab((mode) => full && mode !== "read" && Promise.resolve());
+  await failed.catchUp();
+  const next = newTab();
+  await next.catchUp();
+  failed.setOffline(true);
+  await expect.poll(() => next.status.current.connection).toBe("offline");
+  const earlier = failed.update("issue", { id: 103, title: "earlier" });
+  await earlier.queued;
+  full = true;
+  const later = failed.update("issue", { id: 103, title: "later" });
+  expect(await later.queued).toBe(false);
+  revoke();
+  await expect.poll(() => next.inspect().leader).toBe(true);
+  failed.setOffline(false);
+  expect([await earlier.outcome, await later.outcome]).toEqual([{ status: "saved" }, { status: "saved" }]);
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 103")).toEqual(["later"]);
 });
 
 test.each([true, false])(
@@ -316,7 +331,7 @@ test.each([200, 4096])("a client whose file is malformed from byte %d writes fro
 test.each([true, false])(
   "a failed leader lets no write overtake one that it has not read (readable: %s)",
   async (readable) => {
-    fakeLocks();
+    const revoke = fakeLocks();
     const newTab = fullDevice();
     const full = { leader: false, other: false };
     const leader = newTab((mode) => full.leader && (!readable || mode !== "read") && Promise.resolve());
@@ -326,25 +341,19 @@ test.each([true, false])(
     leader.setOffline(true);
     await leader.update("issue", { id: 109, title: "known to the leader" }).queued;
     full.leader = true;
-    const inMemory = leader.update("issue", { id: 109, title: "in memory" });
-    expect(await inMemory.queued).toBe(false);
-    const channel = new BroadcastChannel('levada ["","1"]');
-    const told = new Promise((resolve) => (channel.onmessage = ({ data }) => data.type === "stored" && resolve(data)));
     expect(await other.update("issue", { id: 108, title: "first" }).queued).toBe(true);
-    if (!readable) await told.then(() => new Promise(setImmediate));
-    channel.close();
     full.other = true;
     const rejected = { status: "rejected", code: "storage" };
     expect(await other.update("issue", { id: 109, title: "no room" }).outcome).toMatchObject(rejected);
-    const whileRetiring = leader.update("issue", { id: 108, title: "second" });
-    await whileRetiring.queued;
-    for (const tab of [leader, other]) tab.setOffline(false);
-    expect(await inMemory.outcome).toEqual({ status: "saved" });
+    leader.setOffline(false);
+    await expect.poll(() => leader.status.current.error?.code).toBe("storage");
     for (const tab of [other, leader])
       expect(await tab.update("issue", { id: 108, title: "second" }).outcome).toMatchObject(rejected);
-    expect(await whileRetiring.outcome).toMatchObject(rejected);
 
-    await newTab().catchUp();
+    full.other = false;
+    revoke();
+    await other.catchUp();
+    expect(await rig.saved("SELECT title FROM issue WHERE id = 108")).toEqual(["first"]);
     for (const tab of [other, leader])
       expect(await tab.update("issue", { id: 108, title: "last" }).outcome).toEqual({ status: "saved" });
   },
@@ -380,9 +389,12 @@ function failingAfterCommit() {
   const db = new DatabaseSync(":memory:");
   const device = {
     armed: false,
+    /** Set this to have all statements fail after that commit. */
+    staysDown: false,
     driver() {
       let hasWrite = false;
       return sqliteStorage((sql, params) => {
+        if (device.staysDown && !device.armed) throw new Error("disk I/O error");
         const rows = db.prepare(sql).all(...params);
         hasWrite ||= device.armed && sql.startsWith("REPLACE") && params[1] === "writes";
         if (!hasWrite || sql !== "COMMIT") return rows;
@@ -401,7 +413,7 @@ test.for(["online", "offline"])("a write made %s, whose commit throws and yet st
   first.setOffline(how === "offline");
   device.armed = true;
   const write = first.update("issue", { id: 100, title: "in doubt" });
-  expect(await write.queued).toBe(false);
+  expect(await write.queued).toBe(true);
   first.setOffline(false);
   expect(await write.outcome).toEqual({ status: "saved" });
   await first.update("issue", { id: 100, title: `later ${how}` }).outcome;
@@ -423,10 +435,17 @@ test("a write whose commit throws and yet stands is not reported as rejected, si
   const first = createClient({ ...options, schema, storage: device.driver() });
   first.setOffline(true);
   const made = first.insert("note", { body: "made" });
-  await first.update("note", { id: made.id, body: "changed" }).queued; // so the queue is left to the next start
-  device.armed = true;
-  expect(await first.insert("note", { body: "in doubt" }).outcome).toMatchObject({ status: "unknown" });
+  await first.update("note", { id: made.id, body: "changed" }).queued;
+  device.armed = device.staysDown = true;
+  const inDoubt = first.insert("note", { body: "in doubt" });
+  expect(await inDoubt.queued).toBe(false);
+  expect(await first.insert("note", { body: "refused" }).outcome).toMatchObject({
+    status: "rejected",
+    code: "storage",
+  });
   await first.close();
+  expect(await inDoubt.outcome).toMatchObject({ status: "unknown" });
+  device.staysDown = false;
 
   const second = createClient({ ...options, schema, storage: device.driver() });
   await second.catchUp();
@@ -454,10 +473,24 @@ test("a catchUp whose commit throws does not make the tab's queued writes count 
   expect(await other.update("issue", { id: 100, title: "queued first" }).queued).toBe(true);
   device.armed = true;
   const caughtUp = other.catchUp();
-  await expect.poll(() => other.status.current.storage).toBe("memory");
+  await expect.poll(() => device.armed).toBe(false);
   other.setOffline(false);
   await caughtUp;
   leader.setOffline(false);
   await leader.catchUp();
   expect(await rig.saved("SELECT title FROM issue WHERE id = 100")).toEqual(["queued first"]);
+});
+
+test("a client whose file is no database rejects writes, says to delete it, and leaves it as it is", async () => {
+  const folder = mkdtempSync(`${tmpdir()}/levada-`);
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const encrypted = "x".repeat(8192);
+  writeFileSync(`${folder}/db`, encrypted);
+  const db = new DatabaseSync(`${folder}/db`);
+  const client = load(sqliteStorage((sql, params) => db.prepare(sql).all(...params)));
+  expect(await client.fetch(queries(schema).issue.where("id", "=", 100))).toHaveLength(1);
+  const outcome = await client.update("issue", { id: 100, title: "new" }).outcome;
+  await client.close();
+  expect(outcome).toMatchObject({ status: "rejected", code: "storage", message: expect.stringContaining("delete") });
+  expect(readFileSync(`${folder}/db`, "utf8")).toBe(encrypted);
 });

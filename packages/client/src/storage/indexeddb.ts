@@ -1,9 +1,16 @@
 /** Storage in a browser: one IndexedDB database for each user, with an object store for each store. */
-import type { StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
+import { onSleep } from "../sleep.ts";
+import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
 
 const FORMAT = 1;
 const STORES = ["meta", "log", "writes"];
 const OPEN_PATIENCE_MS = 10_000;
+/** How long a transaction waits for its turn. A tab that is stopped inside one, as in a debugger, holds up all others. */
+const TURN_PATIENCE_S = 15;
+
+const heldUp = new Error("another tab holds the database, and does not answer");
+/** The databases in which a transaction of this page has waited in vain, until they are free. No other waits meanwhile. */
+const held = new Set<string>();
 
 function result<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -12,20 +19,25 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
-function tryLocalStorage<T>(action: () => T): T | undefined {
+/** For what may throw and be done without, such as `localStorage`, which can be missing, full or forbidden. */
+function attempt<T>(action: () => T): T | undefined {
   try {
     return action();
   } catch {
-    return undefined; // it is missing, full or forbidden
+    return undefined;
   }
 }
 
+/** The errors with which a database could not be made, as on a full disk. A page that starts with one has no queue before it. */
+const neverMade = new WeakSet<object>();
+
 /** The note is there also while nothing is queued, and keeps its length, so that it can be changed when there is no room. */
 const queueNote: NonNullable<StorageDriver["queueNote"]> = {
-  set: (name, queued) => tryLocalStorage(() => localStorage.setItem(name, queued ? "1" : "0")),
+  set: (name, queued) => attempt(() => localStorage.setItem(name, queued ? "1" : "0")),
   get(name, error) {
-    const note = tryLocalStorage(() => localStorage.getItem(name));
+    const note = attempt(() => localStorage.getItem(name));
     if (note) return note !== "0";
+    if (neverMade.has(error as object)) return false;
     // The app may have cleared the note, so a queue is assumed, unless IndexedDB is missing or forbidden.
     return error ? !/^(Reference|Type|Security|InvalidState)Error$/.test((error as Error).name) : undefined;
   },
@@ -45,8 +57,7 @@ async function connect(name: string): Promise<IDBDatabase> {
     request.onupgradeneeded = () => STORES.forEach((store) => request.result.createObjectStore(store));
     return await result(request);
   } catch (error) {
-    // A database that could not be made, as on a full disk, has no queue.
-    if (globalThis.indexedDB && !(await exists(name)) && !queueNote.get(name, undefined)) queueNote.set(name, false);
+    if (globalThis.indexedDB && !(await exists(name))) neverMade.add(Object(error));
     throw error;
   }
 }
@@ -56,6 +67,7 @@ export const indexedDBStorage: StorageDriver = {
   queueNote,
 
   async open(name, wiped) {
+    if (held.has(name)) throw heldUp;
     let late = false;
     const db = await new Promise<IDBDatabase>((resolve, reject) => {
       const timer = setTimeout(() => {
@@ -70,7 +82,7 @@ export const indexedDBStorage: StorageDriver = {
       db.close();
       if (newVersion === null) wiped();
     };
-    return { transaction: (mode, work) => whileOpen(db, transact(db, mode, work)), close: () => db.close() };
+    return connection(db);
   },
 
   async wipe(name) {
@@ -80,10 +92,52 @@ export const indexedDBStorage: StorageDriver = {
       // A browser aborts the requests that it has while it clears the site's data.
       if (globalThis.indexedDB) await remove().catch(remove);
     } finally {
-      tryLocalStorage(() => localStorage.removeItem(name)); // only now has every tab stopped setting it
+      attempt(() => localStorage.removeItem(name)); // only now has every tab stopped setting it
     }
   },
 };
+
+/** A page that sleeps has no transaction open, since that would hold up the other tabs. It begins again when it wakes. */
+function connection(db: IDBDatabase): StorageDatabase {
+  const open = new Set<IDBTransaction>();
+  let sleep: Promise<void> | undefined;
+  let wake = () => {};
+  const stop = onSleep((asleep) => {
+    wake();
+    sleep = asleep ? new Promise((resolve) => (wake = resolve)) : undefined;
+    if (asleep) for (const tx of open) if (abort(tx)) open.delete(tx);
+  });
+  return {
+    async transaction(mode, work) {
+      for (;;) {
+        if (sleep) await sleep;
+        const tx = begin(db, mode);
+        open.add(tx);
+        try {
+          return await whileOpen(db, transact(tx, work));
+        } catch (error) {
+          if (open.has(tx)) throw error;
+        } finally {
+          open.delete(tx);
+        }
+      }
+    },
+    close() {
+      stop();
+      wake();
+      db.close();
+    },
+  };
+}
+
+function begin(db: IDBDatabase, mode: TransactionMode): IDBTransaction {
+  if (held.has(db.name)) throw heldUp;
+  const durability = mode === "durable write" ? "strict" : "relaxed";
+  return db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
+}
+
+/** Returns false if the transaction is ending by itself. */
+const abort = (tx: IDBTransaction) => attempt(() => (tx.abort(), true)) ?? false;
 
 /** On a full disk Chromium closes the connection, and never ends a transaction that was begun while it did so. */
 function whileOpen<T>(db: IDBDatabase, transaction: Promise<T>): Promise<T> {
@@ -94,21 +148,37 @@ function whileOpen<T>(db: IDBDatabase, transaction: Promise<T>): Promise<T> {
   });
 }
 
-async function transact<T>(db: IDBDatabase, mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>) {
-  const durability = mode === "durable write" ? "strict" : "relaxed";
-  const tx = db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
+function markHeld(db: IDBDatabase): void {
+  const next = begin(db, "write");
+  held.add(db.name);
+  next.oncomplete = next.onabort = () => held.delete(db.name);
+  next.objectStore("meta").get("last");
+}
+
+async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) => T | Promise<T>) {
+  let late: Error | undefined;
+  let waited = 0; // in ticks, so that the time for which this tab itself was stopped does not count
+  const timer = setInterval(() => {
+    if (++waited < TURN_PATIENCE_S) return;
+    clearInterval(timer);
+    if (!abort(tx)) return;
+    late = heldUp;
+    attempt(() => markHeld(tx.db));
+  }, 1000);
   const committed = new Promise<boolean>((resolve) => {
     tx.oncomplete = () => resolve(true);
     tx.onabort = () => resolve(false);
   });
   let value: T;
   try {
+    tx.objectStore("meta").get("last").onsuccess = () => clearInterval(timer);
     value = await work(operations(tx));
   } catch (error) {
-    if (!tx.error) tx.abort();
-    throw tx.error ?? error;
+    clearInterval(timer);
+    abort(tx);
+    throw late ?? tx.error ?? error;
   }
-  if (!(await committed)) throw tx.error ?? new Error("the transaction was aborted");
+  if (!(await committed)) throw late ?? tx.error ?? new Error("the transaction was aborted");
   return value;
 }
 

@@ -39,6 +39,8 @@ export interface GroupState {
   offset: number;
   /** Of the log since the last snapshot, roughly in bytes. */
   logCost: number;
+  /** The log has rows that have left the replica. If it is unset, any log may. */
+  residue?: boolean;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
   /** Which write made each block of `ids` that has real ids. */
@@ -84,6 +86,7 @@ export interface Request {
   readonly commit: Commit | undefined;
   /** False if the tab has had no hint that another has stored anything. */
   readonly look: boolean;
+  /** Set by a tab that takes the lead, which also needs `queries` and `gone`. */
   readonly wantQueries: boolean;
   /** Gives a pending write. One that has failed stays with its outcome until some tab has reported it. */
   readonly jsonOf?: (number: number) => string | undefined;
@@ -96,11 +99,13 @@ export interface News {
   readonly outcomes: ReadonlyMap<number, Settlement>;
   /** Those failed writes among the outcomes that no listener is known to have heard of. Unset if that is all of them. */
   readonly untold?: ReadonlyMap<number, readonly [json: string, logged: boolean]> | undefined;
-  /** Pending writes that other tabs added, by number. One that is damaged has no body. */
+  /** Pending writes, by number, whichever tab added them. One that is damaged has no body. */
   readonly writes: ReadonlyMap<number, string | undefined>;
-  /** The number of the last write. Those of the request are the last. */
+  /** The number of the last write. */
   readonly last: number;
   readonly queries?: readonly string[];
+  /** The numbers of writes that the state has as pending, and that have been deleted. */
+  readonly gone?: readonly number[];
   /** The temporary ids that any page has given out. */
   readonly given?: readonly Span[];
   /** The commit was not made, since another tab has made one. */
@@ -125,6 +130,7 @@ export class MemoryStorage implements Storage {
   async exchange({ seen, adds, commit }: Request): Promise<News> {
     this.#state = commit?.state ?? this.#state;
     const { changes = [], outcomes = new Map() } = commit ?? {};
-    return { state: this.#state, changes, outcomes, writes: new Map(), last: seen.last + adds.length };
+    const writes = new Map(adds.map((json, i) => [seen.last + 1 + i, json]));
+    return { state: this.#state, changes, outcomes, writes, last: seen.last + adds.length };
   }
 }

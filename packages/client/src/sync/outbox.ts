@@ -66,19 +66,17 @@ function originOf({ code, message }: Problem): unknown {
 /** The stored writes, as this tab last read them. */
 export interface StoredWrites {
   last(): number;
-  /** Later ones are only in memory. */
-  lastOnDevice(): number;
+  /** False if they are only in memory. */
+  readonly onDevice: boolean;
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
-  /** None may be sent for now. */
-  held(): boolean;
+  /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
+  forgettable(): number;
 }
 
 export class Outbox {
   /** Not yet stored, by number. */
   outcomes = new Map<number, Settlement>();
-  /** Set once storage has failed: the last write that it has, and the last outcome that the ledger may forget. See `Session.retire`. */
-  retiring: { readonly last: number; readonly settled: number } | undefined;
   readonly #state: GroupState;
   readonly #writes: StoredWrites;
   readonly #schema: Schema;
@@ -95,7 +93,7 @@ export class Outbox {
   /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
   reserve(adding: number): boolean {
     const state = this.#state;
-    const upTo = Math.min(this.retiring?.last ?? this.#writes.last() + adding, state.settled + MAX_IN_FLIGHT);
+    const upTo = Math.min(this.#writes.last() + adding, state.settled + MAX_IN_FLIGHT);
     if (upTo <= state.sent) return false;
     state.sent = upTo;
     return true;
@@ -104,7 +102,7 @@ export class Outbox {
   /** Whether `reserve` has something to mark. */
   get waiting(): boolean {
     const state = this.#state;
-    return Math.min(this.retiring?.last ?? this.#writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
+    return Math.min(this.#writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
   }
 
   /** How many writes are unsettled, as long as the node has some of them to work on; otherwise 0. */
@@ -115,7 +113,8 @@ export class Outbox {
 
   /** The id up to which outcomes are on the device, so that the ledger may forget them. */
   acknowledged(stored: GroupState): number {
-    return stored.client === this.#state.client ? Math.max((this.retiring ?? stored).settled - stored.offset, 0) : 0;
+    const upTo = Math.min(stored.settled, this.#writes.forgettable());
+    return stored.client === this.#state.client ? Math.max(upTo - stored.offset, 0) : 0;
   }
 
   /** A socket has had its first patch. */
@@ -127,14 +126,13 @@ export class Outbox {
   /** The messages for a live socket. Nothing is sent before the client's id and the mark are stored. */
   flush(stored: GroupState): string[] {
     const messages: string[] = [];
-    if (stored.client !== this.#state.client || this.#writes.held()) return messages;
-    const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
+    if (stored.client !== this.#state.client) return messages;
+    const upTo = Math.min(stored.sent, this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
       const {
         json = standIn(DAMAGED),
         body: { uses = [], ops = [], block, name } = {},
         sentAs,
-        inDoubt,
       } = this.#write(number) ?? {};
       const numbers = idsIn(json).map(Number);
       // The page that made the write may not yet have read which ids earlier pages gave out.
@@ -144,7 +142,7 @@ export class Outbox {
       const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(this.#schema, op, lost!));
       const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
       // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
-      const waited = inDoubt || (sentAs !== stored.client && number <= this.#writes.lastOnDevice());
+      const waited = sentAs !== stored.client && this.#writes.onDevice;
       const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
       messages.push(
         `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
@@ -156,13 +154,6 @@ export class Outbox {
 
   #write(number: number): PendingWrite | undefined {
     return this.#writes.pending().find((write) => write.number === number);
-  }
-
-  /** Whether any stored write has to wait for the real id of another's row. */
-  get awaitsIds(): boolean {
-    return this.#writes.pending().some(({ number, json = "", body: { uses = [] } }) => {
-      return this.#awaitsId(number ?? 0, [...uses.map(namedBlock), ...idsIn(json).map(Number).map(blockOf)]);
-    });
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
@@ -181,6 +172,8 @@ export class Outbox {
       if (!body.block || !(number! > after && number! <= state.settled)) return [];
       makers[body.block] = number! - state.offset;
       const outcome = this.outcomes.get(number!);
+      // A leader whose device was full has stored the ids, and had no room for the outcome.
+      if (outcome?.status === "unknown" && state.ids?.[body.block]) return [];
       const ids = outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {});
       // A guess may have given out ids for rows that the backend did not make.
       return [[body.block, hasAny(ids) || !wasGiven(body.block) ? ids : null]];
@@ -214,10 +207,7 @@ export class Outbox {
       const name = number > state.settled && this.#write(number)?.body.name;
       if (name && name === originOf(entry)) this.outcomes.set(number, this.#outcomeOf(number, entry));
     }
-    this.abandon(Math.min(reached, this.#writes.last()), {
-      code: "storage",
-      message: "the stored state was out of date",
-    });
+    this.abandon(reached, { code: "storage", message: "the stored state was out of date" });
     state.offset = state.settled - last;
   }
 
@@ -239,6 +229,7 @@ export class Outbox {
   abandon(upTo: number, reason: Problem): void {
     const state = this.#state;
     const before = state.settled;
+    upTo = Math.min(upTo, this.#writes.last()); // the mark of what was sent may count writes that storage refused
     for (let number = Math.max(state.settled, upTo - OUTCOMES_KEPT) + 1; number <= upTo; number++) {
       if (this.outcomes.has(number)) continue;
       this.outcomes.set(number, { status: "unknown", code: reason.code, message: reason.message });
@@ -269,7 +260,7 @@ export class Outbox {
     if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };
   }
 
-  /** For a group with no id. Passes over the writes that an earlier run settled in memory, and could only delete. */
+  /** For a group with no id. Passes over the writes that an earlier run settled on a full device, and could only delete. */
   skipDeleted(): void {
     const state = this.#state;
     const next = this.#writes.pending().find(({ number }) => number! > state.settled);
@@ -283,6 +274,5 @@ export class Outbox {
     state.client = "";
     state.inserts = undefined;
     state.offset = state.sent = state.settled;
-    this.retiring = undefined;
   }
 }

@@ -8,6 +8,7 @@ import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
+import { Compaction } from "./compaction.ts";
 import { Held } from "./held.ts";
 import { Link } from "./link.ts";
 import { Outbox, type StoredWrites } from "./outbox.ts";
@@ -16,9 +17,6 @@ import { SyncedQueries, type Interest } from "./queries.ts";
 import { Tokens, claimsOf, claimsText, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 
-// The log is replaced by a snapshot when reading it would take about half as long as reading the rows.
-const LOG_ENTRY_COST = 1000;
-const LEAST_LOG_COST = 256 << 10;
 // A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
 const MAX_UNSTORED_BYTES = 64 << 20;
 // Each commit makes every tab replay all pending writes, and a node may send a patch for each write. So while a long queue
@@ -94,6 +92,7 @@ export class Session {
   readonly #tokens: Tokens;
   readonly #queries: SyncedQueries;
   readonly #outbox: Outbox;
+  readonly #compaction: Compaction;
 
   /** Runs ahead of `#stored`, by what `#changes` and the commit in flight hold. */
   readonly #state: GroupState;
@@ -129,6 +128,7 @@ export class Session {
     this.#state = { ...start.state };
     this.#queries = new SyncedQueries(start.queries, () => this.#flush());
     this.#outbox = new Outbox(this.#state, start.writes, config.schema);
+    this.#compaction = new Compaction(this.#state, () => this.#touch());
     if (start.replica) {
       const held = (this.#held = new Held(start.replica.layout, start.state.position.step));
       start.replica.forEachConfirmed((table, row) => held.put(table, row));
@@ -164,6 +164,7 @@ export class Session {
     this.#link.stop();
     this.#tokens.stop();
     this.#queries.stop();
+    this.#compaction.stop();
   }
 
   setInterests(interests: readonly Interest[]): void {
@@ -197,30 +198,7 @@ export class Session {
 
   /** Has the next commit replace the stored rows, which another tab could not read. */
   rewriteRows(): void {
-    this.#state.logCost = Infinity;
-    this.#touch();
-  }
-
-  /**
-   * Storage has failed, with the writes up to `last` in it. A later session will send those again under this client's
-   * id, so this one does the same, and moves to a new id before it sends any that the device does not have.
-   */
-  retire(last: number): void {
-    this.#outbox.retiring = { last, settled: this.#stored.settled };
-    this.#finishRetiring();
-  }
-
-  /** The group's id, which may not be stored yet. */
-  get client(): string {
-    return this.#state.client;
-  }
-
-  get awaitsIds(): boolean {
-    return this.#outbox.awaitsIds;
-  }
-
-  get retiring(): boolean {
-    return this.#outbox.retiring !== undefined;
+    this.#compaction.demand();
   }
 
   /** Returns what is to be stored, together with so many new writes. `stored` must be called before the next. */
@@ -232,9 +210,7 @@ export class Session {
     const state = this.#state;
     const queries = this.#queries.takeChanged();
     if (queries && this.#patched) state.verdicts = this.#queries.verdicts();
-    const snapshot =
-      this.#held && state.logCost > Math.max(this.#held.bytes / 2, LEAST_LOG_COST) ? this.#held.snapshot() : undefined;
-    if (snapshot) state.logCost = 0;
+    const snapshot = this.#compaction.snapshotFor(this.#changes, this.#held);
     state.commits++;
     const commit = { state: { ...state }, changes: this.#changes, snapshot, outcomes: this.#outbox.outcomes, queries };
     this.#changes = [];
@@ -247,6 +223,7 @@ export class Session {
   /** Storage has this state, and perhaps new writes. */
   stored(state: GroupState): void {
     this.#stored = state;
+    this.#compaction.stored(state);
     this.#flush();
     this.#link.dial();
     if (this.#link.live && this.#outbox.waiting) this.#wake();
@@ -404,13 +381,11 @@ export class Session {
       this.#replacedAt = performance.now();
       return this.#link.hangUp(error, false, REPLACED_WAIT_MS);
     }
-    // The ledger is full of outcomes that the device could not store. They have been reported, so it may forget them.
-    if (code === "write_gap") this.#outbox.retiring &&= { ...this.#outbox.retiring, settled: this.#stored.settled };
     if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
     if (code === "ledger_behind" || code === "client_expired") this.#outbox.distrustRealIds(lost_from);
     if (code === "client_expired") this.#queries.reopenBad();
     if (error.code === "token_expired") this.#tokens.discard();
-    else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
+    else if (error.code === "ledger_behind") this.#newGroup();
     else if (error.code === "client_expired") this.#newGroup(error, resend_from);
     else if (action === "resync") this.#held = undefined;
     else if (action === "stop") this.#stopped = true;
@@ -422,16 +397,10 @@ export class Session {
   #newGroup(reason?: Problem, resendFrom = 0): void {
     const { sent, settled } = this.#state;
     const unsure = resendFrom > settled ? Math.min(sent, resendFrom - 1) : sent;
-    if (reason) this.#outbox.abandon(this.#outbox.retiring?.last ?? unsure, reason);
+    if (reason) this.#outbox.abandon(unsure, reason);
     this.#outbox.renumber();
     this.#held?.forgetRecord(this.#state.position.step);
     this.#touch();
-  }
-
-  #finishRetiring(): void {
-    if (this.#state.settled < (this.#outbox.retiring?.last ?? Infinity)) return;
-    this.#newGroup();
-    this.#link.hangUp(undefined);
   }
 
   #receivePatch(patch: Patch): void {
@@ -447,13 +416,8 @@ export class Session {
     state.schemaId = welcome!.schema_id;
     state.digest = patch.digest;
     const bytes = change.puts.length + change.deletes.length;
-    if (change.layout) {
-      this.#changes = [change];
-      state.logCost = 0;
-    } else if (bytes > 0) {
-      this.#changes.push(change);
-      state.logCost += bytes + LOG_ENTRY_COST;
-    }
+    if (change.layout) this.#changes = [change];
+    else if (bytes > 0) this.#changes.push(change);
     if (patch.first) {
       if (!this.#link.online) this.#onlineFrom = state.commits + 1;
       this.#link.markLive();
@@ -468,7 +432,6 @@ export class Session {
     this.#queries.receive(patch);
     if (patch.ledger) this.#outbox.settle(patch.ledger);
     this.#touch();
-    this.#finishRetiring();
     this.#unstoredBytes += bytes;
     if (this.#unstoredBytes > MAX_UNSTORED_BYTES) this.#link.hangUp({ code: "slow", message: "storage is behind" });
     this.#flush();

@@ -18,8 +18,8 @@ import { Watches } from "./watches.ts";
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
   json: string | undefined;
-  /** Storage failed while it was being stored, perhaps after the commit. A later start may find it there. */
-  inDoubt?: boolean;
+  /** Storage has refused it, and it waits in this tab for its turn. */
+  waits?: boolean;
   /** Unset until it is stored. */
   number?: number;
   /** The client's id, if the write was marked as sent when it was first stored. */
@@ -153,11 +153,11 @@ export class Screen {
   }
 
   /** Rejects a write that has not been stored. */
-  withdraw(write: PendingWrite, reason: Problem, status: Failure["status"]): void {
+  withdraw(write: PendingWrite, reason: Problem): void {
     this.rebase();
     this.pending.splice(this.pending.indexOf(write), 1);
     write.promises?.queued(false);
-    this.#outcomes.push([write, { status, ...reason }]);
+    this.#outcomes.push([write, { status: "rejected", ...reason }]);
   }
 
   end(reason: Problem, wipe: boolean): void {

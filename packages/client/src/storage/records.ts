@@ -1,0 +1,188 @@
+/**
+ * How a group lies in a driver's three stores. `meta` has its state, `log` the changes to its rows, and `writes` each
+ * queued write as a string, which its outcome later replaces. Every function here is the work of one transaction.
+ */
+import { withSpan } from "../write/ids.ts";
+import { hash } from "../replica/bytes.ts";
+import type { Change } from "../replica/layout.ts";
+import type { StorageTransaction } from "./driver.ts";
+import {
+  OUTCOMES_KEPT,
+  firstState,
+  type Commit,
+  type GroupState,
+  type News,
+  type Request,
+  type Settlement,
+} from "./storage.ts";
+
+export const END = Number.MAX_SAFE_INTEGER;
+
+/** Stored under its number. One with a snapshot, or whose first change is a reset, is the first in the log. */
+interface LogEntry {
+  readonly commit: number;
+  readonly changes: readonly Change[];
+  readonly snapshot: Change | undefined;
+}
+
+/** It does not depend on the order of fields, which a driver need not keep. */
+function checksum(value: unknown, seed = 0): number {
+  if (!value || typeof value !== "object") return value === undefined ? 0 : hash(seed, JSON.stringify(value));
+  return Object.entries(value).reduce((sum, [k, v]) => (k === "check" ? sum : sum ^ checksum(v, hash(seed, k))), 0);
+}
+
+export function putState(tx: StorageTransaction, state: GroupState): void {
+  tx.put("meta", "state", { ...state, check: checksum(state) });
+}
+
+/** A state that an earlier release stored has no such checksum, and gets one at its next commit. */
+function isState(stored: unknown): stored is GroupState {
+  const sameShape = (a: unknown, b: unknown): boolean =>
+    typeof a === typeof b &&
+    a !== null &&
+    (typeof b !== "object" || Object.entries(b!).every(([k, v]) => sameShape((a as never)[k], v)));
+  if (!sameShape(stored, firstState)) return false;
+  const { check } = stored as { check?: unknown };
+  return typeof check !== "number" || check === checksum(stored);
+}
+
+export async function readState(tx: StorageTransaction): Promise<GroupState> {
+  const stored = await tx.get("meta", "state");
+  return isState(stored) ? stored : firstState;
+}
+
+/** The queued writes with `after < number <= upTo`. */
+export async function readQueue(tx: StorageTransaction, after: number, upTo = END) {
+  const records = await tx.range("writes", after, upTo);
+  return records.filter((record): record is [number: number, json: string] => typeof record[1] === "string");
+}
+
+/**
+ * Removes the contents of failed writes that have been reported. Those that are `unheard` keep theirs for a later page's
+ * listener, with a mark that they have been logged.
+ */
+export async function markTold(
+  tx: StorageTransaction,
+  numbers: readonly number[],
+  unheard: ReadonlyMap<number, unknown>,
+) {
+  // Another tab's listener may have heard of one by now.
+  const records = await Promise.all(numbers.map((number) => tx.range("writes", number - 1, number)));
+  for (const [number, record] of records.flat()) {
+    if (Array.isArray(record)) tx.put("writes", number, [number, record[1], unheard.has(number) && record[2], true]);
+  }
+}
+
+/** The way of most patches. Its writes do not wait for its one read, which aborts them if another tab has committed. */
+export async function justCommit(request: Request, commit: Commit, tx: StorageTransaction): Promise<News> {
+  const { seen } = request;
+  const before = tx.get("meta", "state") as Promise<GroupState>;
+  write(request, commit, seen.settled, tx);
+  if ((await before).commits !== seen.commits) throw new Error("another tab has committed");
+  return { ...commit, writes: new Map(), last: seen.last };
+}
+
+/** It can be repeated after a commit in doubt: a write is known by its name, and a commit by its number. */
+export async function readAndWrite(request: Request, tx: StorageTransaction): Promise<News> {
+  const { seen, adds, commit } = request;
+  const news = await read(request, tx);
+  const conflict = commit && commit.state.commits !== news.state.commits + 1;
+  const [writes, present] = [new Map(news.writes), new Set(news.writes.values())];
+  let { last } = news;
+  for (const json of adds) {
+    if (present.has(json)) continue;
+    writes.set(++last, json);
+    tx.put("writes", last, json);
+  }
+  if (adds.length > 0) tx.put("meta", "last", last);
+  const given = request.given?.reduce(withSpan, news.given!);
+  if (given && given !== news.given) tx.put("meta", "given", given);
+  if (!commit || conflict) return { ...news, writes, last, conflict };
+  write(request, commit, news.state.settled, tx);
+  const behind = seen.commits < news.state.commits;
+  const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
+  return {
+    ...news,
+    writes,
+    last,
+    state: commit.state,
+    changes,
+    outcomes: commit.outcomes,
+    untold: undefined,
+    damaged: false,
+  };
+}
+
+async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
+  const [stored, counter, log, writes, given, queries] = await Promise.all([
+    tx.get("meta", "state"),
+    tx.get("meta", "last"),
+    tx.range("log", seen.commits, END),
+    tx.range("writes", seen.last, END),
+    tx.get("meta", "given"),
+    wantQueries && tx.get("meta", "queries"),
+  ]);
+  const entries = log.map(([, entry]) => entry as LogEntry);
+  const sound = isState(stored);
+  const damaged = !sound && (stored !== undefined || entries.length > 0 || seen.commits > 0);
+  const last = Math.max(Number(counter) || 0, writes.at(-1)?.[0] ?? 0, seen.last, sound ? stored.settled : 0);
+  // Without the client's id, no pending write can safely be sent again.
+  const state = sound ? stored : { ...firstState, sent: damaged ? last : 0 };
+  const pending = new Map<number, string | undefined>();
+  for (const [number, body] of writes) {
+    if (number > state.settled) pending.set(number, typeof body === "string" ? body : undefined);
+  }
+  const [outcomes, untold] = [new Map<number, Settlement>(), new Map<number, [string, boolean]>()];
+  if (state.settled > seen.settled) {
+    const ended = await tx.range("writes", seen.settled, state.settled);
+    for (const [number, record] of ended) {
+      if (!Array.isArray(record) || !record[1]) continue;
+      outcomes.set(number, record[1]);
+      if (record[2]) untold.set(number, [record[2], record[3]]);
+    }
+  }
+  const gone: number[] = [];
+  if (wantQueries) {
+    const kept = new Map([...(await tx.range("writes", state.settled, seen.last)), ...writes]);
+    for (let n = Math.max(state.settled, last - OUTCOMES_KEPT) + 1; n <= last; n++) if (!kept.has(n)) gone.push(n);
+  }
+  return {
+    state,
+    gone,
+    changes: sound
+      ? entries.flatMap((e) => (e?.snapshot && e.commit !== seen.commits + 1 ? e.snapshot : e?.changes))
+      : [],
+    outcomes,
+    untold,
+    writes: pending,
+    last,
+    queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
+    given: Array.isArray(given) ? given.filter((span) => span?.length === 2) : [],
+    damaged,
+  };
+}
+
+function isQuery(body: string): boolean {
+  try {
+    return Boolean(JSON.parse(`{${body}}`).query);
+  } catch {
+    return false;
+  }
+}
+
+function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: StorageTransaction): void {
+  const { state, changes, snapshot } = commit;
+  putState(tx, state);
+  if (commit.queries) tx.put("meta", "queries", commit.queries);
+  if (snapshot || changes[0]?.layout) tx.delete("log", 0, END);
+  if (snapshot || changes.length > 0) {
+    tx.put("log", state.commits, { commit: state.commits, changes, snapshot } satisfies LogEntry);
+  }
+  if (state.settled <= settledBefore) return;
+  // An outcome takes its write's place, so no tab and no reload can find one without the other having gone.
+  tx.delete("writes", settledBefore, state.settled);
+  tx.delete("writes", 0, state.settled - OUTCOMES_KEPT);
+  for (const [number, outcome] of commit.outcomes) {
+    tx.put("writes", number, [number, outcome, outcome.status !== "saved" && jsonOf?.(number)]);
+  }
+}
