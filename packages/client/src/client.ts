@@ -11,7 +11,8 @@ import {
 } from "./api.ts";
 import { mapValues } from "./query/ast.ts";
 import { Group } from "./tabs/group.ts";
-import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./write/guess.ts";
+import { contentsOf, insertedId, rowWriter, type WriteBody } from "./write/guess.ts";
+import type { Op } from "./write/op.ts";
 import { hintsFor } from "./write/hints.ts";
 import {
   blockName,

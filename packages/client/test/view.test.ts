@@ -1,7 +1,8 @@
 /** Windows at their edges, which the random cases are too small to reach, against plain filtering and sorting. */
 import { expect, test, vi } from "vitest";
 import { count } from "../src/aggregates.ts";
-import { guess, type Op } from "../src/write/guess.ts";
+import { guess } from "../src/write/guess.ts";
+import type { Op } from "../src/write/op.ts";
 import type { Query, Row } from "../src/index.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { Replica } from "../src/replica/replica.ts";

@@ -3,7 +3,7 @@ import { count } from "../src/aggregates.ts";
 import { queries } from "../src/index.ts";
 import { cell } from "../src/replica/bytes.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
-import type { App } from "../src/view/screen.ts";
+import type { App } from "../src/view/app.ts";
 import { Watches, type Shown } from "../src/view/watches.ts";
 import { Bench } from "./engine.ts";
 

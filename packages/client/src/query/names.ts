@@ -13,7 +13,7 @@ import {
   type QueryAst,
   type WireQuery,
 } from "./ast.ts";
-import type { WriteBody } from "../write/guess.ts";
+import type { Op } from "../write/op.ts";
 import type { TableLayout } from "../replica/layout.ts";
 import type { Schema } from "./schema.ts";
 
@@ -82,7 +82,7 @@ export function toWire(schema: Schema, query: QueryAst): WireQuery {
   return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
 }
 
-export function sqlWrite(schema: Schema, body: WriteBody): WriteBody {
+export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: Schema, body: Body): Body {
   const ops = body.ops?.map((op) => {
     const table = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
     const renamed = (field: unknown) => (field === table ? sqlTable(schema, table) : field);

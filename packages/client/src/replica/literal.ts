@@ -1,6 +1,5 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
 import { findClaim, toLiteral } from "../query/ast.ts";
-import type { Claims } from "../write/mutators.ts";
 import type { ColumnType, Json } from "../query/schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
@@ -126,6 +125,12 @@ export function writtenLiteral(type: ColumnType | undefined, value: unknown, bef
   }
   if (element && spelledArray(value as Json)[0] !== value) throw new TypeError(`an object is not a valid ${type.name}`);
   return type?.kind === "float" && Object.is(value, -0) ? "-0" : toLiteral(value);
+}
+
+/** The claims of the user's token. An integer that a double cannot hold is a string. */
+export interface Claims {
+  readonly sub: string | number;
+  readonly [name: string]: Json;
 }
 
 /** Claims as queries read them, with each number exact. It is kept with the claims that the app reads. */

@@ -4,7 +4,7 @@
  * an older one.
  */
 import { own } from "../query/ast.ts";
-import type { Op } from "../write/guess.ts";
+import type { Op } from "../write/op.ts";
 import { serialColumn } from "../write/ids.ts";
 import { sqlTable } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";

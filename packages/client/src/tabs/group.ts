@@ -5,7 +5,8 @@
 import type { Problem } from "../api.ts";
 import { throwLater } from "../live.ts";
 import { Run } from "../write/run.ts";
-import { Screen, type App, type PendingWrite } from "../view/screen.ts";
+import type { App } from "../view/app.ts";
+import { Screen, type PendingWrite } from "../view/screen.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import { Home } from "../storage/home.ts";
 import type { SessionConfig } from "../sync/session.ts";

@@ -12,13 +12,7 @@ import type { Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
-import type { Plan } from "./plan.ts";
-
-/**
- * Where a subquery is: the whole query, the relations that lead to it, whether the node has answered that query, and the
- * plans above it, from the root down.
- */
-export type Place = readonly [root: QueryAst, path: Bytes, complete?: boolean, above?: readonly Plan[]];
+import type { Place, Plan } from "./plan.ts";
 
 /** A value that is added, with the sign 1, or taken away. For a sum it is a number's text, and otherwise a cell. */
 type Term = readonly [value: Bytes, sign: number];

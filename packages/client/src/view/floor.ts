@@ -6,12 +6,19 @@
  * behind the one that made the snapshot. Only a patch that was made after the snapshot tells the two apart, so the tab asks
  * for patches until one is late enough.
  */
-import type { Inspection } from "../api.ts";
-import type { Screen } from "./screen.ts";
-import type { Shown } from "./watches.ts";
+import type { Inspection, Live, Status } from "../api.ts";
+import type { Shown, Watches } from "./watches.ts";
 
 type Position = Inspection["position"];
 type Verdicts = Shown["verdicts"];
+
+/** What a floor reads of the screen that owns it. */
+interface Screen {
+  readonly status: Live<Status>;
+  readonly state: { readonly position: Position };
+  readonly watches: Watches;
+  readonly ended: boolean;
+}
 
 // The wait before each probe doubles. A query that opens with the snapshot often brings a patch before the first.
 const FIRST_WAIT_MS = 100;

@@ -1,11 +1,10 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
 import { conjuncts, nullsFirst, own, tieBreakers, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
-import { fromText } from "../replica/bytes.ts";
+import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { knownCells, type Row, type Table } from "../replica/table.ts";
-import type { compileAggregate, Place } from "./aggregate.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
@@ -19,8 +18,17 @@ function any(parts: readonly Predicate[]): Predicate {
   return parts.length === 0 ? () => false : parts.reduce((a, b) => (row) => a(row) || b(row));
 }
 
+/**
+ * Where a subquery is: the whole query, the relations that lead to it, whether the node has answered that query, and the
+ * plans above it, from the root down.
+ */
+export type Place = readonly [root: QueryAst, path: Bytes, complete?: boolean, above?: readonly Plan[]];
+
+/** Answers an aggregate for a parent row. It returns `before` if the answer is the same. */
+type Aggregate = (parent: Row | undefined, before?: unknown) => unknown;
+
 /** What only some apps load. Making an aggregate sets it. */
-export const extensions: { aggregate?: typeof compileAggregate } = {};
+export const extensions: { aggregate?: (plan: Plan, query: QueryAst, place: Place) => Aggregate } = {};
 
 export class Plan {
   readonly table: Table;
@@ -35,7 +43,7 @@ export class Plan {
   /** The columns that its rows show, unless that is all. */
   readonly select: readonly number[] | undefined;
   /** Set if its answer for a parent is an aggregate, and not a list. */
-  readonly aggregate: ReturnType<typeof compileAggregate> | undefined;
+  readonly aggregate: Aggregate | undefined;
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
   /** That part of the condition which reads no other row. */

@@ -3,15 +3,15 @@
  * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
  */
 import type { FailedWrite, Problem, Status } from "../api.ts";
+import type { App } from "./app.ts";
 import { Floor } from "./floor.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { LiveRecord, callEach, firstToHear, listen } from "../live.ts";
-import type { Claims, Mutators } from "../write/mutators.ts";
+import type { Claims } from "../write/mutators.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { Replica } from "../replica/replica.ts";
-import { reportStatus, type Report } from "../report.ts";
-import type { Schema } from "../query/schema.ts";
+import { reportStatus } from "../report.ts";
 import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
 import { Watches } from "./watches.ts";
 
@@ -30,13 +30,6 @@ export interface PendingWrite extends Guessable {
   readonly inherited?: boolean;
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
-}
-
-export interface App {
-  readonly schema: Schema;
-  readonly mutators: Mutators<Schema>;
-  readonly user: string;
-  readonly report: Report;
 }
 
 export class Screen {

@@ -6,7 +6,7 @@ import type { Claims } from "../write/mutators.ts";
 import { toWire } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { Moves, Replica } from "../replica/replica.ts";
-import type { App } from "./screen.ts";
+import type { App } from "./app.ts";
 import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { Plan, extensions } from "./plan.ts";

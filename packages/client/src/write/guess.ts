@@ -3,8 +3,9 @@ import type { WriteContents } from "../api.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
 import type { Hints } from "./hints.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
-import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
+import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { isForeseen, placeholder } from "./omitted.ts";
+import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { storedIn } from "../replica/decode.ts";
@@ -16,16 +17,6 @@ import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { Plan } from "../view/plan.ts";
 import { View } from "../view/view.ts";
-
-type Verb = keyof RowWriter<Schema>;
-
-/** A row operation, as the protocol has it. `serial` names the column of an insert whose value is a temporary id. */
-export type Op = { readonly [verb in Verb]?: string } & {
-  readonly row: Record<string, Json>;
-  readonly serial?: string;
-  /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
-  readonly keep?: readonly string[];
-};
 
 export interface WriteBody {
   readonly ops?: readonly Op[];

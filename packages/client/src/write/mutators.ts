@@ -3,14 +3,10 @@ import { enter, toLiteral, withClassFields } from "../query/ast.ts";
 import type { AnyQuery } from "../query/query.ts";
 import { toArray } from "../replica/bytes.ts";
 import { checkJson } from "../replica/json.ts";
-import { hexBytes } from "../replica/literal.ts";
+import { hexBytes, type Claims } from "../replica/literal.ts";
 import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "../query/schema.ts";
 
-/** The claims of the user's token. An integer that a double cannot hold is a string. */
-export interface Claims {
-  readonly sub: string | number;
-  readonly [name: string]: Json;
-}
+export type { Claims };
 
 /** The row operations that name the whole key. The fourth is `insert`, which also gives the row's id. */
 export interface RowChanger<S extends Schema, Returns> {

@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
 import type { QueryAst } from "../../src/query/ast.ts";
-import type { Op } from "../../src/write/guess.ts";
+import type { Op } from "../../src/write/op.ts";
 import { History } from "./history.ts";
 import { recordedClient, type Recorded, type RecordedOptions } from "./recorded.ts";
 

@@ -5,7 +5,7 @@ import { pathToFileURL } from "node:url";
 import { WebSocket } from "ws";
 import { launchChromium, root } from "../../../testing/dev.ts";
 import { mapValues, type QueryAst } from "../../src/query/ast.ts";
-import type { Op } from "../../src/write/guess.ts";
+import type { Op } from "../../src/write/op.ts";
 import type { TableLayout } from "../../src/replica/layout.ts";
 import type { Schema } from "../../src/query/schema.ts";
 import { claimsOf } from "../../src/sync/token.ts";

@@ -2,7 +2,7 @@
 import { mapValues, toLiteral, type QueryAst } from "../../src/query/ast.ts";
 import { toWire } from "../../src/query/names.ts";
 import { createClient, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
-import type { Op } from "../../src/write/guess.ts";
+import type { Op } from "../../src/write/op.ts";
 import { fromArray } from "../../src/replica/bytes.ts";
 import { compileAggregate } from "../../src/view/aggregate.ts";
 import { extensions } from "../../src/view/plan.ts";

@@ -9,7 +9,7 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { BrowserContext, Page } from "playwright-core";
 import type { QueryAst } from "../../src/query/ast.ts";
-import type { Op } from "../../src/write/guess.ts";
+import type { Op } from "../../src/write/op.ts";
 import type {} from "./guest.page.ts";
 import { until, type Draw, type Guest } from "./guest.ts";
 import { History } from "./history.ts";

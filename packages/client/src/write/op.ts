@@ -1,0 +1,11 @@
+import type { Json } from "../query/schema.ts";
+
+export type Verb = "insert" | "update" | "upsert" | "delete";
+
+/** A row operation, as the protocol has it. `serial` names the column of an insert whose value is a temporary id. */
+export type Op = { readonly [verb in Verb]?: string } & {
+  readonly row: Record<string, Json>;
+  readonly serial?: string;
+  /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
+  readonly keep?: readonly string[];
+};
