@@ -30,6 +30,9 @@ Each is one run, three at a time on three cores. The wait is the longest that a 
 The first run from `18a7216` failed. Its Go client, left running, never resumed: that client does not know the message `need_content`, so the node waited for an answer until it closed the socket.
 The protocol changed without a new number. The client's stored state opens whole in the new client, so the procedure now says that such clients must be upgraded, and the test keeps them closed until then.
 
+One run from `ee4c080f` ended with Chromium's "Resulting promise was garbage collected", while an old tab was storing writes. Chromium holds such a promise weakly, so we take this for the driver's fault, but could not
+rule out that the old client lost the promise. Tabs now answer by a callback, and a call that gets no answer fails the run.
+
 To see that the test can fail, we lowered each ledger row by one during the upgrade. It reported the write that was then tried a second time.
 
 The product gained about 20 lines, and lost 10. The test has about 1,100.

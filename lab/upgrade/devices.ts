@@ -1,6 +1,7 @@
 // Starts the app on a user's storage: a SQLite file, the IndexedDB of a tab in Chromium, or the Go client's file.
 import { spawn } from "node:child_process";
-import { once } from "node:events";
+import { randomUUID } from "node:crypto";
+import { EventEmitter, once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { createInterface } from "node:readline";
@@ -10,7 +11,7 @@ import { chromium, type BrowserContext } from "playwright-core";
 import { WebSocket } from "ws";
 import { start, type App, type Options } from "./app.ts";
 import { NODES, secret, type Build } from "./build.ts";
-import { at, dir, ports } from "./processes.ts";
+import { PATIENCE_MS, at, dir, ports } from "./processes.ts";
 
 export type Kind = keyof typeof starters;
 
@@ -60,10 +61,16 @@ async function inTab(build: Build, options: Options): Promise<App> {
   await page.goto(`http://${at("page")}/`);
   await page.evaluate(`Promise.all([import("/app.js"), import("/${build.name}/index.js")])
     .then(([{ start }, levada]) => { globalThis.app = start(levada, ${JSON.stringify(options)}) })`);
-  return remote(
-    (method, argument) => page.evaluate(`app.${method}(${JSON.stringify(argument)})`),
-    () => page.close(),
-  );
+  // Chromium holds the promise of an evaluation only weakly, and may collect it. So the page calls back instead.
+  const answers = new EventEmitter();
+  await page.exposeFunction("answer", (id: string, value: unknown) => answers.emit(id, value));
+  async function call(method: string, argument: unknown) {
+    const id = randomUUID();
+    const answered = once(answers, id, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    await page.evaluate(`void app.${method}(${JSON.stringify(argument)}).then((value) => answer("${id}", value))`);
+    return (await answered)[0];
+  }
+  return remote(call, () => page.close());
 }
 
 async function inGo(build: Build, options: Options): Promise<App> {

@@ -26,9 +26,11 @@ export function say(text: string): void {
   console.log(`${(performance.now() / 1000).toFixed(1).padStart(6)} ${text}`);
 }
 
+export const PATIENCE_MS = 90_000;
+
 /** Calls `attempt` until it does not throw. */
 export async function until(what: string, attempt: () => Promise<unknown>): Promise<void> {
-  for (const end = Date.now() + 90_000; ; await sleep(100)) {
+  for (const end = Date.now() + PATIENCE_MS; ; await sleep(100)) {
     try {
       return void (await attempt());
     } catch (cause) {
