@@ -111,7 +111,8 @@ func TestAnOperationThatATriggerSkipsIsSavedOnlyIfItsRowShowsIt(t *testing.T) {
 		{client.Insert, "merged", client.Values{"id": 2, "owner": 1, "n": 100}, protocol.Forbidden, untouched},
 		{client.Insert, "merged", client.Values{"id": 1, "owner": 1, "n": 100}, "", "(1,1,101)(2,2,1)"},
 		{client.Insert, "refused", client.Values{"id": 3, "owner": 1, "n": 5}, protocol.Constraint, untouched},
-		{client.Insert, "refused", client.Values{"id": 1, "owner": 1, "n": 5}, "", untouched},
+		{client.Insert, "refused", client.Values{"id": 1, "owner": 1, "n": 5}, protocol.Constraint, untouched},
+		{client.Insert, "refused", client.Values{"id": 1, "owner": 1, "n": 1}, "", untouched},
 		{client.Upsert, "refused", client.Values{"id": 3, "owner": 1, "n": 5}, protocol.Constraint, untouched},
 		{client.Upsert, "refused", client.Values{"id": 1, "n": 5}, protocol.Constraint, untouched},
 		{client.Update, "refused", client.Values{"id": 1, "n": 5}, protocol.Constraint, untouched},
@@ -337,24 +338,19 @@ func TestASkippedOperationTakesNoOtherChangeForItsTriggers(t *testing.T) {
 	want("a value that is rounded to the stored one", try(client.Update("cart", item(1, "1.04"))), "", "(1,1,1.0)(2,1,1.0)")
 	want("an update that a trigger makes a delete", try(client.Update("cart", item(1, "0"))), "", "(2,1,1.0)")
 	want("such an upsert", try(client.Upsert("cart", item(2, "0"))), "", "")
-	want("a second insert in one write", try(client.Insert("cart", item(3, "1")), client.Insert("cart", item(3, "2"))), "", "(3,1,1.0)")
+	want("a second insert in one write", try(client.Insert("cart", item(3, "1")), client.Insert("cart", item(3, "2"))),
+		protocol.Constraint, "")
 
 	// The other transaction gets its id after the write has, and commits first.
-	loseRace := func(op client.Op, owner int) error {
-		w.exec("DELETE FROM cart")
-		other, err := pgtest.Connect(w, w.Upstream).Begin(w.ctx())
-		w.must(err)
-		_, err = other.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(4)")
-		w.must(err)
-		write := u.write(op)
-		w.until("the write waits", func() bool {
-			return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") != "0"
-		})
-		_, err = other.Exec(w.ctx(), "INSERT INTO cart VALUES (4, $1, 1)", owner)
-		w.must(errors.Join(err, other.Commit(w.ctx())))
-		return write.Wait(w.ctx())
-	}
-	// If the winner's row passed for the trigger's work, the upsert would be saved, and the insert forbidden.
-	want("an upsert that lost a race", loseRace(client.Upsert("cart", item(4, "2")), 1), protocol.Constraint, "(4,1,1.0)")
-	want("an insert that lost a race", loseRace(client.Insert("cart", item(4, "2")), 2), "", "(4,2,1.0)")
+	other, err := pgtest.Connect(w, w.Upstream).Begin(w.ctx())
+	w.must(err)
+	_, err = other.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(4)")
+	w.must(err)
+	write := u.write(client.Insert("cart", item(4, "2")))
+	w.until("the write waits", func() bool {
+		return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") != "0"
+	})
+	_, err = other.Exec(w.ctx(), "INSERT INTO cart VALUES (4, 1, 1)")
+	w.must(errors.Join(err, other.Commit(w.ctx())))
+	want("an insert that lost a race", write.Wait(w.ctx()), protocol.Constraint, "(4,1,1.0)")
 }

@@ -532,29 +532,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND tgrelid = ANY(ARRAY(SELECT relid::oid FROM pg_partition_tree(target)) || target::oid)
 $$;
 
-CREATE OR REPLACE FUNCTION levada.before_update(target regclass) RETURNS boolean LANGUAGE sql STABLE
-RETURN EXISTS (SELECT FROM levada.before_row(target, false));
-
--- trigger_sets says whether such a trigger may set one of some columns. One in PL/pgSQL cannot, unless its source assigns to
--- that column of NEW or to all of NEW, or returns another row. A wrong yes only makes a rejection slower.
-CREATE OR REPLACE FUNCTION levada.trigger_sets(target regclass, inserts boolean, names text[]) RETURNS boolean
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT EXISTS (
-    SELECT FROM levada.before_row(target, inserts), unnest(names) name,
-      concat(E'(\\s|--[^\n]*\n|/\\*.*\\*/)*') gap,
-      concat(E'([\\w"]+\\s*\\.\\s*)?"?new\\M"?(', gap, E'\\.', gap, '"?', regexp_replace(name, '[^[:alnum:]]', '.', 'g'),
-        E'(?!\\w)"?|(?!"|\\s*\\.))') assigned
-    WHERE language <> 'plpgsql' OR source ~* ANY(ARRAY[
-      E'([;\n/]|\\m(begin|then|else|loop))\\s*' || assigned || gap || E'[=:.\\[]',
-      E'\\m(into|for|foreach)\\s+(strict\\s+)?([\\w."]+\\s*,\\s*)*' || assigned,
-      E'([;\n/]|\\m(begin|then|else|loop))\\s*(call|get)\\M[^;]*' || assigned,
-      E'\\m(alias\\s+for|return)\\M(?!\\s+(new|null)\\s*;)']))
-$$;
+CREATE OR REPLACE FUNCTION levada.has_before_row(target regclass, inserts boolean) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM levada.before_row(target, inserts));
 
 -- with_triggers returns the texts of the wanted columns as a table's defaults and BEFORE triggers make them of the given
 -- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
 -- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
 -- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
+-- If it fails with the SQLSTATE in the setting levada.failure, it raises that error, which owes nothing to the table's rows.
 DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass);
 CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text, stored text = NULL)
 RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
@@ -608,6 +593,8 @@ BEGIN
 EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF made IS NOT NULL THEN
     RETURN NEXT made;
+  ELSIF SQLSTATE = current_setting('levada.failure', true) THEN
+    RAISE;
   END IF;
 END $$;
 

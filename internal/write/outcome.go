@@ -116,6 +116,20 @@ func suspicious(failure *pgconn.PgError) bool {
 // raised reports whether an error comes from PL/pgSQL's RAISE, which may give it any code.
 func raised(failure *pgconn.PgError) bool { return failure.Routine == "exec_stmt_raise" }
 
+// raisedByApp reports whether the app's own code has refused a write. That leaves no row to judge but the given one.
+func raisedByApp(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && raised(failure) && failure.Code != verdictState
+}
+
+// repeatableState returns an error's SQLSTATE, or "" for a collision: even on a stand-in, that tells of a stored row.
+func repeatableState(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !collides(err) {
+		return failure.Code
+	}
+	return ""
+}
+
 // lacksPrivilege reports whether Postgres has denied the write's own statement, which it does whatever the rows are.
 func lacksPrivilege(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)

@@ -51,7 +51,7 @@ func TestADuplicateTellsNoStrangerWhetherAnUpsertsRowIsHidden(t *testing.T) {
 }
 
 func TestAUserWhomATriggerLetsInIsStillToldOfAConstraint(t *testing.T) {
-	for _, statements := range []string{"NEW.owner := 'me';", "IF TG_RELID > 0 THEN NEW.name := lower(NEW.name); END IF;"} {
+	for _, statements := range []string{"NEW.owner := 'me';", "NEW.name := lower(NEW.name);"} {
 		t.Run(statements, func(t *testing.T) {
 			f := newFixture(t, pagesWith(statements))
 			w := f.node(Config{})
@@ -67,10 +67,36 @@ func TestAUserWhomATriggerLetsInIsStillToldOfAConstraint(t *testing.T) {
 	}
 }
 
-func TestADuplicateRunsOnceIfNoTriggerSetsWhatItsRuleReads(t *testing.T) {
-	f := newFixture(t, pagesWith("NEW.name := lower(NEW.name);"))
-	f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`)
-	f.want("SELECT last_value FROM runs", "1")
+func TestAFailureThatOwesNothingToOtherRowsIsToldDespiteATrigger(t *testing.T) {
+	const refuses = "IF NEW.name = 'rude' THEN RAISE 'be polite'; END IF;"
+	for statements, want := range map[string]string{
+		refuses:                         "constraint",
+		"NEW.owner := 'me';" + refuses:  "constraint",
+		"PERFORM TG_RELID;" + refuses:   "constraint",
+		"RAISE unique_violation;":       "constraint",
+		"ASSERT NEW.name <> 'rude';":    "constraint",
+		"UPDATE stock SET n = n - 1;":   "constraint",
+		"PERFORM NEW.name::int;":        "bad_write",
+		"PERFORM FROM a_dropped_table;": "bad_write",
+		"":                              "bad_write", // the name is too long for its column
+	} {
+		t.Run(statements, func(t *testing.T) {
+			f := newFixture(t, pagesWith(statements), `DELETE FROM page; ALTER TABLE page ALTER name TYPE varchar(4);
+				CREATE TABLE stock (n int CHECK (n >= 0)); INSERT INTO stock VALUES (0)`)
+			w, name := f.node(Config{}), "rude"
+			if statements == "" {
+				name = "lengthy"
+			}
+			for _, form := range []string{
+				`{"insert": "page", "row": {"id": 3, "owner": "me", "name": %q}}`, `{"insert": "page", "row": {"id": 3, "name": %q}}`,
+				`{"upsert": "page", "row": {"id": 3, "owner": "me", "name": %q}}`,
+			} {
+				if code := f.writePage(w, fmt.Sprintf(form, name)); code != want {
+					t.Errorf("%s was told %s", form, code)
+				}
+			}
+		})
+	}
 }
 
 // Each trigger lets the user write no row at all. The first two cannot run on a stand-in.
@@ -79,6 +105,9 @@ func TestADuplicateTellsNoStrangerOfAHiddenKeyWhateverTheTrigger(t *testing.T) {
 		"IF TG_RELID > 0 THEN NEW.owner := 'you'; END IF;",
 		"NEW.owner := 'you'; ASSERT pg_typeof(NEW) = 'page'::regtype;",
 		`"new"."owner" := 'you';`, "own.NEW.owner := 'you';", "NEW . owner /* not me */ := 'you';", "NEW.owner -- not me\n = 'you';",
+		"SELECT NEW.name, 'you' INTO NEW.name, -- and not me\n NEW.owner;", "SELECT 'you' INTO /* not me */ NEW.owner;",
+		"-- not me\rNEW.owner := 'you';",
+		"NEW.owner := 'you'; IF pg_trigger_depth() = 1 THEN INSERT INTO page VALUES (9, 'you', NEW.name); END IF;",
 	} {
 		t.Run(statements, func(t *testing.T) {
 			f := newFixture(t, pagesWith(statements))

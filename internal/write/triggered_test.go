@@ -156,18 +156,19 @@ func TestAStrangerWhoIsLeftToTriggersLearnsNothingOfAHiddenRow(t *testing.T) {
 	}
 }
 
-func TestOnlyATriggerThatAssignsToAColumnIsTakenToSetIt(t *testing.T) {
+func TestATriggerMendsARowHoweverItIsWritten(t *testing.T) {
 	f := newFixture(t, accountDDL)
-	f.exec("SET check_function_bodies = off")
-	for body, want := range map[string]string{
-		`NEW.owner := 'x'`: "true", `IF true THEN new."owner" = 'x'; END IF`: "true", `NEW := OLD`: "true",
-		`SELECT 1, 'x' INTO STRICT NEW.id, NEW.owner`: "true", "-- why\n NEW.owner = 'x'": "true",
-		`NEW.owner['k'] := '1'`: "true", `RETURN tidied(NEW)`: "true", `CALL tidy(NEW.owner)`: "true",
-		`NEW.name := NEW.owner`: "false", `IF NEW.owner = 'x' THEN NEW.owner_too := 1; END IF`: "false",
-		`SELECT NEW.owner INTO NEW.name`: "false",
+	for _, body := range []string{
+		`IF true THEN new."owner" = 'me'; END IF`, "-- why\rNEW.owner = 'me'",
+		"SELECT 'x', 'me' INTO STRICT NEW.name, -- why\n NEW.owner", `RETURN jsonb_populate_record(NEW, '{"owner": "me"}')`,
 	} {
-		f.exec("CREATE OR REPLACE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + body + "; RETURN NEW; END $$")
-		f.want("SELECT levada.trigger_sets('account', true, '{owner, \"(odd\"}') /* "+body+" */", want)
+		f.exec("CREATE OR REPLACE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.owner = 'ME' THEN " +
+			body + "; END IF; RETURN NEW; END $$")
+		for verb, id := range map[string]string{"insert": "9", "update": "1"} {
+			if code, _, _ := f.tryAccount(mine, verb, `"owner": "ME", "id": `+id); code != "" {
+				t.Errorf("an %s that %q mends was told %s", verb, body, code)
+			}
+		}
 	}
 }
 

@@ -285,13 +285,13 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.Plain = append(p.manner.Plain, failed.Table)
 			continue
 		}
-		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked {
+		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked && !raisedByApp(r.err) {
 			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
 			if err != nil {
 				return outcome{retry: err}, false
 			}
 			if doubted {
-				p.manner.DoubtedOp = failed.Op
+				p.manner.DoubtedOp, p.manner.Failure = failed.Op, repeatableState(r.err)
 				continue
 			}
 		}
@@ -305,6 +305,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			wasDenied = true
 		case failed.Upserts && r.verdict != sqlgen.VerdictUnchecked && collides(r.err) && collisions[failed.Op] < mostCollisions:
 			collisions[failed.Op]++
+		case raisedVerdict(r.err) == sqlgen.VerdictUncompared && !p.manner.Compares:
+			p.manner.Compares = true
 		case failed.Early:
 			p.manner.AtCommit = true
 		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):

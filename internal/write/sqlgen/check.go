@@ -96,7 +96,7 @@ func (b *checkBuilder) checkFresh(unwanted *protocol.Error) {
 	case decidable:
 		b.add("CASE")
 		b.whenGranted(b.fresh, b.proposed(b.fresh, b.columns), b.okUnlessOverwritten)
-		b.leaveToTriggers(b.triggerSets(b.fresh, true), freshUnchecked, onceMade)
+		b.leaveToTriggers(b.hasBeforeRow(true), freshUnchecked, onceMade)
 		b.add(" ELSE 'forbidden' END")
 	case unwanted != nil:
 		b.add("'forbidden'")
@@ -158,7 +158,7 @@ func (b *checkBuilder) checkChange() {
 		b.add("CASE")
 		b.whenGranted(after, b.proposed(after, b.changed), func() { b.add(sqlOK) })
 		if b.changes() {
-			b.leaveToTriggers(b.triggerMayMend(), rowUnchecked, onceMade)
+			b.leaveToTriggers(b.hasBeforeRow(false), rowUnchecked, onceMade)
 		}
 		b.add(" ELSE 'forbidden' END")
 	} else {
@@ -167,14 +167,6 @@ func (b *checkBuilder) checkChange() {
 	if mayRefuse {
 		b.add(" END")
 	}
-}
-
-// triggerMayMend returns the test of whether a trigger may make an update meet its rule. Any may set a column that is not given.
-func (b *checkBuilder) triggerMayMend() string {
-	if needs(b.stored.After, func(column int) bool { return !slices.Contains(b.changed, column) }) {
-		return "levada.before_update(" + b.target() + ")"
-	}
-	return b.triggerSets(b.stored.After, false)
 }
 
 // refuseFixed adds the arms of a CASE that refuse a new value for a column that may not be changed. Only a user who

@@ -68,7 +68,7 @@ func (b *checkBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(
 
 // okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. Unless it is
 // seen to meet the rule after them too, its user may be a stranger, who must not be told of a constraint.
-// Like checkOnceMade, this never refuses a row itself.
+// This never refuses a row itself, but the stand-in may repeat the operation's failure, which anybody may then be told.
 func (b *checkBuilder) okUnlessOverwritten() {
 	if b.number != b.grants.DoubtedOp {
 		b.add(sqlOK)
@@ -78,7 +78,8 @@ func (b *checkBuilder) okUnlessOverwritten() {
 	for _, column := range b.columns {
 		s.values[column] = b.value(column)
 	}
-	b.add("CASE WHEN EXISTS (SELECT")
+	b.add("CASE WHEN pg_catalog.set_config('levada.failure', ", b.arg([]byte(b.grants.Failure)), ", true) IS NULL THEN NULL")
+	b.add(" WHEN EXISTS (SELECT")
 	made := b.fromPacked(b.table, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
 	b.add(" WHERE ")
 	b.cond(b.fresh, made)
@@ -88,10 +89,10 @@ func (b *checkBuilder) okUnlessOverwritten() {
 // target returns the SQL of the operation's table, as a regclass.
 func (b *rowBuilder) target() string { return b.arg([]byte(b.name)) + "::text::regclass" }
 
-// triggerSets returns the test of whether a BEFORE trigger may set a column that a rule reads. An operation that is left
-// to its triggers meets the table's constraints before its rule, so a given value is left only to one that may change it.
-func (b *rowBuilder) triggerSets(rule *query.Cond, inserts bool) string {
-	return "levada.trigger_sets(" + b.target() + ", " + strconv.FormatBool(inserts) + ", " + b.namesRead(rule) + ")"
+// hasBeforeRow returns the test of whether a trigger may change the row as it is inserted, or else as it is updated.
+// Only running a trigger shows which columns it sets.
+func (b *rowBuilder) hasBeforeRow(inserts bool) string {
+	return "levada.has_before_row(" + b.target() + ", " + strconv.FormatBool(inserts) + ")"
 }
 
 // namesRead returns the SQL of an array with the names of the columns that a rule reads.
@@ -127,6 +128,6 @@ func (s Statement) OverwriteTest() (Statement, bool) {
 		return Statement{}, false
 	}
 	b := o.newRowBuilder()
-	sql := "SELECT " + b.triggerSets(o.fresh, true)
+	sql := "SELECT " + b.hasBeforeRow(true)
 	return Statement{SQL: sql, Args: b.args}, true
 }

@@ -30,8 +30,10 @@ type Manner struct {
 	AtCommit   bool // its deferred triggers failed when they were run early; see ending.go
 	FailedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 	DoubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
+	Compares   bool // a trigger skipped a row, so a skipped insert is compared with the row that has its key
 
-	Plain []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
+	Failure string       // the SQLSTATE with which DoubtedOp failed, unless that tells of another row
+	Plain   []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
 }
 
 // grants is what one attempt at a write relies on.

@@ -12,7 +12,7 @@ import (
 // An operation's statements tell these apart by a setting, which says how far the operation has come: it is empty while
 // no row has been found, then has the place of the stored row, and at last is rowWritten. It is rowUnchecked instead of
 // the place if only a trigger can make the row meet the rule, or freshUnchecked for a new row. A trigger that skips such a
-// row has not done so. It ends as rowLeftAlone if an insert was skipped beside a row that no trigger has changed.
+// row has not done so. It ends as rowLeftAlone if an insert was skipped beside a hidden row that no trigger has changed.
 const (
 	rowSetting     = "'levada.row'"
 	rowWritten     = "'written'"
@@ -61,7 +61,7 @@ func (b *rowBuilder) noteStart() {
 }
 
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
-// row in its place. The row must then pass the rule. An insert asks only that a row has its key.
+// row in its place. The row must then pass the rule.
 func (b *checkBuilder) checkSkipped() {
 	b.add("SELECT levada.expect(CASE")
 	if b.verb == upsert {
@@ -93,12 +93,6 @@ func (b *checkBuilder) judgeSkippedFresh() {
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
 	case slices.ContainsFunc(b.table.Key, b.lacks):
 		b.add(sqlSkipped)
-	case b.verb == insert: // the row may be a hidden one, so it is read only if a trigger has changed it for this user
-		b.add("coalesce((SELECT CASE WHEN ", rowTouched, " THEN ")
-		b.verdict(b.fresh, b.row, sqlOK)
-		b.add(" WHEN ", noteRow(rowLeftAlone), ne, "'' THEN ", sqlOK, " END")
-		b.fromRow()
-		b.add("), ", sqlSkipped, ")")
 	default:
 		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
 	}
@@ -110,10 +104,32 @@ func (b *checkBuilder) judgeSkipped(rule *query.Cond, columns []int, missing str
 	for _, column := range columns {
 		lacksChange += " OR " + b.differsOnceRounded(column)
 	}
+	judge := func() {
+		b.verdict(rule, b.row, "CASE WHEN NOT ("+lacksChange+") OR "+rowTouched+" THEN "+sqlOK+" ELSE "+sqlSkipped+" END")
+	}
 	b.add("coalesce((SELECT ")
-	b.verdict(rule, b.row, "CASE WHEN NOT ("+lacksChange+") OR "+rowTouched+" THEN "+sqlOK+" ELSE "+sqlSkipped+" END")
+	if b.verb == insert {
+		b.unlessHidden(judge)
+	} else {
+		judge()
+	}
 	b.fromRow()
 	b.add("), ", missing, ")")
+}
+
+// unlessHidden adds a verdict on the row r that a skipped insert has met, if a trigger has changed that for the user, or
+// the user may read it. A verdict on any other row would test a guess at its values, so the insert passes, as in Postgres.
+func (b *checkBuilder) unlessHidden(verdict func()) {
+	otherwise := "'" + VerdictUncompared + "'"
+	b.add("CASE WHEN ", rowTouched)
+	if b.grants.Compares {
+		otherwise = "CASE WHEN " + noteRow(rowLeftAlone) + ne + "'' THEN " + sqlOK + " END"
+		b.add(" OR ")
+		b.cond(b.read, b.row)
+	}
+	b.add(" THEN ")
+	verdict()
+	b.add(" ELSE ", otherwise, " END")
 }
 
 // differsOnceRounded is differs for the value that the column's precision would make of the given one.

@@ -75,6 +75,8 @@ const (
 	VerdictRaced = "raced"
 	// A BEFORE trigger returned NULL, and left the row without the change.
 	VerdictSkipped = "skipped"
+	// It skipped an insert beside a row that has its key, and Manner.Compares is not set.
+	VerdictUncompared = "uncompared"
 	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
 	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	VerdictUnchecked = "unchecked"
@@ -136,6 +138,9 @@ func (p *Policy) Compile(claim Claim, how Manner, write *protocol.Write, claims 
 		}
 		if rejection != nil {
 			return nil, rejection
+		}
+		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
+			o.read = p.rules.ReadColumns(o.table, o.columns, claims)
 		}
 		o.givable = how.FailedOp > 0 && p.givable(o)
 		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
