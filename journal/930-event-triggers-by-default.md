@@ -1,4 +1,4 @@
-# Event triggers by default, behind a gate
+# Event triggers by default, behind a relay
 
 ## The problem
 
@@ -32,18 +32,18 @@ Only the last was built; the others were rejected by reasoning.
 
 ## The design
 
-`levada setup` makes the role and the schema `levada_gate`, two `SECURITY DEFINER` functions of that role, and the triggers. The functions call `levada.on_event` and `levada.on_detach` if those exist
-and are granted. So setup and installation come in either order, and Levada's role upgrades by itself. A role that may create event triggers needs no gate, and gets direct triggers as before.
+`levada setup` makes the role and the schema `levada_relay`, two `SECURITY DEFINER` functions of that role, and the triggers. The functions call `levada.on_event` and `levada.on_detach` if those exist
+and are granted. So setup and installation come in either order, and Levada's role upgrades by itself. A role that may create event triggers needs no relay, and gets direct triggers as before.
 
 A new installation without working triggers is refused unless the configuration has `poll_for_migrations`. An existing one polls, since stopping would be worse.
 `levada init` writes that line, and says so, if its role may not install triggers and nobody has.
 
 Our first idea was that the change of role is enough. It is not, because Postgres restores the session's role when the function returns, and code can arrange to run after that:
 
-- Levada's own deferred trigger for `DETACH PARTITION CONCURRENTLY` fires at the commit. It now goes through the gate too.
-- Replaced code could queue another deferred trigger, declare a cursor `WITH HOLD`, prepare a statement, make a temporary view, set the search path, or alter the gate, whose owner it then is.
-  The gate compares those before and after the call, and fails the DDL if any has changed.
-- `pg_restore --no-owner`, or a restore into a server without the role, gives the gate to the restoring superuser. So the gate calls nothing unless it runs as `levada_gate`. `levada.triggered` asks the same, and the tailers poll until setup is run again.
+- Levada's own deferred trigger for `DETACH PARTITION CONCURRENTLY` fires at the commit. It now goes through the relay too.
+- Replaced code could queue another deferred trigger, declare a cursor `WITH HOLD`, prepare a statement, make a temporary view, set the search path, or alter the relay, whose owner it then is.
+  The relay compares those before and after the call, and fails the DDL if any has changed.
+- `pg_restore --no-owner`, or a restore into a server without the role, gives the relay to the restoring superuser. So the relay calls nothing unless it runs as `levada_relay`. `levada.triggered` asks the same, and the tailers poll until setup is run again.
 
 ## The cost
 
@@ -53,13 +53,13 @@ A trivial `ALTER TABLE` of an unsynced table, 1,500 times, on Postgres 15 withou
 |---|---|
 | no triggers | 0.11 ms |
 | direct triggers, two runs | 0.42, 0.55 ms |
-| through the gate, two runs | 0.93, 0.92 ms |
+| through the relay, two runs | 0.93, 0.92 ms |
 
 The comparison reads all of `pg_trigger` twice for each event, so it grows with the number of foreign keys; that was not measured. The change added about 470 lines and deleted about 80, apart from tests and documents.
 
 ## What is left
 
-The gate is no sandbox. By reasoning, replaced code can still change a setting for the rest of the session, even the search path if it hides that behind `SET LOCAL`. Above `READ COMMITTED`, the comparison does not
+The relay is no sandbox. By reasoning, replaced code can still change a setting for the rest of the session, even the search path if it hides that behind `SET LOCAL`. Above `READ COMMITTED`, the comparison does not
 see a deferred trigger that another session made after the snapshot. Levada's role is also a member of the tables' owner, so it can put a trigger on any table that a superuser later writes, as that owner can.
 
 Plain Postgres has no administrator short of a superuser who may create event triggers. A test shows that `CREATEROLE` suffices for every earlier statement of setup; no hosted service was tried.

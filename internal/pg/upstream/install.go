@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/pg/gate"
+	"github.com/levada-sync/levada/internal/pg/relay"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -28,7 +28,7 @@ var installSQL = func() string {
 		text, _ := sqlFiles.ReadFile("sql/" + file.Name())
 		script = append(script, text...)
 	}
-	return string(script) + gate.ConnectSQL
+	return string(script) + relay.ConnectSQL
 }()
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/pg/gate"
+	"github.com/levada-sync/levada/internal/pg/relay"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 		`or, if your provider has no event triggers, add "poll_for_migrations": true to the configuration`
 )
 
-// Setup installs the event triggers, given the database as its administrator. See package gate.
+// Setup installs the event triggers, given the database as its administrator. See package relay.
 func Setup(ctx context.Context, admin *DB) error {
 	conn, err := admin.connect(ctx, "control", settings{"lock_timeout": "10s"})
 	if err != nil {
@@ -27,9 +27,9 @@ func Setup(ctx context.Context, admin *DB) error {
 		if _, err := tx.Exec(ctx, "select pg_advisory_xact_lock($1)", installLock); err != nil {
 			return err
 		}
-		return gate.Install(ctx, tx)
+		return relay.Install(ctx, tx)
 	})
-	if errors.Is(err, gate.ErrNotAllowed) {
+	if errors.Is(err, relay.ErrNotAllowed) {
 		return fmt.Errorf("%w: %s", err, bothRemedies)
 	}
 	return explainDrop(err)
@@ -38,7 +38,7 @@ func Setup(ctx context.Context, admin *DB) error {
 // TrySetup is Setup for a developer's own role, which need be no administrator. It reports whether the database has the
 // event triggers afterwards, whoever made them.
 func TrySetup(ctx context.Context, db *DB) (triggered bool, _ error) {
-	if err := Setup(ctx, db); !errors.Is(err, gate.ErrNotAllowed) && !errors.Is(err, gate.ErrOutdated) {
+	if err := Setup(ctx, db); !errors.Is(err, relay.ErrNotAllowed) && !errors.Is(err, relay.ErrOutdated) {
 		return err == nil, err
 	}
 	conn, err := db.connect(ctx, "control", nil)
@@ -57,7 +57,7 @@ func UndoSetup(ctx context.Context, db *DB) (left bool, _ error) {
 		return false, err
 	}
 	defer hangUp(conn)
-	return gate.Remove(ctx, conn)
+	return relay.Remove(ctx, conn)
 }
 
 // requireTriggers refuses a new installation, which the caller has yet to commit, if its tailers would have to poll.
@@ -71,7 +71,7 @@ func requireTriggers(ctx context.Context, conn *pgx.Conn) error {
 
 // adviseOnTriggers says what an operator should do about the event triggers of an installation, or returns "".
 func adviseOnTriggers(ctx context.Context, conn *pgx.Conn, choseToPoll bool) (string, error) {
-	if bypassed, err := gate.Bypassed(ctx, conn); err != nil {
+	if bypassed, err := relay.Bypassed(ctx, conn); err != nil {
 		return "", err
 	} else if bypassed {
 		return "Levada's role can replace the function that its event triggers call, and so act as whoever migrates: " +

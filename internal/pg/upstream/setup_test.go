@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/gate"
+	"github.com/levada-sync/levada/internal/pg/relay"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -58,7 +58,7 @@ func TestANewInstallationNeedsTriggersOrTheChoiceToPoll(t *testing.T) {
 	for _, err := range []error{installing, applying, examining} {
 		f.wantError(err, ErrSetup, "levada setup", "poll_for_migrations")
 	}
-	f.wantError(Setup(f.ctx, f.db), gate.ErrNotAllowed, "superuser", "poll_for_migrations")
+	f.wantError(Setup(f.ctx, f.db), relay.ErrNotAllowed, "superuser", "poll_for_migrations")
 	if ask[bool](f, "select exists (select from pg_namespace where nspname like 'levada%')") {
 		t.Error("a refusal has left a schema")
 	}
@@ -89,10 +89,10 @@ func TestAfterSetupLevadasOwnRoleInstallsUpgradesAndUninstalls(t *testing.T) {
 			admin.exec("create table after_the_end ()")
 			for _, remover := range []*fixture{f, admin} {
 				if left, err := UndoSetup(f.ctx, remover.db); err != nil || left != (remover == f) {
-					t.Fatalf("%s left the gate: %v, %v", remover.url, left, err)
+					t.Fatalf("%s left the relay: %v, %v", remover.url, left, err)
 				}
 			}
-			if ask[bool](admin, "select exists (select from pg_event_trigger) or to_regrole('levada_gate') is not null") {
+			if ask[bool](admin, "select exists (select from pg_event_trigger) or to_regrole('levada_relay') is not null") {
 				t.Error("a trigger or the role is left")
 			}
 		})
@@ -104,9 +104,9 @@ func TestAnInstallationPollsWheneverItHasNoWorkingTriggers(t *testing.T) {
 	for name, loss := range map[string]string{
 		"dropped":                 "drop event trigger levada_ddl, levada_start, levada_drop, levada_rewrite",
 		"disabled":                "alter event trigger levada_ddl disable",
-		"without the gate":        "drop schema levada_gate cascade",
-		"restored without owners": "alter function levada_gate.on_event owner to postgres",
-		"restored without grants": "revoke usage on schema levada from levada_gate; revoke usage on schema levada_gate from public",
+		"without the relay":       "drop schema levada_relay cascade",
+		"restored without owners": "alter function levada_relay.on_event owner to postgres",
+		"restored without grants": "revoke usage on schema levada from levada_relay; revoke usage on schema levada_relay from public",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -138,7 +138,7 @@ func TestSetupReplacesTriggersThatCallLevadasFunctionDirectly(t *testing.T) {
 	admin.exec("create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl()")
 	f.wantAdvice("act as whoever migrates")
 	admin.exec("set session_replication_role = replica; alter function levada.on_event rename to not_yet")
-	f.wantError(Setup(f.ctx, admin.db), gate.ErrOutdated)
+	f.wantError(Setup(f.ctx, admin.db), relay.ErrOutdated)
 	admin.exec("set session_replication_role = replica; alter function levada.not_yet rename to on_event")
 	admin.setup()
 	f.wantAdvice("")
@@ -166,7 +166,7 @@ func TestLevadasRoleGainsNothingFromASuperusersMigration(t *testing.T) {
 		"the detach's function": `create or replace function levada.on_detach() returns void language sql as 'select levada.steal()';
 			alter function levada.after_detach security invoker`,
 		"the role":             onEvent("reset role; reset session authorization; perform levada.steal()"),
-		"the gate":             onEvent("alter function levada_gate.on_event security invoker"),
+		"the relay":            onEvent("alter function levada_relay.on_event security invoker"),
 		"a deferred trigger":   onEvent("insert into levada.bait default values"),
 		"a held cursor":        onEvent("execute 'declare c cursor with hold for select levada.steal()'"),
 		"the search path":      onEvent("set search_path = levada, pg_catalog, public"),
@@ -200,5 +200,5 @@ func TestSetupAsksForNoSuperuserButToMakeTheTriggers(t *testing.T) {
 	url := onPostgres(t, "18", "create role keeper login createrole",
 		"do $$ begin execute format('grant create on database %I to keeper', current_database()); end $$")
 	f := newFixture(t, strings.Replace(url, "postgres@", "keeper@", 1), nil)
-	f.wantError(Setup(f.ctx, f.db), gate.ErrNotAllowed, gate.ErrNotAllowed.Error()+": run levada setup")
+	f.wantError(Setup(f.ctx, f.db), relay.ErrNotAllowed, relay.ErrNotAllowed.Error()+": run levada setup")
 }

@@ -1,11 +1,11 @@
--- Whether the event triggers note each migration in its own transaction. A restore can leave the gate without its owner
--- or its rights, and the gate then calls nothing.
+-- Whether the event triggers note each migration in its own transaction. A restore can leave the relay without its owner
+-- or its rights, and the relay then calls nothing.
 create or replace function levada.triggered() returns boolean
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (select count(*) = 2 from pg_event_trigger
     where evtname in ('levada_ddl', 'levada_start') and evtenabled = 'A' and (evtfoid = to_regproc('levada.after_ddl') or (
-      select proowner = to_regrole('levada_gate') and has_schema_privilege(proowner, 'levada', 'usage')
+      select proowner = to_regrole('levada_relay') and has_schema_privilege(proowner, 'levada', 'usage')
         and has_schema_privilege(proowner, pronamespace, 'usage')
         and has_function_privilege(proowner, to_regproc('levada.on_event')::oid, 'execute')
       from pg_proc where oid = evtfoid)));

@@ -398,7 +398,7 @@ when others then
 end $$;
 revoke all on function levada.on_detach from public;
 
--- The deferred trigger calls this where there is no gate.
+-- The deferred trigger calls this where there is no relay.
 create or replace function levada.after_detach() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
@@ -461,7 +461,7 @@ when others then
 end $$;
 revoke all on function levada.on_event from public;
 
--- The event triggers call this where there is no gate. Package gate makes them.
+-- The event triggers call this where there is no relay. Package relay makes them.
 create or replace function levada.after_ddl() returns event_trigger
 language plpgsql stable security definer set search_path = pg_catalog, pg_temp as $$
 begin

@@ -1,10 +1,10 @@
--- Makes the triggers that are missing. They call the gate if there is one, and otherwise Levada's own functions: a role
+-- Makes the triggers that are missing. They call the relay if there is one, and otherwise Levada's own functions: a role
 -- that may make event triggers has nothing to gain from those.
 do $$
 declare
-  gated boolean := exists (select from pg_proc where (pronamespace, proname) = (to_regnamespace('levada_gate'), 'on_event')
-    and proowner = to_regrole('levada_gate') and has_schema_privilege(pronamespace, 'usage'));
-  on_detach regprocedure := to_regprocedure(case when gated then 'levada_gate.on_detach()' else 'levada.after_detach()' end);
+  relayed boolean := exists (select from pg_proc where (pronamespace, proname) = (to_regnamespace('levada_relay'), 'on_event')
+    and proowner = to_regrole('levada_relay') and has_schema_privilege(pronamespace, 'usage'));
+  on_detach regprocedure := to_regprocedure(case when relayed then 'levada_relay.on_detach()' else 'levada.after_detach()' end);
   name text;
   event text;
 begin
@@ -15,9 +15,9 @@ begin
         'for each row execute function %s', on_detach);
       alter table levada.detaching enable always trigger at_commit;
     end if;
-    if gated then
-      grant usage on schema levada to levada_gate;
-      grant execute on function levada.on_event(text, text), levada.on_detach() to levada_gate;
+    if relayed then
+      grant usage on schema levada to levada_relay;
+      grant execute on function levada.on_event(text, text), levada.on_detach() to levada_relay;
     end if;
   end if;
   begin
@@ -27,7 +27,7 @@ begin
       where column1 not in (select evtname from pg_event_trigger)
     loop
       execute format('create event trigger %I on %I execute function %s(); alter event trigger %1$I enable always',
-        name, event, case when gated then 'levada_gate.on_event' else 'levada.after_ddl' end);
+        name, event, case when relayed then 'levada_relay.on_event' else 'levada.after_ddl' end);
     end loop;
   exception when insufficient_privilege then
     null; -- the caller looks whether they are there
