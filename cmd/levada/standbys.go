@@ -59,14 +59,13 @@ func printStandbys(standbys *failover.Standbys) error {
 		fmt.Fprintf(out, "%v\t%s\t%s\t%s\n", r, cmp.Or(r.Word, "nothing said"), awaited, r.State())
 	}
 	fmt.Fprintln(out, standbys)
-	why, command := standbys.Question()
-	if why != "" {
-		why = upstream.Need{Why: why, Command: command}.String()
-	}
-	for _, problem := range []string{standbys.Obstacle(), standbys.Unready(), why} {
+	for _, problem := range []string{standbys.Obstacle(), standbys.Unready()} {
 		if problem != "" {
 			fmt.Fprintln(out, "!", problem)
 		}
+	}
+	for _, need := range upstream.NeedsOf(standbys) {
+		fmt.Fprintln(out, "!", need)
 	}
 	return out.Flush()
 }

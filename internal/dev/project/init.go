@@ -106,8 +106,8 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 		return err
 	}
 	if standbys, err := db.Standbys(ctx, nil); err == nil { // levada doctor reports a failure
-		if why, command := standbys.Question(); why != "" {
-			notes = append(notes, upstream.Need{Why: why, Command: command}.String())
+		for _, need := range upstream.NeedsOf(standbys) {
+			notes = append(notes, need.String())
 		}
 	}
 	for _, note := range notes {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/ops/admin"
-	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/record"
 )
@@ -149,7 +148,7 @@ func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
 	case standbys.Unready() != "":
 		d.warn("%v\n%s", standbys, standbys.Unready())
 	case standbys.Blind && !standbys.Synchronous:
-		d.warn("%v\n%s", standbys, failover.BlindAdvice)
+		d.warn("%v\nthis role cannot tell a standby from a backup: GRANT pg_read_all_stats to it", standbys)
 	default:
 		d.ok("%v", standbys)
 	}

@@ -6,10 +6,6 @@ import (
 	"strings"
 )
 
-// BlindAdvice is for a Standbys that is Blind.
-const BlindAdvice = "this role cannot tell a standby from a backup, or from a connection that has only begun: " +
-	"GRANT pg_read_all_stats to it"
-
 // State says where the replica stands, after its name.
 func (r Replica) State() string {
 	switch {
@@ -67,14 +63,22 @@ func (s *Standbys) Question() (why, command string) {
 	why = "nobody has said whether these replicas of Postgres may be promoted, so no commit reaches a client while one is away (" +
 		unsaid + "). Write --never for a replica that you will never promote, and --forget for one that is gone for good"
 	if slices.ContainsFunc(s.List, func(r Replica) bool { return r.NeedsWord && r.Servers > 1 }) {
-		why += ". Several connections have had one name: if you have N servers of that name, also counting any that are away, add =N"
-	}
-	if s.Blind {
-		why += ". Also, " + BlindAdvice
+		why += ". Several connections have had one name: if you have N servers of that name, also counting any that are away, end it with =N"
 	}
 	return why, "levada standbys " + s.join(" ", func(r Replica) (string, bool) {
-		return "--may-promote " + r.argument(r.Present), r.NeedsWord
+		return "--may-promote " + r.argument(r.atOnce), r.NeedsWord
 	})
+}
+
+// Grant asks for the right to see what a connection of replication is, and gives the SQL that grants it. Both are empty
+// if nothing depends on that right. Urgent says that no commit is delivered without it.
+func (s *Standbys) Grant() (why, command string, urgent bool) {
+	if s.guesser == "" {
+		return "", "", false
+	}
+	return "Levada's role cannot follow a replica that has no slot, or tell one from a backup or from a connection that " +
+			"broke as it began. Any of those stops sync. Postgres's administrator can grant that right",
+		"GRANT pg_read_all_stats TO " + s.guesser + ";", slices.ContainsFunc(s.List, Replica.unmeasured)
 }
 
 // Unready warns of the replicas that may be promoted by the operator's word, but lack commits. It is empty if none does.
@@ -83,15 +87,16 @@ func (s *Standbys) Unready() string {
 	if unready == "" {
 		return ""
 	}
-	return "do not promote a standby until it has caught up and is awaited: " + unready
+	return "do not promote a standby until it has caught up and is awaited: " + unready +
+		". Give levada standbys --forget for one that is now the primary, or gone for good"
 }
 
 // Obstacle says why no commit can be delivered for now, and what to do about it. It is empty if commits can be.
 func (s *Standbys) Obstacle() string {
-	if i := slices.IndexFunc(s.List, func(r Replica) bool { return r.Awaited && r.Connected && r.Flushed == 0 }); i >= 0 && s.Blind {
+	if i := slices.IndexFunc(s.List, Replica.unmeasured); i >= 0 && s.Blind {
 		return fmt.Sprintf("no commit reaches a client, since this role may not see what %v is or how far it has come: "+
-			"GRANT pg_read_all_stats to the role; or if that is never promoted, run levada standbys --never %s",
-			s.List[i], s.List[i].argument(1))
+			"GRANT pg_read_all_stats TO %s; or if that is never promoted, run levada standbys --never %s",
+			s.List[i], s.guesser, s.List[i].argument(1))
 	}
 	isAway := func(r Replica) bool { return r.Awaited && !r.Connected }
 	away := s.states(isAway)

@@ -34,7 +34,7 @@ func newPrimary(t *testing.T, blind bool) *primary {
 	p.must(err)
 	p.exec("create role app login; create schema levada authorization app; set role app;" + string(tables) + "reset role")
 	if !blind {
-		p.exec("grant pg_read_all_stats to app")
+		p.exec(grant)
 	}
 	p.role = pgtest.Connect(t, strings.Replace(url, "postgres@", "app@", 1))
 	return p
@@ -129,6 +129,15 @@ func (p *primary) want(want string) *Standbys {
 	return s
 }
 
+const grant = "GRANT pg_read_all_stats TO app;"
+
+func (p *primary) wantGrant(s *Standbys, urgently bool) {
+	p.Helper()
+	if _, command, urgent := s.Grant(); command != grant || urgent != urgently {
+		p.Errorf("the operator is asked to run %q; urgently: %v", command, urgent)
+	}
+}
+
 const makeSpare = "select pg_create_physical_replication_slot('spare', true)"
 
 func TestANewStandbyWithoutASlotIsAwaitedThoughANamesakeHasOne(t *testing.T) {
@@ -165,9 +174,7 @@ func TestAHandshakeThatFailsIsAwaitedOnlyByARoleThatCannotSeeIt(t *testing.T) {
 	p.want("")
 	p.exec("revoke pg_read_all_stats from app")
 	p.leave(p.connect("walreceiver"))
-	if why, _ := p.want("name:walreceiver 0/1?").Question(); !strings.Contains(why, "GRANT pg_read_all_stats") {
-		t.Errorf("the operator is told %q", why)
-	}
+	p.wantGrant(p.want("name:walreceiver 0/1?"), false)
 	p.say(Never, "name:walreceiver")
 	p.leave(p.connect("walreceiver"))
 	p.want("")
@@ -217,14 +224,14 @@ func TestABackupIsAwaitedOnlyWhileTheRoleCannotSeeWhatItIs(t *testing.T) {
 	p := newPrimary(t, true)
 	p.exec(makeSpare)
 	p.leave(p.stream(p.connect("pg_receivewal"), "spare", false))
-	p.want("")
+	p.wantGrant(p.want(""), false)
 	p.stream(p.connect("archiver"), "spare", false)
 	p.stream(p.connect("archiver"), "", false)
-	if why, _ := p.want("name:archiver 1/1? spare 1/1?").Question(); !strings.Contains(why, "GRANT pg_read_all_stats") {
-		t.Errorf("the operator is told %q", why)
+	p.wantGrant(p.want("name:archiver 1/1? spare 1/1?"), true)
+	p.exec(grant)
+	if why, _, _ := p.want("").Grant(); why != "" {
+		t.Errorf("the operator is still told %q", why)
 	}
-	p.exec("grant pg_read_all_stats to app")
-	p.want("")
 }
 
 func TestABackupThatIsSeenBeforeItHasASlotIsNoStandbyAndHidesNone(t *testing.T) {
@@ -249,6 +256,45 @@ func TestASlotThatNoTailerHasSeenIsAwaitedUntilItIsForgotten(t *testing.T) {
 	p.want("spare 0/1?")
 	p.must(Say(t.Context(), p.role, map[Word][]string{Unsaid: {"spare"}}))
 	p.must(Record(t.Context(), p.role, false))
+	p.want("")
+}
+
+// A cluster manager drops the slot of a member that is down, and may promote that member later.
+func TestDroppingASlotEndsNoWait(t *testing.T) {
+	withEitherRole(t, func(p *primary) {
+		p.exec("select pg_create_physical_replication_slot('idle', true)")
+		p.must(Record(p.Context(), p.role, false))
+		p.exec(makeSpare)
+		p.leave(p.standby("walreceiver", "spare"))
+		p.exec("select pg_drop_replication_slot(slot_name) from pg_replication_slots")
+		p.recordOnce("true")
+		p.want("idle 0/1? spare 0/1?")
+		p.say(Unsaid, "idle", "spare")
+		p.want("")
+	})
+}
+
+func TestTheOfferedCommandForgetsNoServerThatWasSeenBesideAnother(t *testing.T) {
+	p := newPrimary(t, false)
+	p.standby("a", "")
+	for range 2 {
+		p.leave(p.standby("a", ""))
+	}
+	if _, command := p.want("name:a 1/3?").Question(); command != "levada standbys --may-promote name:a=2" {
+		t.Errorf("the command is %q", command)
+	}
+}
+
+// Postgres takes the slot from a sender that fails, as for WAL that has been removed, and goes on showing what it reported.
+func TestAStreamThatHasEndedIsNoServerWithoutASlot(t *testing.T) {
+	p := newPrimary(t, false)
+	p.exec(makeSpare)
+	p.say(Never, "spare")
+	conn := p.standby("walreceiver", "spare")
+	conn.Frontend().Send(&pgproto3.CopyDone{})
+	p.must(conn.Frontend().Flush())
+	p.exec("update levada.replica set connections = '{}'") // no look came while it streamed
+	p.recordOnce("state = 'startup' from pg_stat_replication")
 	p.want("")
 }
 

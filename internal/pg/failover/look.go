@@ -38,6 +38,7 @@ type slot struct {
 type sighting struct {
 	ID
 	Servers     int      `json:"servers"`     // that may have had every commit; 0 for a slot that no such server has used
+	AtOnce      int      `json:"at_once"`     // how many of those without a slot were connected together, and so are distinct
 	Presumed    bool     `json:"presumed"`    // nobody could see who used the slot, so it may yet prove to be a backup's
 	Connections []string `json:"connections"` // those still open that are accounted for; nil if Servers covers all now open
 	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it
@@ -55,6 +56,7 @@ type look struct {
 	Synchronous  bool     // synchronous_standby_names is set
 	Synchronized []string // synchronized_standby_slots
 	End          uint64   // of the WAL
+	Role         string   // quoted for SQL
 	Blind        bool
 	Watched      bool // a tailer is recording, so it would have seen a standby use a slot
 }
@@ -92,12 +94,11 @@ func (l *look) sendersByID() map[ID][]sender {
 }
 
 // sightings adds this look to the recorded ones. Servers falls only where Postgres shows that what was counted is no
-// further server, or where a slot is dropped that nobody has called a standby's or seen to be one.
+// further server.
 func (l *look) sightings() map[ID]sighting {
 	seen, words, senders := l.recorded(), l.promotable(), l.sendersByID()
 	maps.DeleteFunc(seen, func(id ID, s sighting) bool {
-		dropped := id.Slot && !slices.ContainsFunc(l.Slots, func(s slot) bool { return s.Name == id.Name })
-		return dropped && (s.Servers == 0 || s.Presumed && words.word(id) != MayPromote)
+		return s.Servers == 0 && !slices.ContainsFunc(l.Slots, func(s slot) bool { return s.Name == id.Name })
 	})
 	for _, slot := range l.Slots {
 		id := ID{slot.Name, true}
@@ -178,5 +179,6 @@ func (l *look) seeName(was sighting, senders []sender, said int) sighting {
 		}
 	}
 	now.Servers = max(now.Servers, len(now.Connections))
+	now.AtOnce = min(now.Servers, max(was.AtOnce, len(now.Connections)))
 	return now
 }

@@ -24,6 +24,8 @@ type Replica struct {
 	Connected  bool   `json:"connected"` // all of them are
 	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
 	Behind     uint64 `json:"behind_bytes"`
+
+	atOnce int // as in sighting
 }
 
 // Standbys says what a commit waits for before it is delivered.
@@ -33,7 +35,8 @@ type Standbys struct {
 	Blind       bool      `json:"blind"`           // the role lacks pg_read_all_stats, so it cannot tell a backup from a standby
 	List        []Replica `json:"list"`
 
-	end uint64 // of the WAL
+	end     uint64 // of the WAL
+	guesser string // the role, if it is Blind and must yet decide which connections are standbys
 }
 
 func (l *look) standbys(mayLose bool) *Standbys {
@@ -56,7 +59,7 @@ func (l *look) standbys(mayLose bool) *Standbys {
 	}
 	asks := !l.Synchronous && len(l.Synchronized) == 0 && !mayLose
 	for id, listed := range ids {
-		r := Replica{ID: id, Word: words.word(id), Listed: listed, Servers: seen[id].Servers}
+		r := Replica{ID: id, Word: words.word(id), Listed: listed, Servers: seen[id].Servers, atOnce: seen[id].AtOnce}
 		if listed {
 			r.Servers = 1
 		}
@@ -66,6 +69,9 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		s.List = append(s.List, r)
 	}
 	slices.SortFunc(s.List, func(a, b Replica) int { return cmp.Compare(a.String(), b.String()) })
+	if l.Blind && (asks && len(senders)+len(seen) > 0 || slices.ContainsFunc(s.List, Replica.unmeasured)) {
+		s.guesser = l.Role
+	}
 	return s
 }
 
@@ -85,6 +91,9 @@ func (r *Replica) measure(senders []sender, end uint64) {
 		r.Behind = end - min(end, r.Flushed)
 	}
 }
+
+// unmeasured reports whether commits wait for the replica, though nothing shows how far it has come.
+func (r Replica) unmeasured() bool { return r.Awaited && r.Connected && r.Flushed == 0 }
 
 // Awaited reports whether commits wait at all.
 func (s *Standbys) Awaited() bool { return s.Synchronous || s.AwaitsByPosition() }

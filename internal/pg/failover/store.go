@@ -22,7 +22,8 @@ const (
 	sendersSQL = `
 		select r.pid || '@' || extract(epoch from pg_postmaster_start_time()) as connection, r.application_name as name,
 			case when not temporary then slot_name end as slot, coalesce(flush_lsn, restart_lsn) - '0/0' as flushed,
-			case when replay_lsn is not null then case when r.state = 'catchup' then 'catching up' else 'following' end
+			case when r.state = 'startup' then '' -- also after a stream has ended, and given up its slot
+				when replay_lsn is not null then case when r.state = 'catchup' then 'catching up' else 'following' end
 				when write_lsn is not null or r.pid in (select pid from pg_stat_progress_basebackup)
 					or temporary and slot_name ~ '^pg_basebackup_[0-9]+$' then 'backup'
 				when r.state is not null then ''
@@ -38,6 +39,7 @@ const (
 		'synchronous', current_setting('synchronous_standby_names') <> '',
 		'synchronized', array(select (regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '\w+', 'g'))[1]),
 		'end', pg_current_wal_insert_lsn() - '0/0',
+		'role', quote_ident(current_user),
 		'blind', not pg_has_role('pg_read_all_stats', 'usage'),
 		'watched', exists (select from pg_replication_slots
 			where active and database = current_database() and slot_name = 'levada_' || datoid))`
@@ -58,9 +60,13 @@ func Read(ctx context.Context, conn *pgx.Conn, mayLose bool) (*Standbys, error) 
 	return l.standbys(mayLose), err
 }
 
-// Survey is Read for a database that may lack this package's tables.
-func Survey(ctx context.Context, conn *pgx.Conn, mayLose bool) (*Standbys, error) {
-	if installed, err := Installed(ctx, conn); err != nil {
+// Survey is Read for a database that may lack this package's tables. If it has them, record says to call Record first.
+func Survey(ctx context.Context, conn *pgx.Conn, mayLose, record bool) (*Standbys, error) {
+	installed, err := Installed(ctx, conn)
+	if installed && record {
+		err = Record(ctx, conn, false)
+	}
+	if err != nil {
 		return nil, err
 	} else if installed {
 		return Read(ctx, conn, mayLose)
@@ -96,7 +102,7 @@ func Record(ctx context.Context, conn *pgx.Conn, justPromoted bool) error {
 		}
 		var batch pgx.Batch
 		batch.Queue("delete from levada.replica")
-		batch.Queue(`insert into levada.replica select name, slot, `+primarySQL+`, servers, presumed, connections, idle_at
+		batch.Queue(`insert into levada.replica select name, slot, `+primarySQL+`, servers, presumed, connections, idle_at, at_once
 			from jsonb_populate_recordset(null::levada.replica, $1)`, seen)
 		return conn.SendBatch(ctx, &batch).Close()
 	})

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -10,7 +11,8 @@ import (
 )
 
 // Standbys stores the operator's words on replicas, if any are given, and says what commits wait for. It does not need
-// Install to have run, and upgrades nothing.
+// Install to have run, and upgrades nothing. Unless words is nil it also records what it sees, so that a replica which
+// the operator is shown as awaited stays so, though no tailer has seen it.
 func (db *DB) Standbys(ctx context.Context, words map[failover.Word][]string) (*failover.Standbys, error) {
 	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
 	if err != nil {
@@ -25,7 +27,12 @@ func (db *DB) Standbys(ctx context.Context, words map[failover.Word][]string) (*
 			return nil, explainOwnership(err)
 		}
 	}
-	standbys, err := failover.Survey(ctx, conn, db.FailoverMayLoseWrites)
+	record := words != nil
+	if record { // the first look after a promotion is the tailer's, which reads idle slots otherwise
+		_, err := db.CurrentEpoch(ctx)
+		record = !errors.Is(err, errUndecided)
+	}
+	standbys, err := failover.Survey(ctx, conn, db.FailoverMayLoseWrites, record)
 	return standbys, explainOwnership(err)
 }
 
@@ -53,8 +60,19 @@ const standbysNeedKind = "standbys"
 
 func standbysNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 	standbys, err := failover.Read(ctx, conn, false)
-	if why, command := standbys.Question(); err == nil && why != "" {
-		return []Need{{Why: why, Command: command}}, nil
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return NeedsOf(standbys), nil
+}
+
+// NeedsOf returns what the operator has yet to say or do about the replicas.
+func NeedsOf(standbys *failover.Standbys) (needs []Need) {
+	if why, command, urgent := standbys.Grant(); why != "" {
+		needs = append(needs, Need{Why: why, Command: command, Warning: !urgent})
+	}
+	if why, command := standbys.Question(); why != "" {
+		needs = append(needs, Need{Why: why, Command: command})
+	}
+	return needs
 }

@@ -267,6 +267,20 @@ func TestTheOperatorCanSpeakBeforeTheFirstStartAndWhileCommitsWait(t *testing.T)
 	f.wantAskedToRun("")
 }
 
+func TestAStandbyThatWasListedAsAwaitedStaysSoThoughNoTailerSawIt(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	f.tail.Close()
+	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL("count(*) = 1 from pg_stat_replication where state = 'streaming' and replay_lsn is not null and application_name = 'spare'")
+	f.say(failover.MayPromote, "spare")
+	standby.Kill()
+	f.awaitSQL(noPhysicalSender)
+	f.exec("select pg_drop_replication_slot('spare')")
+	f.retail(TailOptions{})
+	f.wantHeldBack("--forget spare")
+}
+
 func TestAFirstCopyWaitsForAnAsynchronousStandby(t *testing.T) {
 	t.Parallel()
 	f, _ := followServer(t, localpg.Options{})

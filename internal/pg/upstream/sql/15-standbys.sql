@@ -9,6 +9,7 @@ create table if not exists levada.replica (
   presumed    boolean not null default false,
   connections text[],
   idle_at     bigint not null default 0,
+  at_once     int not null default 0,
   primary key (name, slot)
 );
 

@@ -3,8 +3,8 @@
 do $$
 begin
   if to_regclass('levada.standby') is not null and (select version from levada.meta) <= 26 then
-    insert into levada.replica (name, slot, follows, servers)
-    select name, slot, timeline, coalesce((to_jsonb(s)->>'servers')::int, 1) from levada.standby s
+    insert into levada.replica (name, slot, follows, servers, at_once)
+    select name, slot, timeline, counted, counted from levada.standby s, coalesce((to_jsonb(s)->>'servers')::int, 1) counted
     where not slot or name in (select slot_name from pg_replication_slots)
     on conflict do nothing;
   end if;
