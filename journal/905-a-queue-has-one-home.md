@@ -39,6 +39,9 @@ The rule is that **a stored write's outcome is reported only once the device has
 A tab with no queue goes on in memory as a new client. The session knows nothing of all this: the retiring leader, its change of id, the strays and the relay of reads through other tabs are gone.
 A cleared database is one in which every deletion has already succeeded. It is told from the old one by a random id.
 
+On a full tmpfs, Firefox then sent its queue, since a refused deletion is tried once more. Chromium paused, rejected a new write, and sent its queue with true outcomes within 5 s of getting room.
+Both browsers send 301 queued writes at a full quota (quota.test.ts), and the scene `tabs` holds unchanged.
+
 ## Wrong guesses on the way
 
 - Opening a database again seemed harmless. But in 10 of 61 runs, Chromium refused the open while it was still clearing the site's data. The driver then noted "no queue" for all tabs, and in one test run a tab wrote ahead of the leader's. That verdict now holds only for a page that starts with the error.

@@ -160,17 +160,23 @@ function fullDevice(change: Partial<StorageDriver> = {}) {
   };
 }
 
-test("a tab with no localStorage, whose storage is full, writes again once the queue has been sent", async () => {
+/** Two offline tabs with no note of their queue, in which the leader has a write. */
+async function behindQueue(fails: (mode: string) => Promise<void> | false) {
   fakeLocks();
   const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
   const leader = newTab();
   await leader.catchUp();
-  let full = false;
-  const other = newTab((mode) => full && mode !== "read" && Promise.resolve());
+  const other = newTab(fails);
   await other.loaded;
   leader.setOffline(true);
   const earlier = leader.update("issue", { id: 106, title: "earlier" });
   await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  return { leader, other, earlier };
+}
+
+test("a tab with no localStorage, whose storage is full, writes again once the queue has been sent", async () => {
+  let full = false;
+  const { leader, other, earlier } = await behindQueue((mode) => full && mode !== "read" && Promise.resolve());
   full = true;
   const ahead = other.update("issue", { id: 106, title: "ahead" });
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
@@ -183,16 +189,8 @@ test("a tab with no localStorage, whose storage is full, writes again once the q
 });
 
 test("a tab that can read neither its database nor localStorage writes again once the queue has been sent", async () => {
-  fakeLocks();
-  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
-  const leader = newTab();
-  await leader.catchUp();
   let broken = false;
-  const other = newTab(() => broken && Promise.resolve());
-  await other.loaded;
-  leader.setOffline(true);
-  const earlier = leader.update("issue", { id: 106, title: "earlier" });
-  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  const { leader, other, earlier } = await behindQueue(() => broken && Promise.resolve());
   broken = true;
   await other.update("issue", { id: 106, title: "finds the failure" }).queued;
   const write = () => other.update("issue", { id: 106, title: "later" }).outcome;
@@ -204,16 +202,8 @@ test("a tab that can read neither its database nor localStorage writes again onc
 });
 
 test("a tab that can read nothing, and that no other tab answers, does not write ahead of the queue", async () => {
-  fakeLocks();
-  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
-  const leader = newTab();
-  await leader.catchUp();
   let broken = false;
-  const other = newTab(() => broken && Promise.resolve());
-  await other.loaded;
-  leader.setOffline(true);
-  leader.update("issue", { id: 106, title: "earlier" });
-  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  const { leader, other } = await behindQueue(() => broken && Promise.resolve());
   broken = true;
   await other.update("issue", { id: 106, title: "finds the failure" }).queued;
   await leader.close();
@@ -223,16 +213,8 @@ test("a tab that can read nothing, and that no other tab answers, does not write
 });
 
 test("a tab that can read nothing, and never hears that the queue was sent, rejects writes until it can read", async () => {
-  fakeLocks();
-  const newTab = fullDevice({ queueNote: { get: () => undefined, set() {} } });
-  const leader = newTab();
-  await leader.catchUp();
   let broken = false;
-  const other = newTab(() => broken && Promise.resolve());
-  await other.loaded;
-  leader.setOffline(true);
-  const earlier = leader.update("issue", { id: 106, title: "earlier" });
-  await expect.poll(() => other.status.current).toMatchObject({ pendingWrites: 1, connection: "offline" });
+  const { leader, other, earlier } = await behindQueue(() => broken && Promise.resolve());
   broken = true;
   const silence = vi.spyOn(BroadcastChannel.prototype, "postMessage").mockImplementation(() => {});
   onTestFinished(() => silence.mockRestore());
