@@ -162,6 +162,25 @@ func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
 	a.sees("coupon", "SUMMER")
 }
 
+func TestDevResumesByItselfAfterAReset(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	const coupon = "CREATE TABLE coupon (code text PRIMARY KEY); INSERT INTO coupon VALUES "
+	pgtest.Exec(t, url, coupon+"('SPRING')")
+	a.env = append(a.env, "DATABASE_URL="+url)
+	a.run("levada init --tables coupon").want(0)
+	a.edit("levada/rules.ts", "read: false", "read: true")
+	a.dev("")
+	a.sees("coupon", "SPRING")
+	pgtest.Exec(t, url, "INSERT INTO levada.written VALUES ('coupon'); DROP SCHEMA public CASCADE; CREATE SCHEMA public", coupon+"('SUMMER')")
+	a.sees("coupon", "SUMMER")
+	conn := pgtest.Connect(t, url)
+	(&world{T: t}).until("the schema levada is dropped too", func() bool { // it may deadlock with the tailer
+		_, err := conn.Exec(t.Context(), dropLevada+"DROP TABLE coupon; "+coupon+"('AUTUMN')")
+		return err == nil
+	})
+	a.sees("coupon", "AUTUMN")
+}
+
 func TestDevNamesAJunctionThatNobodyMayRead(t *testing.T) {
 	a, url := newCheckout(t), shopDatabase(t)
 	pgtest.Exec(t, url, `CREATE TABLE tag (id int PRIMARY KEY);

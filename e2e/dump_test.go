@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Not every Postgres of the tests comes with pg_dump, so these tests do by hand what a restore does.
+// These tests do by hand what a restore does, so that they can pause it anywhere.
 
 const dropLevada = "DROP SCHEMA levada CASCADE; DROP PUBLICATION levada; "
 

@@ -158,11 +158,11 @@ func movableName(t *testing.T, target *atomic.Value) string {
 	return listener.Addr().String()
 }
 
-func TestNodesLeaveAPrimaryWhoseNameHasMoved(t *testing.T) {
-	t.Parallel()
+// startAtMovableName starts two nodes that wait for no standby, and whose upstream can be moved to another server.
+func startAtMovableName(t *testing.T, a app) (_ *world, moveName func(*localpg.Server)) {
 	var target atomic.Value
 	name := movableName(t, &target)
-	w := start(t, bank.with("failover_may_lose_writes", "true"), devcluster.Options{LogServers: 1, Nodes: 2,
+	w := start(t, a.with("failover_may_lose_writes", "true"), devcluster.Options{LogServers: 1, Nodes: 2,
 		Tune: func(p *devcluster.Process) {
 			if p.Role == devcluster.Node {
 				upstream, _ := url.Parse(p.Args[1])
@@ -171,13 +171,19 @@ func TestNodesLeaveAPrimaryWhoseNameHasMoved(t *testing.T) {
 				p.Args[1] = upstream.String()
 			}
 		}})
+	return w, func(next *localpg.Server) { target.Store(fmt.Sprint("127.0.0.1:", next.Port())) }
+}
+
+func TestNodesLeaveAPrimaryWhoseNameHasMoved(t *testing.T) {
+	t.Parallel()
+	w, moveName := startAtMovableName(t, bank)
 	u := w.connect(1, client.Options{})
 	tally := u.complete(myTally, nil)
 	u.save(client.Insert("note", note(1001, 1, "before")))
 
 	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
 	w.must(next.Promote(w.ctx()))
-	target.Store(fmt.Sprint("127.0.0.1:", next.Port()))
+	moveName(next)
 	w.must(next.Exec(w.ctx(), "app", "INSERT INTO tally VALUES (1, 7)"))
 	u.await("it has the new primary's commit", func(s *client.Snapshot) bool { return len(s.Results[tally.ID()].Rows) == 1 })
 	w.must(u.write(client.Insert("note", note(1002, 1, "after"))).Wait(w.ctx()))

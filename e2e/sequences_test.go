@@ -6,6 +6,8 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 func numberedBank() app {
@@ -57,4 +59,20 @@ func TestAQueuedWriteDoesNotReachTheRowThatFollowsALostOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFailoverThatLosesRowsMovesTheSequencesOn(t *testing.T) {
+	t.Parallel()
+	w, moveName := startAtMovableName(t, numberedBank())
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
+	w.must(next.Promote(w.ctx()))
+	w.exec("INSERT INTO note (team, body) VALUES (1, 'lost')")
+	u.agree(notes, notesOfTeam, 1)
+	w.settled()
+	w.Postgres.Kill()
+	moveName(next)
+	w.must(u.write(client.Upsert("tally", client.Values{"person": 1, "n": 1})).Wait(w.ctx()))
+	w.must(next.Exec(w.ctx(), "app", "DO $$ BEGIN ASSERT nextval('note_id_seq') > 1001; END $$"))
 }

@@ -41,7 +41,7 @@ func (w *Writer) ledger() uint32 {
 func (w *Writer) expectLedger() statement {
 	return statement{
 		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
-			"FROM levada.expect_seal(false)",
+			"FROM levada.expect_seal('all')",
 		args: [][]byte{strconv.AppendUint(nil, uint64(w.ledger()), 10)},
 	}
 }

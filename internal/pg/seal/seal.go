@@ -127,7 +127,7 @@ func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
 func Renew(ctx context.Context, conn *pgx.Conn, expire bool) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		insert into levada.ended (reason) values ('levada resume was run');
-		insert into levada.seal (place, ledger) values (levada.place(), 'levada.ledger'::regclass)
+		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
 		`+TurnSQL+`;
 		update levada.synced set note = note - 'held' where note->'held' = 'true';

@@ -29,12 +29,13 @@ const (
 // epochRow is the last epoch minted, and how it stands now.
 type epochRow struct {
 	row.Epoch
-	state     *state // the latest that a tailer has recorded
-	triggered bool   // the event trigger notes a migration in its own transaction
-	polled    bool   // but not every migration, so a tailer looks at the catalog before each delivery
-	began     uint64 // a place in the WAL before its slot was made
-	timeline  int32
-	awaited   bool // commits waited for a standby, synchronous or not
+	state       *state // the latest that a tailer has recorded
+	triggered   bool   // the event trigger notes a migration in its own transaction
+	polled      bool   // but not every migration, so a tailer looks at the catalog before each delivery
+	began       uint64 // a place in the WAL before its slot was made
+	publication uint32 // its OID
+	timeline    int32
+	awaited     bool // commits waited for a standby, synchronous or not
 
 	ended       string // why it is over, whatever the timeline, or ""
 	nowTimeline int32
@@ -48,12 +49,13 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 	var latest []byte
 	err := conn.QueryRow(ctx, `
 		select id, (select state from levada.revision order by version desc limit 1),
-			(footing->'triggered')::bool, levada.polled(e), began - '0/0', timeline, synchronous, coalesce(
+			(footing->'triggered')::bool, levada.polled(e), began - '0/0', (footing->'publication'->>0)::oid,
+			timeline, synchronous, coalesce(
 			case when `+elsewhereSQL+` or not levada.in_place() then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
-		Scan(&e.ID, &latest, &e.triggered, &e.polled, &e.began, &e.timeline, &e.awaited, &e.ended,
+		Scan(&e.ID, &latest, &e.triggered, &e.polled, &e.began, &e.publication, &e.timeline, &e.awaited, &e.ended,
 			&e.nowTimeline, &e.walEnd, &e.history)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, ErrNoEpoch

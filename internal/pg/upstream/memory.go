@@ -111,3 +111,16 @@ func (db *DB) keepBackends(ctx context.Context, conn *pgx.Conn) error {
 	}
 	return err
 }
+
+// dropLeftPublication drops the publication of that OID if it has outlived the ledger. A restore in place drops the
+// publication first, and a tailer may make another before anything shows the restore. The dump's would collide with that.
+func dropLeftPublication(ctx context.Context, conn *pgx.Conn, oid uint32) error {
+	var left bool
+	err := conn.QueryRow(ctx, `select exists (select from pg_publication p, pg_replication_slots
+		where (p.oid, pubname, slot_name) = ($1, 'levada', `+slotNameSQL+`) and not exists (
+			select from pg_publication_rel where (prpubid, prrelid) = (p.oid, to_regclass('levada.ledger'))))`, oid).Scan(&left)
+	if left {
+		_, err = conn.Exec(ctx, "drop publication levada")
+	}
+	return err
+}

@@ -182,6 +182,21 @@ func TestEveryTableThatARestoreReplacesIsClosedAndLeftAlone(t *testing.T) {
 	}
 }
 
+func TestAPublicationThatWasMadeDuringARestoreGivesWayToTheDumps(t *testing.T) {
+	f := followSealed(t, true)
+	f.exec(dropTriggers, "drop publication levada")
+	f.wantNewEpoch(TailOptions{})
+	f.tail.Close()
+	f.exec("drop schema levada cascade")
+	for _, next := range []string{"create publication levada", "alter publication levada add table item"} {
+		f.await("a tailer has looked", func() bool {
+			_, err := f.db.Tail(f.ctx, TailOptions{})
+			return errors.Is(err, ErrSetup)
+		})
+		f.exec(next)
+	}
+}
+
 func TestResumeRefusesWhatIsPlainlyWrong(t *testing.T) {
 	f := followSealed(t, true)
 	f.tail.Close()

@@ -78,7 +78,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	}
 	defer unlockAll(conn)
 	if err := checkInstalled(ctx, conn); err != nil {
-		return nil, err
+		return nil, errors.Join(err, dropLeftPublication(ctx, conn, db.publication.Load()))
 	}
 	if err := db.keepBackends(ctx, conn); err != nil {
 		return nil, err
@@ -90,6 +90,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if t.epoch, err = (&slotClaim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
 	}
+	db.publication.Store(t.epoch.publication)
 	if err := t.takeSlot(ctx, conn); err != nil {
 		return nil, err
 	}

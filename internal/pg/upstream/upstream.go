@@ -125,10 +125,11 @@ type DB struct {
 	patience time.Duration
 	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
 	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
-	silences   atomic.Uint32
-	furthest   atomic.Uint64
-	remembered atomic.Pointer[string]   // see Remember
-	backends   atomic.Pointer[backends] // see keepBackends
+	silences    atomic.Uint32
+	furthest    atomic.Uint64
+	remembered  atomic.Pointer[string]   // see Remember
+	backends    atomic.Pointer[backends] // see keepBackends
+	publication atomic.Uint32            // the OID of the last Tail's
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }

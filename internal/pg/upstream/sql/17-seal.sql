@@ -16,7 +16,7 @@ create table if not exists levada.seal (
   former bytea[] not null default '{}',  -- the latest secrets that levada resume has replaced
   named  boolean not null default true,  -- levada.meta.database is final; until then the first node may give its own
   blind  boolean not null default false, -- it was installed over a backup, and no node has said which columns were synced
-  moved  boolean not null default false  -- a node has moved the sequences on since the last levada resume
+  moved  boolean not null default true   -- a node has moved the sequences on since the last levada resume
 );
 
 create table if not exists levada.sealed (
@@ -102,17 +102,17 @@ begin
 end $$;
 
 -- Fails while writes must wait, with an error that nodes and backends take for a passing one. A note can come late, so
--- this also looks at the catalog. Of many tables it looks only at those that the transaction has locked, unless it must
--- be thorough.
-create or replace function levada.expect_seal(thorough boolean) returns void
-language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
+-- this also looks at the catalog. If there are too many tables to look at each time, the caller chooses 'none', those that
+-- the transaction has 'locked', or 'all'.
+create or replace function levada.expect_seal(among_many text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set enable_seqscan = off set jit = off as $$
 declare
   broken boolean;
 begin
-  if thorough or not exists (select from levada.sealed offset 64) then
+  if among_many = 'all' or not exists (select from levada.sealed offset 200) then
     broken := exists (select from levada.unsealed());
   else
-    broken := (select min(name) from levada.sealed where held) is not null or exists (
+    broken := (select min(name) from levada.sealed where held) is not null or among_many = 'locked' and exists (
       select from pg_lock_status() l, lateral (
         select * from levada.sealed where qualified = l.relation::regclass::text offset 0) s
       where l.pid = pg_backend_pid() and l.locktype = 'relation' and s.relation <> l.relation
@@ -125,17 +125,17 @@ begin
 end $$;
 
 -- Every claim of a write id calls this. The seal is checked again at the commit, when the write has all its locks.
--- A rejection has none of the locks of the attempt that failed, so that check is thorough.
+-- A rejection has none of the locks of the attempt that failed, so that check is of all tables.
 create or replace function levada.check_seal(rejecting boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_seal(false), set_config('levada.rejecting', rejecting::text, true);
+  perform levada.expect_seal('none'), set_config('levada.rejecting', rejecting::text, true);
 end $$;
 
 create or replace function levada.check_seal_again() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_seal(current_setting('levada.rejecting') = 'true');
+  perform levada.expect_seal(case current_setting('levada.rejecting') when 'true' then 'all' else 'locked' end);
   return null;
 end $$;
 revoke all on function levada.check_seal_again from public;

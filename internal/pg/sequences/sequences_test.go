@@ -1,0 +1,81 @@
+package sequences
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+func TestASequenceIsMovedPastTheIDsThatAKilledNodeHadSeen(t *testing.T) {
+	const serial = "create table item (id serial primary key)"
+	before, after := Line{1, 1}, Line{2, 1}
+	for name, c := range map[string]struct {
+		ddl     string
+		seen    []int64
+		restore string
+		line    Line
+		next    int64
+	}{
+		"a short way":               {serial, []int64{7, 3}, "", after, 8},
+		"a long way":                {serial, []int64{5_000_000}, "", after, 5_000_001},
+		"in its own steps":          {"create table item (id int generated always as identity (increment 10) primary key)", []int64{31}, "", after, 41},
+		"that no column owns":       {"create sequence s; create table item (id int8 primary key default nextval('s'))", []int64{7}, "", after, 8},
+		"of rows gone before":       {serial + "; select setval('item_id_seq', 40)", nil, "alter sequence item_id_seq restart", after, 41},
+		"under an earlier name":     {serial, []int64{7}, "alter table item rename id to number", after, 8},
+		"but never back":            {serial, []int64{7}, "select setval('item_id_seq', 90)", after, 91},
+		"not to an id made by hand": {serial, []int64{7, math.MaxInt32 - 1}, "", after, 8},
+		"nor to a client's":         {"create table item (id bigserial primary key)", []int64{clientMade, 7}, "", after, 8},
+		"and not without a loss":    {serial, []int64{7}, "", before, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			must := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			ctx, url, path := t.Context(), pgtest.Database(t, c.ddl), filepath.Join(t.TempDir(), "ids")
+			db, err := upstream.New(url, []upstream.Table{{Name: "item"}}, nil)
+			must(err)
+			var schema *row.Schema
+			_, err = db.Apply(ctx, func(s *row.Schema) error { schema = s; return nil })
+			must(err)
+
+			killed, err := Open(path)
+			must(err)
+			defer killed.Close()
+			must(upstream.WithConn(ctx, db, func(conn *pgx.Conn) error { return killed.Sample(ctx, conn, before) }))
+			for _, id := range c.seen {
+				insert := row.Op{Kind: row.Insert, Table: schema.Table("item").ID, Row: row.Row{}.Append(row.AppendInt(nil, id))}
+				must(killed.Note(schema, []row.Transaction{{Ops: []row.Op{insert}}}))
+			}
+			text, err := os.ReadFile(path)
+			must(err)
+			must(os.WriteFile(path, append(text, `{"Marks":[{"Tab`...), 0o600))
+
+			pgtest.Exec(t, url, c.restore)
+			marks, err := Open(path)
+			must(err)
+			var next int64
+			must(upstream.WithConn(ctx, db, func(conn *pgx.Conn) error {
+				if denied, err := marks.MoveOn(ctx, conn, c.line); err != nil || denied != nil {
+					t.Fatal(denied, err)
+				}
+				return conn.QueryRow(ctx, "insert into public.item default values returning *").Scan(&next)
+			}))
+			if next != c.next {
+				t.Errorf("the next id is %d, not %d", next, c.next)
+			}
+		})
+	}
+}
