@@ -16,18 +16,20 @@ import (
 var bands = app{
 	ddl: `
 CREATE COLLATION unpunctuated (provider = icu, locale = 'en-US-u-ka-shifted');
-CREATE TABLE band (code text COLLATE "sv-SE-x-icu" PRIMARY KEY, n int, english text, swedish text COLLATE "sv-SE-x-icu",
-  unpunctuated text COLLATE unpunctuated);
-INSERT INTO band SELECT n, length(n) % 2, n, n, n
+CREATE TABLE band (code text COLLATE "sv-SE-x-icu" PRIMARY KEY, n int, plain text COLLATE "C", english text,
+  swedish text COLLATE "sv-SE-x-icu", unpunctuated text COLLATE unpunctuated);
+INSERT INTO band SELECT n, length(n) % 2, n, n, n, n
 FROM unnest(ARRAY['A Cor Do Som', 'Aaron', 'Åberg', 'Berg', 'eels', 'Östlund', 'Zorn']) n;`,
 	config: `{"tables": {"band": {}}, "rules": {"band": {"read": true}}}`,
 }
 
+func (a app) inPostgresOrder() app { return a.with("text_order", `"postgres"`) }
+
 // usesOfOrder has the queries that depend on the order of the column %[1]s, each with its SQL under the collation %[2]s.
 var usesOfOrder = [][2]string{
 	{`{"from": "band", "order": [["%[1]s", "asc"]], "limit": 3}`, `SELECT * FROM band ORDER BY %s COLLATE %s LIMIT 3`},
-	{`{"from": "band", "where": ["%[1]s", "<", "B"], "order": [["english", "asc"]]}`,
-		`SELECT * FROM band WHERE %s < 'B' COLLATE %s ORDER BY english`},
+	{`{"from": "band", "where": ["%[1]s", "<", "B"], "order": [["plain", "asc"]]}`,
+		`SELECT * FROM band WHERE %s < 'B' COLLATE %s ORDER BY plain`},
 	{`{"from": "band", "order": [["%[1]s", "desc"]], "after": {"%[1]s": "P"}}`,
 		`SELECT * FROM band WHERE %s < 'P' COLLATE %s ORDER BY %[1]s COLLATE %[2]s DESC`},
 	{`{"from": "band", "aggregate": ["max", "%[1]s"]}`, `SELECT max(%s COLLATE %s) FROM band`},
@@ -35,7 +37,7 @@ var usesOfOrder = [][2]string{
 
 func TestAnOrderOfTextIsPostgresOwnOrRefusedOrAskedFor(t *testing.T) {
 	t.Parallel()
-	w := start(t, bands, devcluster.Options{})
+	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
 	agreeAs := func(column, collation string) {
 		u := w.connect(1, client.Options{})
 		for _, use := range usesOfOrder {
@@ -48,33 +50,33 @@ func TestAnOrderOfTextIsPostgresOwnOrRefusedOrAskedFor(t *testing.T) {
 			u.refused(u.open(fmt.Sprintf(use[0], column), nil), protocol.BadQuery, `set "text_order": "levada"`)
 		}
 	}
-	agreeAs("english", `"default"`)
-	for _, column := range []string{"code", "swedish", "unpunctuated"} {
+	agreeAs("plain", `"C"`)
+	for _, column := range []string{"code", "english", "swedish", "unpunctuated"} {
 		refuses(column)
 	}
 
-	w.apply(bands.with("text_order", `"levada"`))
+	w.apply(bands)
 	w.settled()
 	agreeAs("swedish", `"und-x-icu"`)
 	inBytes := bands
 	inBytes.config = strings.Replace(bands.config, `"band": {}`, `"band": {"byte_order": ["unpunctuated"]}`, 1)
-	w.apply(inBytes.with("text_order", `"levada"`))
+	w.apply(inBytes)
 	agreeAs("unpunctuated", `"C"`)
 
 	// A query that is open loses its answer when the setting goes, or when its column gets another collation.
 	u := w.connect(2, client.Options{})
 	swedish := u.complete(fmt.Sprintf(usesOfOrder[0][0], "swedish"), nil)
-	english := u.complete(fmt.Sprintf(usesOfOrder[0][0], "english"), nil)
-	w.apply(inBytes)
+	plain := u.complete(fmt.Sprintf(usesOfOrder[0][0], "plain"), nil)
+	w.apply(inBytes.inPostgresOrder())
 	u.refused(swedish, protocol.BadQuery, `"sv-SE"`)
 	agreeAs("unpunctuated", `"C"`)
-	w.exec(`ALTER TABLE band ALTER english TYPE text COLLATE "da-x-icu"`)
-	u.refused(english, protocol.BadQuery, `"da"`)
+	w.exec(`ALTER TABLE band ALTER plain TYPE text COLLATE "da-x-icu"`)
+	u.refused(plain, protocol.BadQuery, `"da"`)
 }
 
 func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T) {
 	t.Parallel()
-	w := start(t, bands, devcluster.Options{})
+	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	const byKey = `code COLLATE "und-x-icu"`
 	for text, sql := range map[string]string{
@@ -93,7 +95,7 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 		`"where": {"or": [["n", "is not", 1], ["swedish", "<=", "B"]]}`,
 		// These only look like the end of a page, since the key does not break the ties of that column.
 		`"where": {"or": [["n", "is not", null], ["code", "<=", "B"]]}`,
-		`"order": [["english", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
+		`"order": [["plain", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], {"exists": {"from": "band", "where": ["code", "<=", "B"]}}]}`,
 		// These have only a part of its shape.
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
@@ -105,16 +107,42 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 
 func TestARuleOrADeclarationCannotDependOnAnOrderThatIsRefused(t *testing.T) {
 	t.Parallel()
-	w := start(t, bands, devcluster.Options{})
-	w.apply(bands.with("queries", `{"all": {"from": "band", "order": [["n", "asc"]], "limit": 2, "paged": true}}`))
-	ranged := bands
-	ranged.config = strings.Replace(bands.config, `"read": true`, `"read": ["swedish", "<", "B"]`, 1)
-	for _, a := range []app{ranged, bands.with("queries", `{"all": {"from": "band", "order": [["swedish", "asc"]]}}`)} {
-		if err := w.Apply(w.ctx(), a.configText()); err == nil || !strings.Contains(err.Error(), "text_order") {
+	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
+	w.apply(bands.inPostgresOrder().with("queries", `{"all": {"from": "band", "order": [["n", "asc"]], "limit": 2, "paged": true}}`))
+	refuses := func(a app, remedy string) {
+		t.Helper()
+		if err := w.Apply(w.ctx(), a.configText()); err == nil || !strings.Contains(err.Error(), remedy) {
 			t.Errorf("applying %s gave %v", a.config, err)
 		}
-		w.apply(a.with("text_order", `"levada"`))
 	}
+	sorted := bands.with("queries", `{"all": {"from": "band", "order": [["english", "asc"]]}}`)
+	refuses(sorted.inPostgresOrder(), "text_order")
+	w.apply(sorted)
+
+	for _, rule := range []string{
+		`"read": ["english", "<", "B"]`,
+		`"read": true, "delete": {"not": ["english", ">=", {"auth": "sub"}]}`,
+		`"read": {"exists": {"from": "band", "order": [["english", "asc"]], "after": {"english": "B"}}}`,
+	} {
+		ranged := bands
+		ranged.config = strings.Replace(ranged.config, `"read": true`, rule, 1)
+		refuses(ranged, "byte_order")
+		ranged.config = strings.Replace(ranged.config, `"band": {}`, `"band": {"byte_order": ["english"]}`, 1)
+		w.apply(ranged)
+	}
+}
+
+// In WIN1252 the euro sign comes before é, and in UTF-8 after it.
+func TestARangeOfBytesInARuleMeansTheSameForReadsAndWritesInAnyEncoding(t *testing.T) {
+	t.Parallel()
+	w := startInDatabase(t, app{
+		ddl: `CREATE TABLE sign (id int PRIMARY KEY, name text, doc jsonb)`,
+		config: `{"tables": {"sign": {}}, "rules": {"sign": {"read": ["name", ">", "é"],
+			"insert": {"after": {"and": [["name", ">", "é"], [["doc", "a"], ">", "é"]]}, "columns": "all"}}}}`,
+	}, "", "LOCALE_PROVIDER libc LOCALE 'C' ENCODING 'WIN1252'", true)
+	u := w.connect(1, client.Options{})
+	u.save(client.Insert("sign", client.Values{"id": 1, "name": "€", "doc": map[string]string{"a": "€"}}))
+	u.agree(u.open(`{"from": "sign", "select": ["id"]}`, nil), "SELECT id FROM sign")
 }
 
 func TestIlikeGoesByTheColumnsCollation(t *testing.T) {

@@ -61,7 +61,7 @@ func TestCitextIgnoresCaseInFiltersJoinsKeysAndRules(t *testing.T) {
 
 func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 	t.Parallel()
-	w := start(t, mailingList, devcluster.Options{})
+	w := start(t, mailingList.inPostgresOrder(), devcluster.Options{})
 	u := w.connectByEmail("ann@example.com")
 	refusal := func(q *client.Query) string {
 		u.await("the query is refused", func(s *client.Snapshot) bool { return s.Results[q.ID()].State == client.Refused })
@@ -73,7 +73,7 @@ func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 	}
 	byHandle := u.open(`{"from": "person", "order": [["handle", "desc"]]}`, nil)
 	u.refused(byHandle, protocol.BadQuery, "text_order")
-	w.apply(mailingList.with("text_order", `"levada"`))
+	w.apply(mailingList)
 	w.settled()
 	byHandle = u.complete(`{"from": "person", "order": [["handle", "desc"]], "limit": 9}`, nil)
 	u.agree(byHandle, "SELECT * FROM person ORDER BY handle DESC")

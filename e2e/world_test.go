@@ -77,6 +77,9 @@ func (a app) with(name, value string) app {
 }
 
 func (a app) configText() []byte {
+	if !strings.Contains(a.config, `"text_order"`) { // as levada init writes it
+		a = a.with("text_order", `"levada"`)
+	}
 	return []byte(a.with("auth", fmt.Sprintf(`{"secret": %q}`, secret)).config)
 }
 

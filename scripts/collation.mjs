@@ -1,7 +1,8 @@
 // Derives the table of Levada's collation from the ICU root collation of this Node.js, and writes it for Go and for
 // TypeScript. Run it from the root of the project. internal/row/collate/collate.go says what the table means.
 //
-// A new table changes the order of stored indexes, so it needs a new version of the protocol and of the copy's files.
+// The table is frozen, and this script records how it was made. A new table would change the order of stored indexes
+// and of released clients, so it needs a new version of the protocol and of the copy's files.
 import { writeFileSync } from "node:fs";
 
 // The characters that get their exact place. Any other follows the nearest of these that has a lower code point.

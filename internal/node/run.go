@@ -141,6 +141,7 @@ func (s Shared) database() (*upstream.DB, error) {
 	if s.BackfillRate > 0 {
 		db.BackfillRate = s.BackfillRate
 	}
+	db.AppliesFile = s.Log == ""
 	db.PollForMigrations = s.Config.PollForMigrations
 	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
 	return db, nil

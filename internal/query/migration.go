@@ -19,6 +19,17 @@ type ruleName struct {
 // RulesOf returns a schema's own rules, and what is wrong with those that a migration has left behind. Such a rule
 // denies. Its table's queries are refused too, since under a negation no rows would be a wrong answer.
 func RulesOf(schema *row.Schema) (*Rules, error) {
+	r, problems := storedRules(schema)
+	return r, errors.Join(problems...)
+}
+
+// RulesOnTextOrder returns the refusal of each of a schema's own rules that depends on Levada's order of text.
+func RulesOnTextOrder(schema *row.Schema) []error {
+	_, problems := storedRules(schema)
+	return slices.DeleteFunc(problems, func(err error) bool { return !errors.Is(err, row.ErrOrderInRule) })
+}
+
+func storedRules(schema *row.Schema) (*Rules, []error) {
 	r, _ := ParseRules(schema, nil)
 	r.stored = true
 	var tables map[string]map[string]json.RawMessage
@@ -52,7 +63,7 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 			delete(r.read, t.ID)
 		}
 	}
-	return r, errors.Join(problems...)
+	return r, problems
 }
 
 // brokenRules is the stored rules that do not fit the schema since a migration.

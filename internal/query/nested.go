@@ -17,13 +17,13 @@ type NestedTest struct {
 }
 
 // subject reads what a test is about: COLUMN or [COLUMN, KEY...].
-func (c *condTemplate) subject(tree, value any) (err error) {
+func (c *condTemplate) subject(tree any, check func(*row.Type) error) (err error) {
 	if c.op.IsSearch() {
 		return c.searched(tree)
 	}
 	path, hasPath := tree.([]any)
 	if !hasPath && !c.op.TakesElements() {
-		c.column, err = findColumn(c.table, tree, c.typeCheck(value))
+		c.column, err = findColumn(c.table, tree, check)
 		return err
 	}
 	c.nested = true

@@ -248,7 +248,7 @@ func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
 	for i, s := range c.order {
 		if value, ok := fields[q.Table.Columns[s.Column].Name]; ok {
 			// A key of any type breaks ties, but the SQL of a write rule could not follow that order.
-			if err := q.Table.Type(s.Column).CheckRange(); err != nil && p.rule {
+			if err := q.Table.Type(s.Column).CheckRangeInRule(); err != nil && p.rule {
 				return nil, fmt.Errorf("%s %w", q.Table.Columns[s.Column].Name, err)
 			}
 			// A key that comes first breaks no ties: the cursor is a range of it.

@@ -143,7 +143,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
 	c.breaksTies, c.denying = p.pageEnds.keyTests[&triple[0]], p.denying
-	if err := c.subject(triple[0], triple[2]); err != nil {
+	if err := c.subject(triple[0], c.typeCheck(triple[2], p.rule)); err != nil {
 		return nil, err
 	}
 	p.nested += int(bit(c.nested))
@@ -177,12 +177,14 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 }
 
 // typeCheck returns what the type of a test's column must pass. Any column can be tested for NULL.
-func (c *condTemplate) typeCheck(value any) func(*row.Type) error {
+func (c *condTemplate) typeCheck(value any, inRule bool) func(*row.Type) error {
 	switch {
 	case c.is && value == nil:
 		return nil
 	case c.isPattern():
 		return (*row.Type).CheckLike
+	case c.op >= Less && c.op <= GreaterEqual && inRule:
+		return (*row.Type).CheckRangeInRule
 	case c.op >= Less && c.op <= GreaterEqual && !c.breaksTies:
 		return (*row.Type).CheckRange
 	}

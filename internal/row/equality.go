@@ -123,6 +123,19 @@ func (t *Type) CheckEquality() error {
 // CheckRange is for <, <=, > and >=.
 func (t *Type) CheckRange() error { return cmp.Or(t.CheckEquality(), t.CheckOrder()) }
 
+// ErrOrderInRule refuses a rule that would mean one thing on a node, which judges reads, and another in Postgres, which
+// judges writes.
+var ErrOrderInRule = errors.New(`is text that Levada and Postgres put in different orders, so a rule cannot test it ` +
+	`with <, <=, >, >= or a cursor: use =, in or like; or, to compare its bytes, list it under its table's "byte_order"`)
+
+// CheckRangeInRule is CheckRange for a rule.
+func (t *Type) CheckRangeInRule() error {
+	if t.Collated {
+		return cmp.Or(t.CheckEquality(), ErrOrderInRule)
+	}
+	return t.CheckRange()
+}
+
 // CheckLike is for like and ilike. The second must pass CheckIgnoringCase too.
 func (t *Type) CheckLike() error {
 	switch {

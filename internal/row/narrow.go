@@ -105,7 +105,7 @@ func (t *Type) admits(later *Type) bool {
 		return t.Name == later.Name && slices.Equal(t.Elem.Labels, later.Elem.Labels)
 	}
 	return t.Name == later.Name && t.Width == later.Width && t.Collation == later.Collation &&
-		t.Unmatched == later.Unmatched && t.Lower == later.Lower && t.QuotesApart == later.QuotesApart
+		t.Unmatched == later.Unmatched && t.Lower == later.Lower
 }
 
 // Fits reports whether a row of the table, which was cast from a later one, has no NULL and no label that is new.

@@ -35,7 +35,7 @@ func (t *Type) Compare(a, b Cell) int {
 		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
 	}
 	if t.Collated {
-		return collate.Root(t.QuotesApart).Compare(t.Fold.Apply(a), t.Fold.Apply(b))
+		return collate.Root().Compare(t.Fold.Apply(a), t.Fold.Apply(b))
 	} else if t.Fold != "" {
 		return t.Fold.compare(a, b)
 	}
@@ -163,7 +163,7 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 	if t.Compares == ByOrder {
 		return appendIntervalKey(dst, c)
 	} else if t.Collated {
-		return append(collate.Root(t.QuotesApart).AppendKey(append(dst, tagValue), t.Fold.Apply(c)), 0)
+		return append(collate.Root().AppendKey(append(dst, tagValue), t.Fold.Apply(c)), 0)
 	}
 	return append(append(append(dst, tagValue), t.Fold.Apply(c)...), 0) // Postgres allows no NUL in text
 }

@@ -57,10 +57,8 @@ type Type struct {
 	Labels []string `json:"labels,omitempty"`
 	Elem   *Type    `json:"elem,omitempty"`
 
-	// Collated is set for text that is in human order (package collate). Other text is in the order of its bytes.
+	// Collated is set for text that is in Levada's order (package collate). Other text is in the order of its bytes.
 	Collated bool `json:"collated,omitempty"`
-	// QuotesApart says which version of that order the database's ICU has. See collate.Root.
-	QuotesApart bool `json:"quotes_apart,omitempty"`
 	// Unmatched is set for text that Postgres puts in another order than Levada does, and names the locale of that order.
 	// Such a column can break ties, but a query cannot ask for its order. The configuration can take the mark away.
 	Unmatched string `json:"unmatched,omitempty"`

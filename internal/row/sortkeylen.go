@@ -10,7 +10,7 @@ import (
 func (t *Type) MaxSortKeyLen(c Cell) int {
 	const spare = 16
 	if t.Collated {
-		return collate.Root(t.QuotesApart).MaxKeyLen(t.Fold.Apply(c)) + spare
+		return collate.Root().MaxKeyLen(t.Fold.Apply(c)) + spare
 	}
 	return 2*len(c) + spare
 }

@@ -14,7 +14,7 @@ import (
 
 // A checkpoint is this line; the origin and the manifest, each between its length (8) and its checksum (4); and the
 // files of the runs, whose sizes and checksums are in the manifest.
-const checkpointMagic = "levada checkpoint 3\n"
+const checkpointMagic = "levada checkpoint 4\n"
 
 const copyBuffer = 256 << 10
 

@@ -23,7 +23,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 7\n"
+	manifestMagic = "levada copy 8\n"
 	runSuffix     = ".run"
 )
 

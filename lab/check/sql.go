@@ -98,9 +98,8 @@ func (x *translation) operand(s source, name string) operand {
 	if c.Type.Kind == "text" || c.Type.Kind == "enum" {
 		o.plain += "::" + castType(c.Type)
 	}
-	o.ordered = o.plain
+	o.ordered = inOrder(c.Type, o.plain)
 	if c.Type.Name == "citext" {
-		o.ordered = inOrder(c.Type, o.plain)
 		return o
 	}
 	// Naming the collation that a column has anyway would keep Postgres from using its indexes.
@@ -110,7 +109,8 @@ func (x *translation) operand(s source, name string) operand {
 	return o
 }
 
-// collateClause names the order that text of the type is promised to have.
+// collateClause names the order that text of the type is promised to have. ICU's root collation stands in for Levada's
+// order, from which it differs only in rare characters, and in curly quotes.
 func (t *valueType) collateClause() string {
 	if t.Collated {
 		return ` COLLATE "und-x-icu"`
@@ -118,8 +118,19 @@ func (t *valueType) collateClause() string {
 	return ` COLLATE "C"`
 }
 
-// inOrder makes a value ready for comparing with an operand's ordered form: citext goes by its lower case.
+// inOrder makes a value ready for comparing with an operand's ordered form. In Levada's order a curly quote is a straight
+// one with an accent, which only some versions of ICU know without being told.
 func inOrder(t *valueType, sql string) string {
+	if sql = lowered(t, sql); t.Collated && t.Kind == "text" {
+		for i, quote := range []rune("‘’‚‛“”„‟") {
+			sql = fmt.Sprintf("replace(%s, chr(%d), chr(%d) || chr(%d))", sql, quote, `'"`[i/4], []rune("\u0301\u0300\u0306\u0302")[i%4])
+		}
+	}
+	return sql
+}
+
+// lowered gives citext in the lower case that it is compared by.
+func lowered(t *valueType, sql string) string {
 	if t.Name == "citext" {
 		return "(lower(" + sql + `::text COLLATE "default")` + t.collateClause() + ")"
 	}
@@ -238,7 +249,7 @@ func (x *translation) test(c *condition, o operand) string {
 		return x.ilike(o, c.value)
 	case "like":
 		pattern, _ := x.value(patternType, c.value)
-		return o.forLike(o.ordered) + " LIKE " + inOrder(o.Type, pattern)
+		return o.forLike(lowered(o.Type, o.plain)) + " LIKE " + lowered(o.Type, pattern)
 	case "is", "is not":
 		if literal, _ := x.resolve(o.Type, c.value); isNull(literal) {
 			return o.plain + " " + c.operator + " NULL"

@@ -264,11 +264,13 @@ func (a *author) window(q object, t *Table) {
 		q["limit"] = number(pick(a.generator, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 5, 50))
 	}
 	if a.chance(15) {
-		total, after := t.order(q), object{}
+		total, after, allowed := t.order(q), object{}, true
 		for _, s := range total[:1+a.IntN(len(total))] {
-			after[s.column.Name] = a.operand(s.column)
+			after[s.column.Name], allowed = a.operand(s.column), allowed && a.mayRange(s.column)
 		}
-		q[pick(a.generator, "after", "after", "start")] = after
+		if name := pick(a.generator, "after", "after", "start"); allowed {
+			q[name] = after
+		}
 	}
 }
 
@@ -332,6 +334,9 @@ func (a *author) cond(t *Table, depth int) any {
 	return a.test(c)
 }
 
+// mayRange reports whether it may depend on the column's order. A rule cannot depend on Levada's order of text.
+func (a *author) mayRange(c *Column) bool { return a.drawn != nil || c.Type != "prose" }
+
 func (a *author) test(c *Column) any {
 	switch {
 	case !c.ordered() && a.chance(85):
@@ -345,6 +350,9 @@ func (a *author) test(c *Column) any {
 		return isMine
 	case a.chance(80):
 		op := pick(a.generator, "=", "=", "=", "=", "!=", "!=", "<", "<=", "<=", ">", ">=", ">=", "is", "is not")
+		if !a.mayRange(c) && strings.ContainsAny(op, "<>") {
+			op = "!="
+		}
 		return []any{c.Name, op, a.operand(c)}
 	case a.chance(25):
 		return []any{c.Name, "in", object{"auth": c.palette().types[0] + "s"}}

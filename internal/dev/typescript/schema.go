@@ -117,7 +117,7 @@ func typeFields(t *row.Type) string {
 		fields += ", collated: true"
 	}
 	for _, trait := range [][2]string{
-		{"unmatched", t.Unmatched}, {"fold", string(t.Fold)}, {"collation", t.Collation},
+		{"fold", string(t.Fold)}, {"collation", t.Collation},
 		{"compares", string(t.Compares)}, {"namespace", t.Namespace},
 	} {
 		if trait[1] != "" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // name is a mention of a table, or of one of its columns, for Check to look up.
@@ -16,6 +17,7 @@ type name struct{ place, table, column string }
 type validator struct {
 	mistakes []error
 	names    []name
+	ranged   []name
 	params   map[string]string // of the query or write being walked; nil in a rule, which has none
 }
 
@@ -60,7 +62,7 @@ func (w *Workload) validate() error {
 	for i, write := range w.ClientWrites {
 		v.clientWrite(fmt.Sprintf("client_writes[%d]", i), write, w.ClientWrites[:i], w.Panes)
 	}
-	w.names = v.names
+	w.names, w.ranged = v.names, v.ranged
 	return errors.Join(v.mistakes...)
 }
 
@@ -140,6 +142,7 @@ func (v *validator) query(place, parent string, value any) {
 		case "after", "start":
 			v.each(at, q[field], func(at, column string, value any) {
 				v.column(at, table, column)
+				v.noteRange(at, table, column)
 				v.value(at, value)
 			})
 		case "aggregate", "group", "select":
@@ -225,6 +228,9 @@ func (v *validator) test(place, table string, test []any) {
 		v.column(place, table, test[0])
 	}
 	operator, _ := test[1].(string)
+	if strings.ContainsAny(operator, "<>") {
+		v.noteRange(place, table, test[0])
+	}
 	_, isList := test[2].([]any)
 	_, isNamed := test[2].(map[string]any)
 	if !slices.Contains(operators, operator) {

@@ -34,6 +34,7 @@ type Workload struct {
 
 	schema, seed, indexes, clients *script
 	names                          []name            // every table and column that workload.json mentions
+	ranged                         []name            // the columns on whose order a rule depends
 	catalog                        map[string]*table // from Check
 }
 

@@ -66,9 +66,9 @@ type Config struct {
 	file *file
 }
 
-// The values of text_order, which decides about the columns whose order in Postgres Levada cannot reproduce.
+// The values of text_order, which decides about the columns that Postgres does not order by bytes.
 //
-// levadaOrder gains sorted lists on such columns, as on a database with the C library's en_US.UTF-8; it has no measured
+// levadaOrder gains sorted lists on such columns, as under en_US.UTF-8 or any collation of ICU; it has no measured
 // gain in speed. It is off because the answer is then not Postgres's: 69 of 71 pages of song titles differed. Turn it
 // on if a list need not have the order of the same SQL, as levada init does. A table's byte_order is the same choice
 // for one column, and suits text that people do not read. See

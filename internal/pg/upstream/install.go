@@ -108,7 +108,7 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err := db.checkServer(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := db.install(ctx, conn); err != nil {
+	if err := db.install(ctx, conn, starting); err != nil {
 		return Identity{}, err
 	}
 	identity, err := db.identify(ctx, conn)
@@ -184,7 +184,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		_, err = conn.Exec(ctx, "rollback")
 	}
 	if err == nil {
-		err = db.install(ctx, conn)
+		err = db.install(ctx, conn, applying)
 	}
 	if err == nil {
 		err = setIdentities(ctx, conn, described.notes)
@@ -205,15 +205,25 @@ func explainConnect(err error) error {
 	return err
 }
 
-func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
+// occasion is why a process installs.
+type occasion int
+
+const (
+	starting occasion = iota
+	applying
+	resuming // after a restore
+)
+
+func (db *DB) install(ctx context.Context, conn *pgx.Conn, why occasion) error {
 	if err := db.checkMayInstall(ctx, conn); err != nil {
 		return err
 	}
-	return db.runInstall(ctx, conn, false)
+	return db.runInstall(ctx, conn, why)
 }
 
 // runInstall installs or upgrades, whatever the seal says.
-func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, restored bool) error {
+func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) error {
+	restored := why == resuming
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}
@@ -253,6 +263,8 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, restored bool) err
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret, restored)
 		if err == nil && version == 0 {
 			err = seal.Begin(ctx, conn, restored)
+		} else if err == nil && version < firstOwnOrderVersion && !restored {
+			err = upgradeTextOrder(ctx, conn, db, why)
 		}
 		return err
 	})

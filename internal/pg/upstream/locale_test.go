@@ -50,9 +50,9 @@ func TestEveryCollationOfPostgresIsMatchedOrRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range []string{`"default"`, `"C"`, `"C.utf8"`, `"und-x-icu"`, `"en-GB-x-icu"`, `"de-DE-x-icu"`, `"fr-x-icu"`} {
-		if !served[name] {
-			t.Errorf("the order of %s is refused", name)
+	for name, want := range map[string]bool{`"C"`: true, `"C.utf8"`: true, `"default"`: false, `"und-x-icu"`: false, `"en-GB-x-icu"`: false} {
+		if got, exists := served[name]; !exists || got != want {
+			t.Errorf("the order of %s is served: %t", name, got)
 		}
 	}
 }
@@ -129,7 +129,7 @@ func TestTheLettersOfLivingScriptsHaveTheirPlacesInTheRootOrder(t *testing.T) {
 func TestEveryPairOfCommonCharactersHasItsPlaceInTheRootOrder(t *testing.T) {
 	for _, spans := range []string{
 		" ~\u00a0ÿ", "AZazÀž", "ΆΆΈΊΌΌΎΡΣώ", "Ѐџ", "ぁっァツｦﾂ", "09AFaf０９ＡＦａｆ", "11aaAA①①¹¹₁₁ᵃᵃᴬᴬⓐⓐⒶⒶ𝐚𝐚𝐀𝐀ffiiﬁﬁ..……",
-		" 0;@abAAáá««»»‘‟‹›––——\u05be\u05be\u05f3\u05f4＂＂＇＇", // whose order depends on the version of ICU
+		" 0;@abAAáá««»»‹›––——\u05be\u05be＂＂＇＇",
 	} {
 		var characters, texts []string
 		for ends := range slices.Chunk([]rune(spans), 2) {

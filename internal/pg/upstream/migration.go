@@ -191,7 +191,7 @@ func sameCells(was, now typeShape) bool {
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
 	renamed := func(label string) bool { return was.Traces[label] != now.Traces[label] } // perhaps there and back
 	return !slices.ContainsFunc(kept, renamed) && a.Kind == b.Kind && a.Fold == b.Fold && a.Collated == b.Collated &&
-		a.QuotesApart == b.QuotesApart && (a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
+		(a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
 }
 
 // missing returns the one value that a column has in every row, if it was added just now and without a rewrite.

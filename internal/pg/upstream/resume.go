@@ -54,7 +54,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	if _, err := conn.Exec(ctx, "rollback"); err != nil {
 		return false, err
 	}
-	if err := db.runInstall(ctx, conn, true); err != nil {
+	if err := db.runInstall(ctx, conn, resuming); err != nil {
 		return false, err
 	}
 	if err := r.InstallLedger(ctx); err != nil {

@@ -23,13 +23,13 @@ type typeShape struct {
 
 	Modifier  int    // the typmod, or 0 for none
 	Collation string // set only if it is nondeterministic
-	Collated  bool
+	Collated  bool   // Postgres does not order it by its bytes
 	Locale    locale `json:",omitzero"`
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
 	capitals         // and which capitals that collation knows
 	Printed   string // for money, how the database prints -1234.5
 
-	// OwnOrder says that the configuration asks for Levada's order of this text, whatever Postgres's is.
+	// OwnOrder says that the configuration chooses the order of this text, whatever Postgres's is.
 	OwnOrder bool `json:"-"`
 }
 
@@ -93,7 +93,7 @@ func (t typeShape) resolve() row.Type {
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
 	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation, Collated: t.Collated}
-	resolved.Lower, resolved.QuotesApart = t.Locale.lower(), t.Collated && t.Locale.QuotesApart
+	resolved.Lower = t.Locale.lower()
 	if kind == row.Text && !t.OwnOrder { // a nondeterministic collation ties texts that Levada tells apart
 		resolved.Unmatched = cmp.Or(t.Locale.unmatched(t.Collated), t.Collation)
 	}

@@ -51,7 +51,7 @@ type Table struct {
 	SyncNewColumns bool `json:"sync_new_columns,omitempty"`
 	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
 	ByteOrder []string `json:"byte_order,omitempty"`
-	// LevadaOrder asks for Levada's order of text in the columns whose own order it cannot reproduce.
+	// LevadaOrder asks for Levada's order of text in the columns that Postgres does not order by bytes.
 	LevadaOrder bool     `json:"levada_order,omitempty"`
 	Indexes     [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
@@ -112,6 +112,8 @@ type DB struct {
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.
 	LastStart json.RawMessage
+	// AppliesFile says that the caller will Apply its tables, unless Identity.Restarted. It is set before Install.
+	AppliesFile bool
 	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
 	Had *row.Schema
 	// Known, if set, returns the Identity.Database of the caller's folder or log, or "". It too is set before Install.

@@ -1,11 +1,12 @@
-// Package collate orders text as people expect: apple, Banana, Éclair, Zebra. It is a small version of the Unicode
-// Collation Algorithm with ICU's root order, and packages/client/src/replica/collate.ts gives exactly the same order.
+// Package collate defines Levada's order of text: apple, Banana, Éclair, Zebra. It is a small version of the Unicode
+// Collation Algorithm, and no collation of Postgres's. packages/client/src/replica/collate.ts gives exactly the same order.
 //
 // Each character stands for some letters and accents. Two texts are compared by their letters first, then by their
 // accents, then by case and form (as of "ａ" or "ᵃ" for "a"), and last by their bytes, so only identical texts are equal.
 //
-// Unicode's case mappings and decompositions do most of the work. The rest is table.json, which scripts/collation.mjs
-// derives from ICU. Any goroutine may use the package.
+// Unicode's case mappings and decompositions do most of the work. The rest is table.json. The order is frozen,
+// since released clients and stored indexes depend on it: testdata/collation.sha256 pins it.
+// Any goroutine may use the package.
 package collate
 
 import (
@@ -35,7 +36,7 @@ type element struct {
 	lead byte
 }
 
-// Order is a version of the root order. It has the elements of every character.
+// Order has the elements of every character.
 type Order struct {
 	// A run is letters whose code points are in order. Each lasts until the next one starts.
 	starts    []rune   // ascending
@@ -56,27 +57,12 @@ const spelled = 0x1f200
 // pastAll is the letter of a byte that is not UTF-8. No text in Postgres has one.
 const pastAll = unicode.MaxRune + 2
 
-var (
-	newer = sync.OnceValue(func() *Order { return load(false) })
-	older = sync.OnceValue(func() *Order { return load(true) })
-)
+// Root returns the order.
+func Root() *Order { return loaded() }
 
-// Root returns the root order. With quotesApart, each curly quote is a letter of its own, as it is up to ICU 72. Otherwise
-// it is a straight quote with an accent, so that "it’s" is beside "it's".
-func Root(quotesApart bool) *Order {
-	if quotesApart {
-		return older()
-	}
-	return newer()
-}
+var loaded = sync.OnceValue(load)
 
-// quotes are the curly ones, and Hebrew's. Where they are letters, they are three runs. quoteRuns puts those in place, and
-// keeps the characters after the last of them where they were.
-const quotes = "‘’‚‛“”„‟\u05f3\u05f4"
-
-var quoteRuns = strings.NewReplacer(`'`, `'‘`, `"`, `"“`, "\u05be", "\u05be\u05f3", "\u05f2", "\u05f2\u05f5")
-
-func load(quotesApart bool) *Order {
+func load() *Order {
 	var given struct{ Runs, Accents, Spellings, Forms string }
 	if err := json.Unmarshal(tableJSON, &given); err != nil {
 		panic(err)
@@ -85,12 +71,6 @@ func load(quotesApart bool) *Order {
 	for spelling := range strings.SplitSeq(given.Spellings, "|") {
 		c, size := utf8.DecodeRuneInString(spelling)
 		t.spellings[c] = spelling[size:]
-	}
-	if quotesApart {
-		given.Runs = quoteRuns.Replace(given.Runs)
-		for _, c := range quotes {
-			delete(t.spellings, c)
-		}
 	}
 	t.starts = slices.Sorted(slices.Values([]rune(given.Runs)))
 	t.places = make([]uint32, len(t.starts))

@@ -14,7 +14,7 @@ import (
 
 // testdata/corpus/collation.txt compares the order with Postgres's. The tests here are about its consistency.
 
-// The TypeScript client's test sorts the same texts, and must get the same digests.
+// The TypeScript client's test sorts the same texts, and must get the same digest.
 func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
 	var texts [][]byte
 	for c := rune(1); c < 0x20100; c++ {
@@ -22,13 +22,10 @@ func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
 			texts = append(texts, fmt.Appendf(nil, "%c", c), fmt.Appendf(nil, "a%cB", c), fmt.Appendf(nil, "%cกé", c))
 		}
 	}
-	var got string
-	for _, quotesApart := range []bool{false, true} {
-		slices.SortFunc(texts, Root(quotesApart).Compare)
-		got += fmt.Sprintf("%x\n", sha256.Sum256(bytes.Join(texts, []byte("\n"))))
-	}
+	slices.SortFunc(texts, Root().Compare)
+	got := fmt.Sprintf("%x\n", sha256.Sum256(bytes.Join(texts, []byte("\n"))))
 	if want, err := os.ReadFile("../../../testdata/collation.sha256"); err != nil || got != string(want) {
-		t.Errorf("the orders have the digests %s, and not %s (%v)", got, want, err)
+		t.Errorf("the order has the digest %s, and not %s (%v)", got, want, err)
 	}
 }
 
@@ -41,8 +38,8 @@ func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
 		}
 		return text
 	}
-	for i := range 400_000 {
-		a, b, root := draw(), draw(), Root(i%2 == 1)
+	for range 400_000 {
+		a, b, root := draw(), draw(), Root()
 		x, y := root.AppendKey(nil, a), root.AppendKey(nil, b)
 		if order := root.Compare(a, b); order != bytes.Compare(x, y) || (order == 0) != bytes.Equal(a, b) || slices.Contains(x, 0) {
 			t.Fatalf("%q and %q compare as %d, and have the keys %x and %x", a, b, order, x, y)
@@ -61,13 +58,13 @@ func BenchmarkOrder(b *testing.B) {
 		x, y := []byte(pair[0]), []byte(pair[1])
 		b.Run("compare "+name, func(b *testing.B) {
 			for b.Loop() {
-				Root(false).Compare(x, y)
+				Root().Compare(x, y)
 			}
 		})
 		b.Run("key "+name, func(b *testing.B) {
 			var key []byte
 			for b.Loop() {
-				key = Root(false).AppendKey(key[:0], x)
+				key = Root().AppendKey(key[:0], x)
 			}
 			b.ReportMetric(float64(len(key))/float64(len(x)), "key/text")
 		})

@@ -96,13 +96,8 @@ func (s subject) exact(column int) string {
 	return asOwn(s.table.Type(column), s.column(column))
 }
 
-// ordered is a column as Levada orders it.
-func (s subject) ordered(column int) string {
-	if s.table.Type(column).Collated {
-		return "(" + s.exact(column) + ` COLLATE "und-x-icu")`
-	}
-	return s.exact(column)
-}
+// inUTF8 makes text compare as it does on a node, whatever the database's encoding.
+func inUTF8(text string) string { return "pg_catalog.convert_to(" + text + ", 'UTF8')" }
 
 // forLike is a column as a pattern sees it. A cast to text would drop the padding of a char(n).
 func (s subject) forLike(column int) string {
@@ -205,7 +200,11 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	case query.ILike, query.NotILike: // in the column's own collation, as on nodes
 		b.add(s.column(c.Column), builtin(operators[c.Op]), b.arg(cellText(t, c.Values[0])))
 	default:
-		b.add(s.ordered(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
+		column, value := s.exact(c.Column), b.operand(t, c.Values[0])
+		if t.Kind == row.Text && c.Op != query.NotEqual {
+			column, value = inUTF8(column), inUTF8(value)
+		}
+		b.add(column, exactOperator(t, operators[c.Op]), value)
 	}
 }
 

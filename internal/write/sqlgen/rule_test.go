@@ -48,9 +48,8 @@ var (
 	}
 )
 
-// withTraits puts two columns in human order, gives text its way of lowercasing, and adds the columns that have parts.
+// withTraits puts a column in Levada's order, gives text its way of lowercasing, and adds the columns that have parts.
 func withTraits(t *row.Table) *row.Table {
-	t.Type(t.Column("padded")).Collated = true
 	t.Type(t.Column("human")).Collated, t.Type(t.Column("human")).Lower = true, row.FoldFull
 	t.Type(t.Column("padded")).Lower, t.Type(t.Column("sorted")).Lower = row.FoldFull, row.FoldFull
 	t.Columns = append(t.Columns, row.Column{Name: "doc", Type: row.Type{Kind: row.JSON, Name: "jsonb", Lower: row.FoldFull}},
@@ -111,6 +110,8 @@ func randomCond(random *rand.Rand, depth int) any {
 	}
 	values := samples[column.Type.Kind]
 	switch op := pick(random, []string{"=", "!=", "<", "<=", ">", ">=", "in", "is", "is not", "like", "ilike"}); {
+	case column.Type.Collated && strings.ContainsAny(op, "<>"): // which no rule may ask
+		return []any{"sorted", op, pick(random, values)}
 	case op == "in":
 		return []any{column.Name, op, []any{pick(random, values), pick(random, values)}}
 	case !strings.HasSuffix(op, "like"):
@@ -179,6 +180,9 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 			c = &query.Cond{Op: query.After, Inclusive: random.IntN(2) == 0}
 			for range 2 {
 				column := random.IntN(scalarColumns)
+				if table.Type(column).Collated {
+					column = table.Column("sorted")
+				}
 				c.Order = append(c.Order, row.Sort{Column: column, Desc: random.IntN(2) == 0, NullsLow: random.IntN(2) == 0})
 				c.Values = append(c.Values, pick(random, rows).Cell(column))
 			}

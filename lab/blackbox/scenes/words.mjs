@@ -6,8 +6,9 @@ const { count, max, min } = await levada("client", "aggregates");
 const LETTERS = [..."aAbBeEmMoOsSzZiI", ..."aAeEoO", ..."éÉèäÄöÖßçñÑøåæœİı", ..." -_.'&019", ..."σςΣαяЯёЁ", ..."中文あ한😀", "e\u0301"];
 const word = (rng, most = 4) => Array.from({ length: rng.int(1, most) }, () => rng.pick(LETTERS)).join("");
 const quoted = (text) => `'${text.replaceAll("'", "''")}'`;
-// docs/types.md: under the C library's en_US, `"text_order": "levada"` gives this order.
-const ordered = (column) => (flags.locale === "libc" ? `${column} collate "und-x-icu"` : column);
+// Text is promised in Levada's own order, whatever the database's (docs/types.md). No collation of Postgres's has that order
+// for all text, but ICU's root has it for the letters above, and so stands in for it here.
+const ordered = (column) => `${column} collate "und-x-icu"`;
 const first = random(`${flags.seed} words`), NAME = ordered("name"), LATE = "m";
 
 await stage({
@@ -20,8 +21,8 @@ await stage({
     insert into label values ${Array.from({ length: 60 }, () => `(${quoted(word(first, 2))}, 0)`)} on conflict do nothing;`,
   tables: { word: flags.plant === "byte-order" ? { byte_order: ["name"] } : {} },
   rules: {
-    word: { read: true, update: { before: mine("owner"), after: ["name", "<", LATE], columns: ["name"] } },
-    label: { read: ["id", ">=", "B"] },
+    word: { read: true, update: { before: mine("owner"), after: ["place", "<", LATE], columns: ["name", "place"] } },
+    label: { read: { not: ["id", "ilike", "a%"] } },
   },
   relations: { label: { words: { table: "word", on: { name: "id" } } } },
 
@@ -36,7 +37,7 @@ await stage({
       d.watch("most", max(q.word.where("owner", "=", user), "name"), `select max(${NAME}) from word where owner = ${user}`, String);
       d.watch("groups", count(q.word.where("owner", "=", user), { by: ["name"] }), `select name || ' ' || count(*) from word where owner = ${user} group by name order by ${NAME}`, (row) => Object.values(row).join(" "));
       d.watch("labels", q.label.orderBy("id").limit(12).related("words"),
-        `select id || ' ' || n || ' ' || array_to_string(array(select w.id from word w where name = l.id order by 1), ',') from label l where ${ordered("id")} >= 'B' order by ${ordered("id")} limit 12`,
+        `select id || ' ' || n || ' ' || array_to_string(array(select w.id from word w where name = l.id order by 1), ',') from label l where id not ilike 'a%' order by ${ordered("id")} limit 12`,
         (row) => `${row.id} ${row.n} ${row.words.map(({ id }) => id)}`);
       s.every(700, (rng) => { // it types
         const text = word(rng, 2), pattern = `%${word(rng, 1).replace("_", "\\_")}%`, id = rng.int(0, 150);
@@ -45,9 +46,9 @@ await stage({
         d.watch("like", q.word.where("name", "ilike", pattern), words(`where name ilike ${quoted(pattern)} order by id`), named);
         d.watch("mail", q.word.where("mail", "=", pattern.slice(1, -1)), words(`where mail = ${quoted(pattern.slice(1, -1))} order by id`), named);
       });
-      s.every(800, (rng) => { // the rule's order decides; `judge` asks Postgres
+      s.every(800, (rng) => { // a rule's range goes by bytes; `judge` asks Postgres
         const name = word(rng);
-        if (d.idle) d.rows("rename", (rows) => rows.update("word", { id: user + 8 * rng.int(0, 17), name }), { name, right: (w) => w.status === "saved" || w.code === "forbidden" });
+        if (d.idle) d.rows("rename", (rows) => rows.update("word", { id: user + 8 * rng.int(0, 17), name, place: name }), { name, right: (w) => w.status === "saved" || w.code === "forbidden" });
       });
     }
     s.every(60, (rng) => s.run(`update word set ${rng.pick(["name", "name", "place", "mail"])} = $1 where id = $2`, [word(rng, rng.int(1, 4)), rng.int(0, 149)]));
@@ -58,7 +59,7 @@ await stage({
 
   async judge(s, commits, db) {
     for (const w of s.devices.flatMap((d) => d.writes)) {
-      const { allowed } = (await db.query(`select ${ordered("$1::text")} < '${LATE}' allowed`, [w.name])).rows[0];
+      const { allowed } = (await db.query(`select $1::text collate "C" < '${LATE}' allowed`, [w.name])).rows[0];
       if (w.status && allowed !== (w.status === "saved")) s.wrong("right-outcome", `${w.what}; the name was ${w.name}`);
     }
   },

@@ -9,17 +9,15 @@ import { collationKey } from "../src/replica/collate.ts";
 
 const keyOf = (text: string) => collationKey(fromText(text));
 
-// The node's test sorts the same texts, and must get the same digests. Each engine has its own tables of Unicode.
+// The node's test sorts the same texts, and must get the same digest. Each engine has its own tables of Unicode.
 const sortEverything = `
   const texts = [];
   for (let point = 1; point < 0x20100; point++) {
     const c = String.fromCodePoint(point);
     if (point < 0xd800 || point > 0xdfff) texts.push(c, "a" + c + "B", c + "กé");
   }
-  return [false, true].map((quotesApart) => {
-    const keyed = texts.map((text) => [levada.collationKey(levada.fromText(text), quotesApart), text]);
-    return keyed.sort(([a], [b]) => (a < b ? -1 : 1)).map(([, text]) => text).join("\\n");
-  });`;
+  const keyed = texts.map((text) => [levada.collationKey(levada.fromText(text)), text]);
+  return keyed.sort(([a], [b]) => (a < b ? -1 : 1)).map(([, text]) => text).join("\\n");`;
 
 test.for([{ name: "Node", launch: undefined }, ...browsers])(
   "in $name, every character has the place that nodes give it",
@@ -28,13 +26,13 @@ test.for([{ name: "Node", launch: undefined }, ...browsers])(
     const contents = 'export * from "./collate.ts"; export * from "./bytes.ts";';
     const stdin = { contents, resolveDir: `${root}packages/client/src/replica` };
     const { outputFiles } = await build({ stdin, bundle: true, write: false, globalName: "levada" });
-    const [run, code] = [(code: string): string[] => new Function(code)(), outputFiles[0]!.text + sortEverything];
+    const [run, code] = [(code: string): string => new Function(code)(), outputFiles[0]!.text + sortEverything];
     const browser = await launch?.();
     onTestFinished(() => browser?.close());
     const tab = await (await browser?.newDevice())?.newTab();
-    const orders = tab ? await tab.evaluate(run, code) : run(code);
-    const digests = orders.map((order) => createHash("sha256").update(order).digest("hex") + "\n");
-    expect(digests.join("")).toBe(readFileSync(`${root}testdata/collation.sha256`, "utf8"));
+    const order = tab ? await tab.evaluate(run, code) : run(code);
+    const digest = createHash("sha256").update(order).digest("hex") + "\n";
+    expect(digest).toBe(readFileSync(`${root}testdata/collation.sha256`, "utf8"));
   },
 );
 

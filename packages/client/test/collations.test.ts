@@ -6,7 +6,7 @@ const sql = `
   INSERT INTO band SELECT c, 1, c FROM unnest(ARRAY['Åberg', 'Berg', 'Zorn', 'ΟΔΟΣ']) c;`;
 
 test("a text key whose order is refused still breaks the ties of a page", async () => {
-  const { q, connect } = await startWorld(sql, ["band"]);
+  const { q, connect } = await startWorld(sql, ["band"], { text_order: "postgres" });
   const client = connect();
   const codes = async (query: unknown) => (await client.fetch(query)).map((row: { code: string }) => row.code);
   const last = { n: 1, code: "Berg" };

@@ -76,12 +76,14 @@ test("pending rows, and rows after a reload, are where the node puts them", asyn
   expect(wrong, JSON.stringify(cost)).toEqual([0, 0, 0]);
 });
 
-test("a device has curly quotes where the ICU of its Postgres has them", async () => {
+test("a device has curly quotes beside straight ones, whatever the ICU of its Postgres does", async () => {
   const sql = `CREATE TABLE guest (name text COLLATE "und-x-icu" PRIMARY KEY);
     INSERT INTO guest SELECT 'O' || quote || rest
     FROM string_to_table('''‘’‚‛‹"“”„‟«', NULL) quote, unnest('{Brien,Neil}'::text[]) rest`;
-  const { rig, q, connect } = await startWorld(sql, ["guest"]);
+  const { q, connect } = await startWorld(sql, ["guest"]);
   const shown: { name: string }[] = await connect().fetch(q.guest.orderBy("name"));
   expect(shown).toHaveLength(24);
-  expect(shown.map(({ name }) => name)).toEqual(await rig.saved("SELECT name FROM guest ORDER BY name"));
+  const first = ["O'Brien", "O‘Brien", "O’Brien", "O‚Brien", "O‛Brien", "O'Neil"].map((name) => ({ name }));
+  expect(shown.slice(0, 6)).toEqual(first);
+  expect(await connect().fetch(q.guest.orderBy("name").limit(6))).toEqual(first);
 });

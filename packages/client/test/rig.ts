@@ -78,6 +78,7 @@ export async function startRig(options: {
   }
   const config = {
     auth: { secret },
+    text_order: "levada",
     queries: options.queries, // without any, the nodes serve every query
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, { sync_new_columns: true }])),
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true, ...allColumns }])) },

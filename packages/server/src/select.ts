@@ -1,4 +1,4 @@
-/** A query as one SELECT, which gives the answer that a client with every row would. */
+/** A query as one SELECT, which gives the answer that a client with every row would, but with Postgres's order of text. */
 import {
   average,
   checkJoin,
@@ -94,7 +94,7 @@ class Compiler {
       ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
-    for (const [column] of query.order ?? []) checkOrder(column, rows.type(column));
+    for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
     const order = totalOrder(query.order, rows.table.key).map(
       (sort) =>
         `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
@@ -106,7 +106,7 @@ class Compiler {
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
     checkAggregate(query, (column) => rows.type(column));
     const [name, column] = query.aggregate!;
-    if (column) checkOrder(column, rows.type(column));
+    if (column) checkUse(column, rows.type(column), "order");
     const first = (of: string, direction = "ASC") =>
       `(array_agg(${readable(rows, of)} ORDER BY ${rows.ordered(of)} ${direction} NULLS LAST))[1]`;
     const value = !column
@@ -115,7 +115,8 @@ class Compiler {
         ? [first(column, name === "min" ? "ASC" : "DESC")]
         : [`to_json(trim_scale(sum(${rows.column(column)})::numeric)::text)`, `to_json(count(${rows.column(column)}))`];
     const cells = [...(query.group ?? []).map((of) => first(of)), ...value];
-    const by = query.group?.map((of) => rows.ordered(of)).join(", ");
+    // A nondeterministic collation alone would merge groups that nodes keep apart.
+    const by = query.group?.flatMap((of) => [...new Set([rows.ordered(of), rows.exact(of)])]).join(", ");
     const counted = `(SELECT * ${this.#from(query, rows, parent)}${this.#limit(query)}) AS ${rows.alias}`;
     const groups = by ? ` GROUP BY ${by} ORDER BY ${by}` : "";
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) FROM ${counted}${groups}))`;
@@ -172,8 +173,6 @@ class Compiler {
     if (leading.length < given || leading.some(([column]) => !Object.hasOwn(after, column))) {
       throw new TypeError("a cursor names a leading part of the order");
     }
-    const [[first] = []] = leading; // a key that comes first breaks no ties: the cursor is a range of it
-    if (first && rows.type(first).unmatched) checkOrder(first, rows.type(first));
     return leading.reduceRight<ConditionAst>(
       (rest, sort) => {
         const [column, direction] = sort;
@@ -207,7 +206,6 @@ class Compiler {
     const checked = ofCursor
       ? rows.type(column)
       : checkTest(subject, rows.type(column), anyOrder ? "=" : test, operand);
-    if (!anyOrder && /[<>]/.test(test) && column === subject) checkOrder(column, checked);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
     const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
     if (takesElements(test) && literal !== null && !Array.isArray(literal)) throw new TypeError(`${test} needs a list`);
@@ -309,6 +307,7 @@ class Compiler {
       case "<=":
       case ">":
       case ">=":
+        if (type.collated) return `${rows.column(column)} ${rows.operator(column, test)} ${value()}`;
         return `${rows.ordered(column)} ${test} ${folded(value())}`;
       case "is":
       case "is not":
@@ -327,17 +326,6 @@ class Compiler {
       default:
         throw new TypeError(`there is no test called ${String(test)}`);
     }
-  }
-}
-
-/** Throws unless the column has an order, and that order is Postgres's or the one that the configuration asks for. */
-function checkOrder(column: string, type: ColumnType): void {
-  checkUse(column, type, "order");
-  if (type.unmatched) {
-    throw new TypeError(
-      `${column} is ordered by the locale ${type.unmatched}, which Levada cannot reproduce: set "text_order": "levada" ` +
-        `in the configuration, or list the column under its table's "byte_order"`,
-    );
   }
 }
 

@@ -73,9 +73,15 @@ export class Source {
     }
   }
 
-  /** A column as Levada orders it. */
+  /** A column as it is sorted. SQL does not have Levada's order, so such text is in the order of its own collation. */
   ordered(column: string): string {
-    return this.type(column).collated ? `(${this.exact(column)} COLLATE "und-x-icu")` : this.exact(column);
+    return this.type(column).collated ? this.column(column) : this.exact(column);
+  }
+
+  /** An operator of a column's own type. Were an extension's schema not in the search path, a bare one would compare as text. */
+  operator(column: string, symbol: string): string {
+    const { namespace } = this.type(column);
+    return namespace ? `OPERATOR(${quote(namespace)}.${symbol})` : symbol;
   }
 
   /** A column as Postgres prints it. A cast to text would give an `inet` its mask, and `IS NULL` looks into a record. */
@@ -91,9 +97,8 @@ export class Source {
 
   /** Tests text in its own collation too, which changes no answer but lets Postgres use the column's indexes. */
   equals(column: string, other: (exact: boolean) => string): string {
-    const { kind, namespace, fold, collation } = this.type(column);
-    // Were an extension's schema not in the search path, a bare = would compare as text.
-    const own = () => `${this.column(column)} ${namespace ? `OPERATOR(${quote(namespace)}.=)` : "="} ${other(false)}`;
+    const { kind, fold, collation } = this.type(column);
+    const own = () => `${this.column(column)} ${this.operator(column, "=")} ${other(false)}`;
     if (fold || collation || kind === "other") return own();
     const test = `${this.exact(column)} = ${other(true)}`;
     return kind === "text" ? `(${test} AND ${own()})` : test;

@@ -156,21 +156,6 @@ async function follow(text: string, ignoresCase: boolean) {
   expect(query).not.toBe("");
 }
 
-test("an order of text that Levada cannot match is refused, but it may break ties", () => {
-  const text = { kind: "text", name: "text", collated: true, unmatched: "sv-SE" } as const;
-  const schema = { band: { key: ["code"], columns: { code: text, n: { kind: "int", name: "int4" } } } } as const;
-  const sql = (query: Omit<QueryAst, "from">) => () => select(schema, { from: "band", ...query }, { sub: 0 });
-  expect(sql({ order: [["code", "asc"]] })).toThrow("text_order");
-  expect(sql({ where: ["code", "<=", "B"] })).toThrow("text_order");
-  expect(sql({ after: { code: "B" } })).toThrow("text_order");
-  const likeAPage = queries(schema).band.where((c) => c.or(c.test("n", "is not", 1), c.test("code", "<=", "B")));
-  expect(sql(likeAPage.ast)).toThrow("text_order");
-  expect(sql({ aggregate: ["max", "code"] })).toThrow("text_order");
-  expect(sql({ aggregate: ["count"], group: ["code"] })).not.toThrow();
-  const byN = queries(schema).band.orderBy("n");
-  expect(sql(byN.after({ n: 1, code: "B" }).through({ n: 2, code: "A" }).ast)).not.toThrow();
-});
-
 test.each<[string, Json, unknown?]>([
   ["int8", "-9223372036854775808", -(2n ** 63n)],
   ["int8[]", [["9007199254740993"], [null]], [[9007199254740993n], [null]]],

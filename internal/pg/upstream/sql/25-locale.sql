@@ -20,14 +20,7 @@ exception when syntax_error or undefined_object or insufficient_privilege or inv
   return '{}'; -- it has been dropped since, or cannot be used
 end $$;
 
--- Whether this server's ICU takes a curly quote for a letter of its own, and not for a straight quote with an accent.
-create or replace function levada.quotes_apart() returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return convert_from(decode('e2809961', 'hex'), 'UTF8') collate "und-x-icu" > '''b';
-exception when undefined_object or untranslatable_character then
-  return false; -- it has no ICU, or the encoding has no such quote
-end $$;
+drop function if exists levada.quotes_apart();
 
 -- What decides how a collation orders and lowercases text; locale.go judges it. The catalog's columns for that differ
 -- between versions of Postgres, so its rows are read as JSON.
@@ -49,8 +42,7 @@ begin
   provider := coalesce(c->>'collprovider', c->>'datlocprovider');
   letters := coalesce(name, c->>(prefix || 'ctype'));
   return jsonb_build_object('provider', provider, 'order', coalesce(name, c->>(prefix || 'collate')), 'letters', letters,
-      'rules', c->>(prefix || 'icurules'), 'encoding', getdatabaseencoding(),
-      'quotesApart', levada.quotes_apart())
+      'encoding', getdatabaseencoding())
     || case when getdatabaseencoding() <> 'UTF8' or letters in ('C', 'POSIX') then '{}'
        when prefix = 'dat' or c->>'collnamespace' = '11' then levada.capitals(collation_oid)
        -- Any role may use a collation of pg_catalog, and all those of one library know the same capitals.

@@ -4,10 +4,10 @@ language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
   'locale', case when collation_oid <> 0 then levada.locale(collation_oid) end,
   'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic),
-  -- Text is in human order unless Postgres orders it by bytes, or lacks the collation that SQL would need to follow us.
+  -- Text is in Levada's order unless Postgres orders it by bytes.
   'collated', (
     select true from pg_collation c, pg_database d
-    where c.oid = collation_oid and datname = current_database() and to_regcollation('"und-x-icu"') is not null
+    where c.oid = collation_oid and datname = current_database()
       and case when collprovider = 'd' then datlocprovider = 'i' or datlocprovider = 'c' and datcollate !~* '^(C|POSIX)([.]|$)'
           else collprovider = 'i' or collprovider = 'c' and collcollate !~* '^(C|POSIX)([.]|$)' end)));
 

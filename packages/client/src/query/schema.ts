@@ -25,11 +25,9 @@ export interface ColumnType {
   readonly name: string;
   readonly labels?: readonly string[];
   readonly elem?: ColumnType;
-  /** Text that is in human order, as under ICU's root collation. Other text is in the order of its UTF-8 bytes. */
+  /** Text that is in Levada's own order: apple, Banana, Éclair. Other text is in the order of its UTF-8 bytes. */
   readonly collated?: boolean;
-  /** In that order, each curly quote is a letter of its own, as it is up to ICU 72. Only a node says this. */
-  readonly quotes_apart?: boolean;
-  /** Names a locale whose order Levada cannot reproduce. A query cannot ask for the order of such a column. */
+  /** Names a locale whose order Levada cannot reproduce. A node refuses a query that asks for the order of such a column. */
   readonly unmatched?: string;
   /** How `ilike` lowercases the text, as `fold` says it, unless by the simple mapping of Unicode 15. Only a node says this. It refuses `ilike` for `other`. */
   readonly lower?: string;

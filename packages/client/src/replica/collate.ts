@@ -1,4 +1,4 @@
-/** Text in human order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
+/** Text in Levada's order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
 import { toArray, toText, type Bytes } from "./bytes.ts";
 import { packedTable } from "./collation.ts";
 
@@ -54,24 +54,13 @@ function spell(c: string, upper: boolean, form = 0): Weights[] {
 
 const weights = new Map<string, Weights[]>();
 
-/** The weights of the curly quotes, and Hebrew's, where they are letters. Each follows the run that another starts. */
-const quotes = new Map(
-  ["'‘’‚‛", '"“”„‟', "\u05be\u05f3\u05f4"].flatMap(([start, ...following]) =>
-    following.map((c): [string, Weights[]] => [
-      c,
-      [[String.fromCharCode(starts.indexOf(start!.charCodeAt(0)) + 1, 1) + c, "\x01", "\x01"]],
-    ]),
-  ),
-);
-
 // A sort needs each key many times. The cache starts afresh when it has had this many bytes of text.
 const MOST_CACHED = 1 << 21;
-const caches = [new Map<Bytes, string>(), new Map<Bytes, string>()];
+const keys = new Map<Bytes, string>();
 let cached = 0;
 
 /** A string that `<` puts in the human order of the text. Only identical texts have equal keys. */
-export function collationKey(text: Bytes, quotesApart = false): string {
-  const keys = caches[Number(quotesApart)]!;
+export function collationKey(text: Bytes): string {
   let key = keys.get(text);
   if (key !== undefined) return key;
   const levels: string[][] = [[], [], []];
@@ -79,11 +68,10 @@ export function collationKey(text: Bytes, quotesApart = false): string {
   // Thai and Lao write some vowels before the consonant that they are sorted after.
   for (const c of dotted.replace(/([\u0e40-\u0e44\u0ec0-\u0ec4])([\u0e01-\u0e2e\u0e81-\u0eae])/g, "$2$1")) {
     if (!weights.has(c)) weights.set(c, spell(c, false));
-    const elements = (quotesApart && quotes.get(c)) || weights.get(c)!;
-    for (const element of elements) element.forEach((weight, level) => levels[level]!.push(weight));
+    for (const element of weights.get(c)!) element.forEach((weight, level) => levels[level]!.push(weight));
   }
   if ((cached += text.length + 16) > MOST_CACHED) {
-    for (const cache of caches) cache.clear();
+    keys.clear();
     cached = 0;
   }
   const tie = /[^\t-\r -~]/.test(text) ? text : ""; // plain ASCII comes before any other text that it ties with

@@ -13,8 +13,7 @@ export type Sortable = number | bigint | string | null;
 /** NULL is the largest value. */
 export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
   if (a === b || a === null || b === null) return a === b ? 0 : a === null ? 1 : -1;
-  const { collated, quotes_apart: apart } = type;
-  return (collated ? collationKey(a as Bytes, apart) < collationKey(b as Bytes, apart) : a < b) ? -1 : 1;
+  return (type.collated ? collationKey(a as Bytes) < collationKey(b as Bytes) : a < b) ? -1 : 1;
 }
 
 /** An integer is a number whenever one can hold it, so each has one form. */
