@@ -30,6 +30,7 @@ func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
 
 	w.exec(fmt.Sprintf(setRule, "true"))
 	w.must(w.Nodes[0].Start())
+	w.must(w.Nodes[0].WaitReady(w.ctx()))
 	w.settled()
 	u := w.connect(1, client.Options{})
 	u.agree(u.open(`{"from": "band", "order": [["english", "asc"]]}`, nil), "SELECT * FROM band ORDER BY english")

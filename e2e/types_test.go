@@ -95,7 +95,7 @@ func TestTextIsInHumanOrderUnlessByteOrderIsAskedFor(t *testing.T) {
 CREATE TABLE song (title text COLLATE "en-x-icu" PRIMARY KEY, position text COLLATE "en-x-icu" NOT NULL);
 CREATE INDEX ON song (position);
 INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('Éclair', 'aa'), ('egg', 'b');`,
-		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, ` + allColumns + `, "write": ["title", "<", "M"]}}}`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, ` + allColumns + `, "write": ["title", "!=", "Ñu"]}}}`,
 	}
 	w := start(t, a, devcluster.Options{})
 	u := w.connect(1, client.Options{})

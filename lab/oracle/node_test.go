@@ -145,6 +145,7 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 	}
 	settings, err := config.Parse("test", encode(object{
 		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
+		"text_order": "levada",
 	}), os.LookupEnv)
 	if err != nil {
 		t.Fatal(err)

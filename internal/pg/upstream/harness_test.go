@@ -55,7 +55,7 @@ func storage(t *row.Table) string { return fmt.Sprint(t.Name, " ", t.Birth) }
 
 func tables(names ...string) (list []Table) {
 	for _, name := range names {
-		list = append(list, Table{Name: name, SyncNewColumns: true})
+		list = append(list, Table{Name: name, SyncNewColumns: true, LevadaOrder: true})
 	}
 	return list
 }
