@@ -41,7 +41,7 @@ at_least = $(shell echo $$(($(2) > $(1) ? $(2) : $(1))))
 # built without it, as it is shipped.
 IN_SCRATCH = TMPDIR="$$(scripts/scratch.sh)" LEVADA_PG_TEMPLATES="$(CURDIR)/.tools/postgres-templates"
 TEST_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/levada"
-GO_TEST = go test -tags invariants -vet off -timeout 15m -count 1
+GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 
 # Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
@@ -51,7 +51,7 @@ OTHERS = go list ./... | grep -Ev '/e2e$$|/pg/upstream$$'
 
 # Each number is a stage's share of the cores. With 0, it takes those of the first stage to end.
 test: prepare
-	@$(STAGES) test-go:5 test-ts:5 test-e2e:4 test-upstream:2 test-timed:0
+	@$(STAGES) test-e2e:5 test-go:4 test-ts:4 test-upstream:2 test-timed:0
 test-ts: prepare
 	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) + 1)
 test-go: prepare
@@ -60,7 +60,7 @@ test-go: prepare
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 test-e2e: prepare
-	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,4 * $(CORES)) ./e2e
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,3 * $(CORES)) ./e2e
 test-upstream: prepare
 	$(TEST_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) $(UPSTREAM)
 test-timed: prepare
@@ -74,7 +74,7 @@ RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENAB
 race: prepare
 	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
 	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
-	@$(STAGES) race-timed:3 race-go:3 race-upstream:2 race-lab:0
+	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-lab:0
 race-go:
 	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) ./internal/store $$($(CONCURRENT) | grep -Ev '$(TIMED)')
 # The detector makes these busy too, so each gets a core.
