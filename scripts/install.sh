@@ -20,7 +20,7 @@ echo "Building Levada, which takes about a minute the first time."
 if [ -n "${LEVADA_TEST_BINARY:-}" ]; then # other tests are using the files that a build would replace
 	set -- -binary "$LEVADA_TEST_BINARY" "$@"
 elif [ -f package-lock.json ]; then # npx leaves that out of a clone, and has built its packages
-	make --silent -j 2 build packages
+	npm_config_loglevel=error make --silent -j 2 build packages
 	set -- -binary bin/levada "$@"
 fi
 go run ./release -into "$project" "$@"
