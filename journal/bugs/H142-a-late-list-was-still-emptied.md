@@ -8,7 +8,7 @@
 
 **Fix, of the first case.** A component that has hydrated keeps its rows until it has better ones itself. The later component still has the client's rows, which may be none for a round trip.
 
-**What is left, and why.** Further Svelte roots. Svelte has no public way to ask whether it is hydrating. To guess it from a provider that has not mounted yet would take navigations for hydration too, and those would bring back deleted rows, which is [C9](C9-snapshot-brings-back-old-rows.md). That was not built. An option by which the app says so would mend it.
+**What is left, and why.** Further Svelte roots. Svelte has no public way to ask whether it is hydrating. To guess it from a provider that has not mounted yet would take navigations for hydration too, and those would bring back deleted rows, which is [C9](C9-snapshot-brought-back-old-rows.md). That was not built. An option by which the app says so would mend it.
 
 **Tests.** packages/client/test/hydrate.test.ts. packages/testing/h142.known.ts shows what is left.
 
