@@ -6,7 +6,7 @@ Entries are never revised, so an old one may describe something that has since b
 This page tells the key decisions in plain words. It needs no more than [the picture of the architecture](../docs/architecture.md): a *tailer* reads Postgres's changes into a log, each *node* keeps a copy of
 the rows and runs its clients' queries on it as *views*, and each client gets *patches* to its replica. After the decisions come [a glossary](#glossary) of the entries' own words, and [a list of all entries](#all-entries).
 
-Many figures are from single runs on a busy machine. The entries say which.
+Many figures are from single runs on a busy machine. The entries say which. [bugs](bugs/) has a note on each bug, and [runs](runs/README.md) has the raw reports.
 
 ## Reading Postgres
 
@@ -202,6 +202,48 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Numbers.** With those checks off, a bug that withheld comments from 1% of the clients was never caught, and one that applied a write twice never even ran. With them, all 29 planted bugs are caught on three new seeds.
 - **Wrong guess.** We thought that sampling would do for stale rows. It saw 5 to 11 of about 300. ([520](520-seeing-a-wrong-row-on-any-client.md), [521](521-drills.md), [522](522-planting-bugs-through-an-overlay.md))
 
+## Mutators
+
+### 26. A mutator runs on the app's backend, in a transaction that we keep
+
+- **Problem.** Some writes must read before they write, with the app's own code. That code runs outside the node, and a request to it may be sent twice.
+- **Options.** The mutator's transaction first claims the write's id in the ledger, so it commits at most once. The app's ORM could open that transaction, or our handler could keep it and lend the ORM a pool. We chose the second, so that the handler sees every statement.
+- **Numbers.** Sixteen clients made 1,600 increments of one row. `READ COMMITTED` kept 98 of them, and `SERIALIZABLE` ran even unrelated writes 3.4 times each. So the default is `REPEATABLE READ`.
+- **Wrong guess.** We ruled out savepoints for an ORM's own transactions, since one's rollback can undo another's work. They became safe once the handler tracked whose statements ran in each. ([096](096-mutators-on-the-backend.md), [560](560-an-orm-inside-a-mutator.md), [911](911-an-orms-transaction-is-a-savepoint.md))
+- **The price.** An old snapshot [sees a rewritten table as empty](bugs/H1-mutator-sees-a-rewritten-table-empty.md), so each mutator also searches the catalog for migrations. That more than doubles its cost in Postgres.
+
+## Not guessing
+
+Fixing bugs one at a time kept making new ones ([850](850-a-third-round-of-testers.md)). Most came from a few places where Levada inferred something that it could not know. These decisions each replace one such guess.
+
+### 27. Commits wait for the standbys, and the operator names those
+
+- **Problem.** Postgres streams a commit before its standbys have it, so a failover could take back a write that was reported saved.
+- **Options.** Wait only for synchronous standbys; infer from Postgres's statistics which servers are standbys; or ask the operator about each replica. We built all three, in that order. Postgres cannot know which replica would be promoted.
+- **Numbers.** Waiting for a synchronous standby on loopback added 2 ms at the median. Under inference, a read replica that was stopped for 10 s stopped all sync for as long.
+- **Wrong guess.** We thought that we could tell when two connections were one server. Every rule either forgot a real standby or waited for a ghost. ([013](013-waiting-for-the-standby.md), [U15](bugs/U15-failover-took-back-a-saved-write.md), [920](920-the-operator-names-the-standbys.md))
+
+### 28. A column is synced only if it is named
+
+- **Problem.** A migration added a column of reset tokens, and 1.5 s later one user's device held another's token.
+- **Options.** Hold a new column until the next apply; keep the decision only in Postgres; or list the columns in the configuration. We built the last, because every deploy applies, and a new database must know the decision too.
+- **Numbers.** No unnamed column reached a device under 15 faults. With the old default planted, the same check saw one 5,630 times.
+- **Wrong guess.** We expected the code to shrink, since one list of admitted columns replaced four of withheld ones. It grew by 520 lines. ([915](915-a-column-is-synced-only-if-named.md))
+
+### 29. A value that Postgres has yet to make is undefined
+
+- **Problem.** A pending row showed made-up values for its defaults. An app that saved the whole row then overwrote the real ones.
+- **Options.** We first marked such rows, and left out a field that still had its made-up value. That failed for copies, and for users who chose that value. Now the row lacks the column, and its type says so.
+- **Numbers.** All eight tests of those bugs passed with no further code. The demo app had eight compile errors.
+- **Wrong guess.** Hiding the value in the row was not enough: it also leaked through relations, aggregates and cursors. ([910](910-a-value-that-is-yet-to-be-made-is-undefined.md))
+
+### 30. A device's queue has one home
+
+- **Problem.** When storage failed, a tab sent the stored writes from memory and repaired the disk later. Each way for the two to differ was a bug.
+- **Options.** Pause whenever storage fails, with a reserve of space to delete; or report an outcome only once the device has deleted that write. We tried the first in real browsers, and built the second.
+- **Numbers.** In three of five kinds of full storage, deleting a reserve made no room. The client grew by 2 KB.
+- **Wrong guess.** We expected less code, and got about 500 lines more. ([905](905-a-queue-has-one-home.md))
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -277,7 +319,7 @@ The older entries use words of their own, most of which the code has since given
 
 ## All entries
 
-Add each new entry at the end. The files `bug-ID-*.md` are not listed: each tells how one bug showed, what caused it, how it was fixed and what that cost.
+Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and are named by their bugs' IDs. Each tells how one bug showed, what caused it, how it was fixed and what that cost.
 
 - [001](001-one-row-encoding.md) One encoding for a row, from the log to the socket
 - [002](002-views-as-windows.md) A view is a tree of windows, over rows held by content
