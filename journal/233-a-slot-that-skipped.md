@@ -18,4 +18,4 @@ is known to have met them. The error was on the safe side, as a missing commit m
 
 Levada itself is not exposed. It keeps an epoch across a failover only for a failover slot of Postgres 17, which the standby keeps usable itself.
 Any other slot that turns up on a new timeline ends the epoch. Somebody who copied the file of a failover slot by hand would get past that, so
-[postgres.md](../docs/postgres.md#failover) now warns against it.
+[postgres.md](../docs/standbys.md) now warns against it.

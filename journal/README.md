@@ -516,10 +516,10 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [601](601-places-in-the-line.md) A user's tasks take places in the line only as far as its credit goes
 - [602](602-how-good-the-plans-are.md) How good the plans are
 - [610](610-aggregates-as-rows.md) Aggregates as rows of a table that Postgres does not have
-- [630](630-a-review-of-the-new-engine-by-attack.md) A review of the new engine, by attacking it
-- [631](631-the-examples-attacked-afresh.md) The examples, attacked afresh
 - [620](620-a-check-of-the-new-core.md) A check of the new core under faults
 - [621](621-a-check-of-the-frozen-product.md) A check of the frozen product under faults
+- [630](630-a-review-of-the-new-engine-by-attack.md) A review of the new engine, by attacking it
+- [631](631-the-examples-attacked-afresh.md) The examples, attacked afresh
 - [640](640-a-new-users-first-app.md) A new user's first app
 - [650](650-the-core-read-afresh.md) The core, read afresh; and remembering why a user waited
 - [660](660-checks-made-strict-again.md) Five checks made strict again, and a false alarm removed
@@ -541,31 +541,49 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [687](687-reference-counts-stored-or-derived.md) Reference counts: stored, or derived from the views
 - [688](688-what-a-new-rule-and-a-migration-cost.md) What a new rule and a migration cost, on real nodes
 - [689](689-eight-cores-against-two.md) Eight cores against two, on a real node
-- [710](710-column-families-or-any-set.md) Chosen columns: families for each table, or any set for each query
-- [711](711-what-a-hidden-column-means.md) What a hidden column means, and where a row is cut into pieces
+- [690](690-why-a-storm-fed-itself.md) Why the storm after a death fed itself
+- [691](691-a-standby-on-a-second-node.md) Opening a dead node's views afresh, against keeping them warm on a second node
+- [692](692-a-brief-content.md) A brief content, verified before the patch
+- [693](693-a-tailer-that-asks-about-its-connections.md) A tailer that asks about its connections, and what we could not measure
+- [694](694-a-probe-of-the-mutator-backend.md) A probe tells a mutator that always fails from a backend that is down
+- [695](695-holding-busy-clients.md) Holding the changes of busy clients
+- [696](696-the-node-outside-the-engine.md) What a node spends outside the engine
+- [697](697-neighbours-are-no-witnesses.md) Nodes on the same machine are no witnesses
 - [700](700-search-by-words.md) Search by words
 - [701](701-text-order-built-both-ways.md) Text order built both ways, and what the client's bytes went on
 - [702](702-no-node-started-on-an-ordinary-database.md) No node started on an ordinary database
 - [703](703-the-slowest-search-and-count.md) The slowest search, and the slowest count
 - [704](704-ranges-inside-json.md) Ranges inside JSON, and two things that our tests never had
 - [705](705-checking-ids-that-postgres-makes.md) Checking ids that Postgres makes
-- [690](690-why-a-storm-fed-itself.md) Why the storm after a death fed itself
-- [691](691-a-standby-on-a-second-node.md) Opening a dead node's views afresh, against keeping them warm on a second node
-- [692](692-a-brief-content.md) A brief content, verified before the patch
-- [693](693-a-tailer-that-asks-about-its-connections.md) A tailer that asks about its connections, and what we could not measure
-- [694](694-a-probe-of-the-mutator-backend.md) A probe tells a mutator that always fails from a backend that is down
+- [710](710-column-families-or-any-set.md) Chosen columns: families for each table, or any set for each query
+- [711](711-what-a-hidden-column-means.md) What a hidden column means, and where a row is cut into pieces
 - [750](750-earlier-runs-of-the-target.md) Earlier runs of the target
 - [751](751-earlier-runs-on-one-node.md) Earlier runs on one node
 - [752](752-distant-clients.md) Distant clients, and no gain from few addresses
 - [753](753-what-the-full-failover-showed.md) What a failover at full size showed
-- [695](695-holding-busy-clients.md) Holding the changes of busy clients
-- [696](696-the-node-outside-the-engine.md) What a node spends outside the engine
-- [697](697-neighbours-are-no-witnesses.md) Nodes on the same machine are no witnesses
-- [800](800-runs-of-the-black-box-check.md) 800. Runs of the black-box check
-- [801](801-a-review-of-search-and-families.md) 801. A review of search and column families
+- [800](800-runs-of-the-black-box-check.md) Runs of the black-box check
+- [801](801-a-review-of-search-and-families.md) A review of search and column families
 - [810](810-the-checks-compared-with-their-past.md) The checks, compared with what they once saw
 - [820](820-the-soak-on-the-present-core.md) The soak on the present core, and a second look at changed checks
 - [830](830-testers-at-work.md) What independent testers found
 - [835](835-a-delete-that-seemed-to-pass-its-rule.md) A delete that seemed to be saved against its rule
 - [840](840-a-second-round-of-testers.md) A second round of testers
 - [850](850-a-third-round-of-testers.md) A third round of testers
+- [905](905-a-queue-has-one-home.md) A queue has one home
+- [906](906-a-leader-that-sleeps.md) A leader that sleeps
+- [907](907-revoked-rows-and-formats.md) A bound on revoked rows, and a number for SQLite's format
+- [910](910-a-value-that-is-yet-to-be-made-is-undefined.md) A value that Postgres has yet to make is undefined
+- [911](911-an-orms-transaction-is-a-savepoint.md) An ORM's transaction in a mutator is a savepoint
+- [912](912-a-hint-only-narrows.md) A client's hint only narrows what the node knows
+- [915](915-a-column-is-synced-only-if-named.md) A column is synced only if it is named
+- [920](920-the-operator-names-the-standbys.md) The operator names the standbys
+- [925](925-temporary-ids-that-survive-a-restore.md) Temporary ids that survive a restore
+- [926](926-never-forget-a-run.md) Never forget a run
+- [927](927-forbidden-when-the-rule-is-unsure.md) `forbidden` when the rule's result is unsure
+- [930](930-event-triggers-by-default.md) Event triggers by default, behind a relay
+- [931](931-upgrades-between-real-builds.md) Upgrades are tested between real builds, and roll only from the last release
+- [945](945-runs-of-the-first-engine.md) Runs of the first engine on one node
+- [946](946-two-engines-on-eight-apps.md) Two engines on eight apps
+- [947](947-the-target-on-the-second-engine.md) The target, on the second engine
+- [948](948-runs-under-faults-and-overload.md) Runs under faults and overload
+- [949](949-attacks-that-once-worked.md) Attacks that once worked

@@ -4,7 +4,7 @@
 
 **Found by.** The developer who fixed O6, which was the same for temporary ids.
 
-**Cause.** A write names a row by its key alone, and a restored sequence gives out the same keys again. [Moving the sequences on](../../docs/postgres.md#restoring-a-backup) before you start prevents it.
+**Cause.** A write names a row by its key alone, and a restored sequence gives out the same keys again. [Moving the sequences on](../../docs/restoring.md) before you start prevents it.
 
 **Fix.** `ledger_behind` now says from which write on Postgres has lost the client's writes. Both clients remember which write made each id.
 A write that updates, upserts or deletes the row of a lost insert is rejected as `missing_id`, and never sent, if it was made before the patch that brought the restored rows. Writes to the rows that survived go ahead.
