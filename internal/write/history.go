@@ -79,7 +79,7 @@ func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool
 		return nil
 	}
 	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
-		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0')",
+		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0') FROM " + upstream.HeartbeatSQL,
 	}}})
 	var history, now uint64
 	_, err := fmt.Sscan(r.verdict, &history, &now)

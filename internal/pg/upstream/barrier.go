@@ -13,6 +13,9 @@ import (
 const (
 	heartbeatPrefix = "levada.heartbeat"
 	barrierPrefix   = "levada.barrier"
+
+	// HeartbeatSQL makes its transaction reach every node, though it changes no row.
+	HeartbeatSQL = "pg_logical_emit_message(true, '" + heartbeatPrefix + "', '')"
 )
 
 // committer is a connection that commits logical messages, which leave no dead rows behind. Its commits wait for the
