@@ -43,20 +43,24 @@ func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
 		steps           []string // settings to apply, or SQL
 		synced, waiting string
 	}{
-		"no list":                  {[]string{bare, add, bare, `{"levada_order": true}`}, "id v hash", "token"},
-		"other exclusions":         {[]string{excluding, add, `{"exclude": ["v"]}`}, "id", "hash token"},
-		"the list goes":            {[]string{listed, add, excluding}, "id v", "token"},
-		"named":                    {[]string{bare, add, `{"columns": ["id", "token"]}`}, "id token", "v hash"},
-		"renamed":                  {[]string{listed, "alter table t rename v to w; alter table t rename hash to h", listed}, "id w", ""},
-		"names swapped":            {[]string{listed, add, swap, listed}, "id token", "v"},
-		"a listed one is replaced": {[]string{listed, add, "alter table t drop v; alter table t rename token to v"}, "id v", ""},
-		"by an excluded one":       {[]string{listed, "alter table t drop v; alter table t rename hash to v"}, "id", ""},
-		"added again":              {[]string{bare, "alter table t drop hash, add hash text"}, "id v", "hash"},
-		"added again, and listed":  {[]string{listed, "alter table t drop v, add v text"}, "id v", ""},
-		"another table":            {[]string{bare, "alter table t drop hash", remake, bare}, "id v", "token hash"},
-		"configured again":         {[]string{bare, add, "null", forget, bare}, "id v hash", "token"},
-		"the setting is turned on": {[]string{excluding, add, `{"exclude": ["hash"], "sync_new_columns": true}`}, "id v token", ""},
-		"and off":                  {[]string{`{"sync_new_columns": true}`, add, bare, "alter table t add n int"}, "id v hash token", "n"},
+		"no list":                   {[]string{bare, add, bare, `{"levada_order": true}`}, "id v hash", "token"},
+		"other exclusions":          {[]string{excluding, add, `{"exclude": ["v"]}`}, "id", "hash token"},
+		"the list goes":             {[]string{listed, add, excluding}, "id v", "token"},
+		"named":                     {[]string{bare, add, `{"columns": ["id", "token"]}`}, "id token", "v hash"},
+		"renamed":                   {[]string{listed, "alter table t rename v to w; alter table t rename hash to h", listed}, "id w", ""},
+		"names swapped":             {[]string{listed, add, swap, listed}, "id token", "v"},
+		"a listed one is replaced":  {[]string{listed, add, "alter table t drop v; alter table t rename token to v"}, "id v", ""},
+		"by an excluded one":        {[]string{listed, "alter table t drop v; alter table t rename hash to v"}, "id", ""},
+		"added again":               {[]string{bare, "alter table t drop hash, add hash text"}, "id v", "hash"},
+		"added again, and listed":   {[]string{listed, "alter table t drop v, add v text"}, "id v", ""},
+		"and then the list goes":    {[]string{listed, "alter table t drop v, add v text", excluding}, "id v", ""},
+		"renamed, then listed anew": {[]string{listed, "alter table t rename v to w", `{"columns": ["id", "w"]}`}, "id w", "hash"},
+		"another table":             {[]string{bare, "alter table t drop hash", remake, bare}, "id v", "token hash"},
+		"configured again":          {[]string{bare, add, "null", forget, bare}, "id v hash", "token"},
+		"the setting is turned on":  {[]string{excluding, add, `{"exclude": ["hash"], "sync_new_columns": true}`}, "id v token", ""},
+		"and off":                   {[]string{`{"sync_new_columns": true}`, add, bare, "alter table t add n int"}, "id v hash token", "n"},
+		"the setting comes after a rename": {
+			[]string{excluding, "alter table t rename hash to h", `{"exclude": ["hash"], "sync_new_columns": true}`}, "id v", ""},
 		"an upgrade": {
 			[]string{excluding, "alter table t rename hash to digest", downgrade, excluding, add}, "id v", "token"},
 		"a family follows a rename": {
@@ -64,22 +68,31 @@ func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
 		"a family leaves its old column": {
 			[]string{family(`"v"`), "alter table t rename v to old; alter table t add v text", family(`"v", "hash"`)}, "id hash v", "old"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t, pgtest.Database(t, withHash), nil)
-			for _, step := range c.steps {
-				if json.Valid([]byte(step)) {
-					f.applyT(step)
-				} else {
-					f.exec(step, "select levada.note()")
+		// With no event triggers and no tailer, the next apply is the first to see a migration.
+		for _, mode := range []string{"noted at once", "noted by the next apply"} {
+			t.Run(name+"/"+mode, func(t *testing.T) {
+				t.Parallel()
+				url := pgtest.Database(t)
+				if mode != "noted at once" {
+					url = asRole(t, url, grantEnough)
 				}
-			}
-			n := ask[note](f, "select note from levada.synced where name = 't'")
-			synced, waiting := columnsOf(n.read(nil).table), strings.Join(n.columns().Waiting, " ")
-			if synced != c.synced || waiting != c.waiting {
-				t.Errorf("%q are synced and %q wait, not %q and %q", synced, waiting, c.synced, c.waiting)
-			}
-		})
+				f := newFixture(t, url, nil)
+				f.exec(withHash)
+				for _, step := range c.steps {
+					if json.Valid([]byte(step)) {
+						f.applyT(step)
+					} else {
+						f.exec("select levada.note()", step)
+					}
+				}
+				f.exec("select levada.note()")
+				n := ask[note](f, "select note from levada.synced where name = 't'")
+				synced, waiting := columnsOf(n.read(nil).table), strings.Join(n.columns().Waiting, " ")
+				if synced != c.synced || waiting != c.waiting {
+					t.Errorf("%q are synced and %q wait, not %q and %q", synced, waiting, c.synced, c.waiting)
+				}
+			})
+		}
 	}
 }
 

@@ -82,6 +82,9 @@ begin
   end if;
   if coalesce(last->'wanted', 'null') = 'null' or not last ? 'admitted' then
     last := (select note from levada.shelved where name = wanted->>'name');
+  elsif wanted <> last->'wanted' and shape <> last->'shape' then
+    -- A migration that has no note yet ran under the last configuration. It must not matter who sees it first.
+    last := last || levada.admit(last, last->'wanted', shape) || jsonb_build_object('shape', shape);
   end if;
   was := coalesce(nullif(last->'shape', '{}'), last->'known');
   old := levada.follow(levada.name_map(jsonb_path_query_array(was, '$.columns[*].name')), was, shape);
