@@ -42,24 +42,28 @@ grant usage on schema levada_relay to public;
 
 -- Changes if a call has arranged for code to run after its return, when the session has its own rights again: by a
 -- deferred trigger, a cursor that is read at the commit, a prepared statement, a temporary object, or a change of the
--- relay. It is volatile, to see what the call has made.
+-- relay. It is volatile, to see what the call has made. It passes over foreign keys, which Postgres checks with the rights
+-- of their tables' owners.
 create or replace function levada_relay.left_behind() returns text
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  on_detach constant oid := to_regprocedure('levada_relay.on_detach()');
 begin
   return row(
     array(select (oid, written) from pg_trigger, lateral (select pg_stat_get_xact_tuples_inserted(tgrelid)
         + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid)) counted(written)
-      where tgdeferrable and tgfoid is distinct from to_regprocedure('levada_relay.on_detach()') and written > 0 order by oid),
+      where (tgconstrrelid = 0 or not tgisinternal) and tgdeferrable and tgfoid is distinct from on_detach and written > 0
+      order by oid),
     array(select (name, statement, creation_time) from pg_cursors where is_holdable order by name),
     array(select (name, statement) from pg_prepared_statements where from_sql order by name),
     array(select objid from pg_depend
       where refclassid = 'pg_namespace'::regclass and refobjid = pg_my_temp_schema() order by objid),
-    array(select (xmin, ctid) from pg_proc
-      where oid in (to_regprocedure('levada_relay.on_event()'), to_regprocedure('levada_relay.on_detach()')) order by oid));
+    array(select p from pg_proc p where oid in (to_regprocedure('levada_relay.on_event()'), on_detach) order by oid));
 end $$;
 
 -- Each function does nothing until Levada is installed and has let the role in. Nor does it if a restore has given it to
 -- another owner, whose rights it would lend. levada.triggered asks the same, so the tailers then poll.
+-- A call is checked only if the user who logged in has rights that Levada's role lacks. The tables' owner has none.
 do $$
 declare
   template constant text := $template$
@@ -72,10 +76,14 @@ declare
         and has_schema_privilege(to_regnamespace('levada')::oid, 'usage') and %3$s
       then
         if has_function_privilege(to_regproc('levada.%1$s')::oid, 'execute') then
-          before := levada_relay.left_behind();
+          if not exists (select from pg_proc, pg_stat_get_activity(pg_backend_pid())
+            where oid = to_regproc('levada.%1$s') and pg_has_role(proowner, usesysid, 'usage'))
+          then
+            before := levada_relay.left_behind();
+          end if;
           perform levada.%1$s(%4$s);
-          if pg_catalog.textne(pg_catalog.current_setting('search_path'), 'pg_catalog, pg_temp')
-            or pg_catalog.textne(levada_relay.left_behind(), before)
+          if before is not null and (pg_catalog.textne(pg_catalog.current_setting('search_path'), 'pg_catalog, pg_temp')
+            or pg_catalog.textne(levada_relay.left_behind(), before))
           then
             raise 'levada.%1$s has left code to run with your rights: find out who has changed the schema levada';
           end if;

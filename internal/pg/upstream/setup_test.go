@@ -174,10 +174,7 @@ func TestLevadasRoleGainsNothingFromASuperusersMigration(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, admin := deployment(t, pgtest.Database(t))
-			admin.setup()
-			_, err := f.db.Install(f.ctx)
-			f.must(err)
+			f, admin := relayed(t)
 			f.exec(tools, replacement)
 			session := pgtest.Connect(t, admin.url)
 			for _, sql := range []string{"alter table t detach partition t1 concurrently", "select now()", "table other", "alter table m add x int"} {
