@@ -86,7 +86,7 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 		`"order": [["n", "asc"]], "limit": 5`:       "* FROM band ORDER BY n, " + byKey + " LIMIT 5",
 		`"order": [["n", "asc"]], "after": {"n": 0, "code": "Berg"}`: "* FROM band WHERE (n, " + byKey +
 			") > (0, 'Berg') ORDER BY n, " + byKey,
-		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 1], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`: "" +
+		`"order": [["n", "asc"]], "through": {"n": 1, "code": "B"}`: "" +
 			"* FROM band WHERE (n, " + byKey + ") <= (1, 'B') ORDER BY n, " + byKey,
 	} {
 		u.agree(u.open(`{"from": "band", `+text+`}`, nil), "SELECT "+sql)
@@ -97,7 +97,8 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 		`"where": {"or": [["n", "is not", null], ["code", "<=", "B"]]}`,
 		`"order": [["plain", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], {"exists": {"from": "band", "where": ["code", "<=", "B"]}}]}`,
-		// These have only a part of its shape.
+		// These have its whole shape, or a part of it.
+		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 1], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 2], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`,
 	} {

@@ -257,6 +257,15 @@ func (q *openQuery) enter(state State, reason *protocol.Error) {
 	}
 }
 
+// shown is the result as the app gets it.
+func (q *openQuery) shown() Result {
+	if q.compiled == nil || q.compiled.Refusal == nil {
+		return q.result
+	}
+	message := q.compiled.Refusal.Error() + `; to end a page at a row, use "through"`
+	return Result{State: Refused, Reason: &protocol.Error{Code: protocol.BadQuery, Message: message}}
+}
+
 // alive reports whether the node keeps the query, or is about to be sent it.
 func (q *openQuery) alive() bool {
 	return q.retryAt.IsZero() && (q.result.State != Refused || q.result.Reason.Code == protocol.Migrating)
@@ -271,7 +280,7 @@ func (c *Core) refreshAnswers() {
 			c.refreshAnswer(q)
 		}
 		if q.changed {
-			c.out.Changed, q.changed = append(c.out.Changed, Change{id, q.result}), false
+			c.out.Changed, q.changed = append(c.out.Changed, Change{id, q.shown()}), false
 		}
 	}
 	slices.SortFunc(c.out.Changed, func(a, b Change) int { return int(a.ID) - int(b.ID) })

@@ -100,6 +100,9 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		for i, s := range t.order {
 			c.Values = append(c.Values, b.value(t.operands[i], t.table.Type(s.Column)))
 		}
+		if t.through {
+			return upToAndIncluding(t.table, c.Order, c.Values)
+		}
 		return c
 	case In, NotIn:
 		return b.membership(t)

@@ -7,7 +7,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// pageEnds are the parts of a query's condition that say "up to and including this row". For the order (a, id) a client
+// pageEnds are the parts of a query's condition that say "up to and including this row". Only clients that lack the field
+// "through" write them, so they are not sought in a query whose root has that field. For the order (a, id) such a client
 // writes: a <= x AND (a IS NOT x OR id <= y). There, as in a cursor, a key breaks ties in Levada's order, which may not be
 // Postgres's. Anything less than that whole shape is the app's own filter, and a range of such a key in it is refused.
 // If such a key comes first in the order, a client names it twice, as for the order (id, id), so that there is a shape to know.
@@ -116,3 +117,6 @@ func (b *binder) checkTies(ties []tie) {
 		}
 	}
 }
+
+// SpelledEnd returns why the query would be refused if no part of its condition were taken for the end of a page.
+func (t *Template) SpelledEnd() error { return t.spelledEnd }

@@ -42,7 +42,8 @@ type Template struct {
 	tables []*row.Table // that it names
 	weight int
 
-	aggregates bool // it has one
+	aggregates bool  // it has one
+	spelledEnd error // see SpelledEnd
 
 	compiler *Compiler // that parsed it, if any
 }
@@ -73,7 +74,10 @@ type parser struct {
 	nested     int // how many of the tests are nested, since only those depend on denying
 	aggregates bool
 	literals   operandReader
-	pageEnds   pageEnds
+
+	readsPageEnds bool // see pageend.go
+	pageEnds      pageEnds
+	spelledEnd    error
 }
 
 // HasAggregate reports whether the query or any of its relations is an aggregate.
@@ -88,7 +92,8 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{schema: schema}
+	fields, _ := tree.(map[string]any)
+	p := parser{schema: schema, readsPageEnds: fields["through"] == nil}
 	root, err := p.query(tree, nil, 0)
 	if err != nil {
 		return nil, err
@@ -97,7 +102,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Params: p.params, root: root, uses: p.uses, weight: weight,
-		text: bytes.Clone(text), schema: schema, tables: p.tables, aggregates: p.aggregates,
+		text: bytes.Clone(text), schema: schema, tables: p.tables, aggregates: p.aggregates, spelledEnd: p.spelledEnd,
 	}, nil
 }
 
@@ -127,8 +132,8 @@ func object(tree any, what string, names ...string) (map[string]any, error) {
 func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
-	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "limit", "related",
-		"aggregate", "group", "select")
+	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
+		"related", "aggregate", "group", "select")
 	if err != nil {
 		return nil, err
 	}
@@ -205,10 +210,12 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
 	all := &condTemplate{op: And}
-	if !p.rule {
+	if p.readsPageEnds {
 		defer func(outer pageEnds) { p.pageEnds = outer }(p.pageEnds)
 		p.pageEnds = findPageEnds(fields["where"], &q.Query)
-		all.ties = p.pageEnds.ties
+		if all.ties = p.pageEnds.ties; all.ties != nil {
+			p.spelledEnd = all.ties[0].refusal
+		}
 	}
 	if fields["after"] != nil && fields["start"] != nil {
 		return nil, errors.New("give either after or start")
@@ -229,6 +236,13 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		c.inclusive, all.parts = name == "start", append(all.parts, c)
+	}
+	for _, cursor := range ThroughCursors(fields["through"]) {
+		c, err := p.through(cursor, q)
+		if err != nil {
+			return nil, fmt.Errorf("through: %w", err)
+		}
+		all.parts = append(all.parts, c)
 	}
 	if len(all.parts) == 1 && all.ties == nil {
 		return all.parts[0], nil

@@ -23,6 +23,7 @@ type condTemplate struct {
 	path       []string
 	order      []row.Sort
 	inclusive  bool
+	through    bool // an After that keeps just the rows which it would otherwise leave out
 	parts      []*condTemplate
 	ties       []tie // of an And that is a query's whole condition
 	query      *queryTemplate

@@ -44,7 +44,7 @@ beforeAll(async () => {
   const sql = blocks("sql").join("");
   const names = Array.from(sql.matchAll(/CREATE TABLE (\w+)/g), ([, name]) => name);
   const each = (value: object) => Object.fromEntries(names.map((name) => [name, value]));
-  const config = { tables: each({}), rules: each({ read: true }), queries: {} };
+  const config = { tables: each({}), text_order: "levada", rules: each({ read: true }), queries: {} };
   rig = await startRig({ sql, config });
   const scratch = await scratchFolder();
   cleanUps.push(rig.stop, scratch.remove);

@@ -29,6 +29,7 @@ const cacheBytes = 1 << 20
 
 // Set is the declarations of one schema.
 type Set struct {
+	schema       *row.Schema
 	declarations []*declaration // sorted by name
 	instances    []Instance
 
@@ -55,7 +56,7 @@ type candidates struct {
 // It returns a usable Set even with an error. A declaration that names a missing column stays in that Set, without
 // instances, so that during a migration a client is told about the column, and not that its query is undeclared.
 func Parse(schema *row.Schema, text []byte) (*Set, error) {
-	s := &Set{}
+	s := &Set{schema: schema}
 	var texts map[string]json.RawMessage
 	if len(text) > 0 && json.Unmarshal(text, &texts) != nil {
 		return s, errors.New("queries: give an object with a query for each name")
@@ -120,7 +121,7 @@ func (s *Set) candidatesFor(text []byte) *candidates {
 	if err != nil {
 		return found
 	}
-	var r reader
+	r := reader{schema: s.schema}
 	if found.query = r.query(tree, true); r.err != nil {
 		return found
 	}

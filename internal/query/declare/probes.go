@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -55,9 +56,11 @@ func (f *probeFinder) query(tree any) {
 		return
 	}
 	f.cond(t, fields["where"])
-	for column, value := range readFields(fields["after"], hasParam) {
-		if value {
-			f.add(t, column, true)
+	for _, cursor := range append([]any{fields["after"], fields["start"]}, query.ThroughCursors(fields["through"])...) {
+		for column, value := range readFields(cursor, hasParam) {
+			if value {
+				f.add(t, column, true)
+			}
 		}
 	}
 	if fields["paged"] == true { // a page may start at any values of the order, which ends with the key

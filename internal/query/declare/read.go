@@ -64,8 +64,8 @@ type operand struct {
 
 // reader turns decoded JSON into nodes. It keeps the first mistake, and leaves most mistakes for query.Parse to find.
 type reader struct {
-	declaration bool        // whether "optional", "orders", "paged" and "max" mean anything
-	schema      *row.Schema // for a declaration
+	declaration bool // whether "optional", "orders", "paged" and "max" mean anything
+	schema      *row.Schema
 	optionals   int
 	pages       int
 	err         error
@@ -102,7 +102,14 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		defer delete(fields, name)
 		return fields[name]
 	}
-	q := &queryNode{where: r.conjunction(take("where")), limit: query.NoLimit}
+	filters := []any{take("where")}
+	for _, cursor := range query.ThroughCursors(take("through")) {
+		filters = append(filters, r.asFilter(cursor, fields))
+	}
+	if len(filters) > 1 && fields["orders"] != nil {
+		r.fail(`"through" needs one "order"`)
+	}
+	q := &queryNode{where: r.conjunction(map[string]any{"and": filters}), limit: query.NoLimit}
 	q.after, q.start = readFields(take("after"), r.operand), readFields(take("start"), r.operand)
 	q.related = readFields(take("related"), func(child any) *queryNode { return r.query(child, shown) })
 	if limit, ok := fields["limit"].(json.Number); ok && shown { // in an "exists", a lower limit could change the filter
@@ -152,52 +159,6 @@ func (r *reader) paged(tree any, q *queryNode, shown bool) bool {
 		r.fail(`"paged" is true or false; it needs a "limit", which is the largest page, and takes the place of a cursor`)
 	}
 	return paged
-}
-
-// pageEnd returns optional conditions that spell "up to and including this row", as a client that pages writes it.
-// For the order (a, id) that is: a <= x AND (a IS NOT x OR id <= y), with variants for NULL and for descending columns.
-func (r *reader) pageEnd(from any, sorts []any) []*condNode {
-	type sort struct{ column, upTo any }
-	var total []sort
-	add := func(column any, descending bool) {
-		if slices.ContainsFunc(total, func(s sort) bool { return canonical(s.column) == canonical(column) }) {
-			return
-		}
-		total = append(total, sort{column, map[bool]string{false: "<=", true: ">="}[descending]})
-	}
-	for _, item := range sorts {
-		if pair, _ := item.([]any); len(pair) >= 2 {
-			add(pair[0], pair[1] == "desc")
-		}
-	}
-	name, _ := from.(string)
-	if t := r.schema.Table(name); t != nil {
-		for _, column := range t.Key {
-			add(t.Columns[column].Name, false)
-		}
-	}
-	var rest []*condNode
-	for i, s := range slices.Backward(total) {
-		r.pages++
-		value := map[string]any{"param": fmt.Sprint("\x00page", r.pages)} // Postgres cannot store an app's param so named
-		upTo, isNull := []any{s.column, s.upTo, value}, []any{s.column, "is", nil}
-		parts := []*condNode{r.cond(upTo), r.cond(isNull), r.cond(map[string]any{"or": []any{upTo, isNull}})}
-		tie := func(rest []*condNode) *condNode {
-			differs := r.cond([]any{s.column, "is not", value})
-			return &condNode{kind: "or", parts: []*condNode{differs, {kind: "and", parts: rest}}}
-		}
-		if rest != nil {
-			parts = append(parts, tie(rest))
-		}
-		if i == 0 && len(sorts) == 0 { // a client names a key twice if Levada cannot order it as Postgres does
-			parts = append(parts, tie(slices.Clone(parts)))
-		}
-		for _, part := range parts {
-			part.optional = true
-		}
-		rest = parts
-	}
-	return rest
 }
 
 // conjunction reads any condition as an "and", so that it does not matter how a client groups its filters.

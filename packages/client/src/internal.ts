@@ -1,5 +1,5 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
-export { nullsFirst, own, reference, tieBreakers, toLiteral, totalOrder } from "./query/ast.ts";
+export { nullsFirst, own, reference, toLiteral, totalOrder } from "./query/ast.ts";
 export { writtenFields } from "./write/guess.ts";
 export { bare, objectsIn, type Hints } from "./write/hints.ts";
 export { MAX_IDS, readId, serialColumn } from "./write/ids.ts";

@@ -105,7 +105,8 @@ test("deleting the top row of a top-50 scans once in 50 times, and other changes
 test("through keeps the NULLs of a column that the app's schema takes for NOT NULL", () => {
   expect(schema.issue.columns.title).not.toHaveProperty("nullable");
   const { ast } = q.issue.orderBy("title", "desc").through({ title: "m" });
-  expect(JSON.stringify(ast.where)).toContain('["title","is",null]');
+  // The node, which knows the column as it is, places the NULLs.
+  expect([ast.where, ast.through]).toEqual([undefined, [{ title: "m" }]]);
 });
 
 test("through keeps just what after leaves out, with NULLs and in either direction", () => {

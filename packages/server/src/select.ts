@@ -11,7 +11,6 @@ import {
   nullsFirst,
   reference,
   takesElements,
-  tieBreakers,
   totalOrder,
   words,
 } from "@levada/client/internal";
@@ -75,6 +74,14 @@ export function readable(rows: Source, column: string): string {
   return type.elem ? `json_build_array(array_dims(${rows.column(column)}), ${value})` : value;
 }
 
+type Sort = NonNullable<QueryAst["order"]>[number];
+
+const backwards = (sort: Sort): Sort => [
+  sort[0],
+  sort[1] === "asc" ? "desc" : "asc",
+  nullsFirst(sort) ? "nulls last" : "nulls first",
+];
+
 class Compiler {
   readonly parameters = new Parameters();
   readonly sources: Source[] = [];
@@ -135,10 +142,13 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const where = query.where ?? true;
+    const { where = true, after, start, through = [] } = query;
+    if (start && after) throw new TypeError("give either after or start");
+    const order = totalOrder(query.order, rows.table.key);
     const tests = [
-      this.#condition(where, rows, false, tieBreakers(where, totalOrder(query.order, rows.table.key))),
-      this.#condition(this.#cursor(query, rows), rows, true),
+      this.#condition(where, rows),
+      this.#cursor(order, start ?? after ?? {}, start !== undefined, rows),
+      ...through.map((end) => this.#cursor(order.map(backwards), end, true, rows)),
     ];
     return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
   }
@@ -165,15 +175,13 @@ class Compiler {
   }
 
   /** A row is after a cursor if it is beyond it in the first column, or ties there and is after the rest. */
-  #cursor({ order, start, ...query }: QueryAst, rows: Source): ConditionAst {
-    if (start && query.after) throw new TypeError("give either after or start");
-    const after = start ?? query.after ?? {};
+  #cursor(order: readonly Sort[], after: NonNullable<QueryAst["after"]>, orAt: boolean, rows: Source): string {
     const given = Object.keys(after).length;
-    const leading = totalOrder(order, rows.table.key).slice(0, given);
+    const leading = order.slice(0, given);
     if (leading.length < given || leading.some(([column]) => !Object.hasOwn(after, column))) {
       throw new TypeError("a cursor names a leading part of the order");
     }
-    return leading.reduceRight<ConditionAst>(
+    const condition = leading.reduceRight<ConditionAst>(
       (rest, sort) => {
         const [column, direction] = sort;
         const value = this.#resolve(rows.type(column), after[column]!);
@@ -183,13 +191,14 @@ class Compiler {
             : [[column, direction === "desc" ? "<" : ">", value], !nullsFirst(sort) && [column, "is", null]];
         return { or: [...beyond, { and: [[column, "is", value], rest] }] };
       },
-      given === 0 || start !== undefined,
+      given === 0 || orAt,
     );
+    return this.#condition(condition, rows, true);
   }
 
-  #condition(condition: ConditionAst, rows: Source, ofCursor = false, breakers?: Set<ConditionAst>): string {
+  #condition(condition: ConditionAst, rows: Source, ofCursor = false): string {
     const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
-      `(${parts.map((part) => this.#condition(part, rows, ofCursor, breakers)).join(word) || ifNone})`;
+      `(${parts.map((part) => this.#condition(part, rows, ofCursor)).join(word) || ifNone})`;
     if (typeof condition === "boolean") return String(condition);
     if ("and" in condition) return joined(condition.and, " AND ", "true");
     if ("or" in condition) return joined(condition.or, " OR ", "false");
@@ -202,10 +211,7 @@ class Compiler {
     const [subject, test, operand] = condition;
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
-    const anyOrder = ofCursor || breakers?.has(condition);
-    const checked = ofCursor
-      ? rows.type(column)
-      : checkTest(subject, rows.type(column), anyOrder ? "=" : test, operand);
+    const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
     const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
     if (takesElements(test) && literal !== null && !Array.isArray(literal)) throw new TypeError(`${test} needs a list`);

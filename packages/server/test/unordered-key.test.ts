@@ -51,7 +51,7 @@ test.each([
   expect((await mutate((tx) => tx.read(range))).outcome).toBe("rejected");
 });
 
-test("a range of such a key is refused unless it has the whole shape of a page's end", async () => {
+test("a range of such a key is refused, even if it has the shape of a page's end", async () => {
   const ddl = `CREATE TABLE host (ip inet, mac macaddr, rack int, PRIMARY KEY (ip, mac)); CREATE INDEX ON host (rack);
     INSERT INTO host SELECT ('10.0.0.' || i)::inet, '08:00:2b:01:02:03', nullif(i % 3, 0) FROM generate_series(7, 12) i`;
   const { q, connect, mutate } = await startHandler(ddl, ["host"]);
@@ -63,7 +63,7 @@ test("a range of such a key is refused unless it has the whole shape of a page's
       ["ip", "<=", "10.0.0.8"],
     ],
   };
-  const bounds = [true, ["rack", "<=", 2], ["rack", ">=", 1], ["rack", "is", null]];
+  const bounds = [true, ["rack", "<=", 1], ["rack", "<=", 2], ["rack", ">=", 1], ["rack", "is", null]];
   const filters = [tie, { not: { and: [["rack", "<=", 1], tie] } }, ...bounds.map((bound) => ({ and: [bound, tie] }))];
   for (const filter of filters) {
     const query = q.host.orderBy("rack").where(() => filter);

@@ -39,6 +39,8 @@ export interface QueryAst {
   readonly after?: Readonly<Record<string, Operand>>;
   /** In the place of `after`: a cursor that keeps the rows that tie with it. */
   readonly start?: Readonly<Record<string, Operand>>;
+  /** The ends of the list. Each keeps just the rows that the same cursor in `after` would leave out. */
+  readonly through?: readonly Readonly<Record<string, Operand>>[];
   readonly limit?: number;
   readonly related?: Readonly<Record<string, QueryAst>>;
   /** The rows have only these columns, the key and the columns of the order. */
@@ -127,37 +129,6 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
 
 export function conjuncts(condition: ConditionAst): ConditionAst[] {
   return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
-}
-
-/**
- * The tests with which `through` breaks ties, for which any order will do. They are known by its whole shape, which for
- * the order (a, id) is `a <= x and (a is not x or id <= y)`. A key that comes first is named twice, as for (id, id).
- * internal/query/pageend.go does the same for a node.
- */
-export function tieBreakers(where: ConditionAst, order: Order): Set<ConditionAst> {
-  const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
-  const either = (part: ConditionAst | undefined) => (typeof part === "object" && "or" in part ? part.or : []);
-  /** The bound on each column, if the parts end a page in that order. */
-  function bounds([bound, tie, ...more]: ConditionAst[], [sort, ...later]: Order): ConditionAst[] | undefined {
-    if (!bound || !sort || more.length > 0) return;
-    const [column, direction] = sort;
-    const test = either(bound)[0] ?? bound;
-    const value = Array.isArray(test) ? test[2] : null;
-    const upTo = [column, direction === "desc" ? ">=" : "<=", value];
-    const isNull = [column, "is", null];
-    if (![true, isNull, upTo, { or: [upTo, isNull] }].some((form) => same(form, bound))) return;
-    if (tie === undefined) return [bound];
-    const or = either(tie);
-    const rest = or.length === 2 && same(or[0], [column, "is not", value]) && bounds(conjuncts(or[1]!), later);
-    return rest ? [bound, ...rest] : undefined;
-  }
-  const parts = conjuncts(where);
-  return new Set(
-    parts.flatMap((_, i) => {
-      const [once, twice] = [order, [order[0]!, ...order]].map((sorts) => bounds(parts.slice(i, i + 2), sorts));
-      return Array.isArray(twice?.[1]) && twice[1][1] === "<=" ? twice : (once?.slice(1) ?? []);
-    }),
-  );
 }
 
 /** Equal for two queries that were built in the same way, also in different processes. */

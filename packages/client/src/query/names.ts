@@ -37,6 +37,7 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
   const { from, via, on, where, order, orders, after, start, limit, paged, related, aggregate, group } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
+  const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, column), f);
   return {
     from: sqlTable(schema, from),
     via: via && sqlQuery(schema, via, f, parent),
@@ -44,8 +45,9 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
     where: sqlCondition(schema, from, where, f),
     order: order && sorts(order),
     orders: orders?.map(sorts),
-    after: after && mapValues(mapKeys(after, column), f),
-    start: start && mapValues(mapKeys(start, column), f),
+    after: after && cursor(after),
+    start: start && cursor(start),
+    through: query.through?.map(cursor),
     limit,
     paged,
     related: related && mapValues(related, (child) => sqlQuery(schema, child, f, from)),
@@ -79,7 +81,9 @@ export function toWire(schema: Schema, query: QueryAst): WireQuery {
     params[param] = operand;
     return { param };
   });
-  return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
+  // Unless a query has `through`, a node may take a filter with this part for the end of an older client's page.
+  const through = fixed.through ?? (/"or":.*"is not"/s.test(JSON.stringify(fixed)) ? [] : undefined);
+  return { text: JSON.stringify({ ...fixed, through, paged: undefined }), params: JSON.stringify(params) };
 }
 
 export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: Schema, body: Body): Body {

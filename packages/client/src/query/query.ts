@@ -2,7 +2,6 @@
 import {
   fieldOf,
   mapValues,
-  nullsFirst,
   own,
   toLiteral,
   totalOrder,
@@ -326,30 +325,7 @@ export class QueryBuilder<
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
   through(cursor: Cursor<S, T>): this {
-    const { key, columns } = this.#schema[this.ast.from]!;
-    const sorts = this.#cursor(cursor);
-    // A bare range of a key that Levada cannot order is refused. Named twice, it has the shape of a page's end.
-    const first = own(columns, sorts[0]![0][0]);
-    if (!this.ast.order?.length && first?.compares === "equality") sorts.unshift(sorts[0]!);
-    let rest: ConditionAst = true;
-    for (const [sort, value] of sorts.reverse()) {
-      const [column, direction] = sort;
-      // The app's schema may be older than a DROP NOT NULL, so it is for the node to know which columns have no NULL.
-      const orNull = (test: Test): ConditionAst =>
-        nullsFirst(sort) && !key.includes(column)
-          ? {
-              or: [
-                [column, test, value],
-                [column, "is", null],
-              ],
-            }
-          : [column, test, value];
-      const upTo: ConditionAst =
-        value === null ? !nullsFirst(sort) || [column, "is", null] : orNull(direction === "asc" ? "<=" : ">=");
-      // The bound on each column stands by itself, so that a node can end its scan of an index there.
-      rest = rest === true ? upTo : { and: [upTo, { or: [[column, "is not", value], rest] }] };
-    }
-    return this.where(() => rest);
+    return this.#with({ through: [...(this.ast.through ?? []), this.#cursorValues(cursor)] });
   }
 
   /** Keeps the first rows; in a relation, so many for each parent. A param needs a bound: `limit(p.rows.max(100))`. */

@@ -1,5 +1,5 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { conjuncts, nullsFirst, own, tieBreakers, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
+import { conjuncts, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
 import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
@@ -49,7 +49,6 @@ export class Plan {
   /** That part of the condition which reads no other row. */
   readonly #mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
-  readonly #tieBreakers: Set<ConditionAst>;
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
@@ -80,7 +79,6 @@ export class Plan {
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
     for (const [name] of query.order ?? []) checkUse(name, table.types[table.column(name)]!, "order"); // a key of any type can break ties
     const order = totalOrder(query.order, key);
-    this.#tieBreakers = tieBreakers(query.where ?? true, order);
     this.#order = order.map((sort) => ({
       column: this.#use(sort[0]),
       sign: sort[1] === "desc" ? -1 : 1,
@@ -88,6 +86,8 @@ export class Plan {
     }));
     if (query.after && query.start) throw new TypeError("give either after or start");
     const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
+    for (const isAfter of query.through?.flatMap((end) => this.#cursor(end, 1)) ?? [])
+      local.push((row) => !isAfter(row));
     if (table.families) local.push((row) => !(this.#needs & ~table.held(row)));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
@@ -137,7 +137,7 @@ export class Plan {
     if (!("exists" in condition)) {
       // The subject of a search is its columns. Any other is a column, perhaps with a path.
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
-      return compileTest(this.table, condition, negated, this.#claims, this.#tieBreakers.has(condition));
+      return compileTest(this.table, condition, negated, this.#claims);
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");

@@ -83,13 +83,12 @@ export function compileTest(
   [subject, test, operand]: readonly [Subject, Test, Operand],
   negated: boolean,
   claims: ClaimValues,
-  anyOrder = false,
 ): Predicate {
   const [name, ...path] = [subject].flat();
   if (test === "search") return compileSearch(table, [subject].flat(), operand, negated, claims);
   const column = table.column(name!);
   const columnType = table.types[column]!;
-  const type = checkTest(subject, columnType, anyOrder ? "=" : test, operand);
+  const type = checkTest(subject, columnType, test, operand);
   const read = ({ cells }: Row) => (name === subject ? cells[column]! : scalarAt(cells[column]!, path));
   const whenKnown = (holds: (cell: Present) => boolean | undefined): Predicate => {
     return (row) => {

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// ThroughCursors returns the cursors of a query's "through", which is one cursor or a list of them.
+func ThroughCursors(tree any) []any {
+	if list, isList := tree.([]any); isList || tree == nil {
+		return list
+	}
+	return []any{tree}
+}
+
+func (p *parser) through(tree any, q *queryTemplate) (*condTemplate, error) {
+	c, err := p.cursor(tree, q)
+	if err != nil {
+		return nil, err
+	}
+	const testsForColumn, depthForColumn = 4, 2 // in upToAndIncluding
+	if p.tests += max(testsForColumn*len(c.order), 1); p.tests > MaxTests || depthForColumn*len(c.order) > MaxDepth {
+		return nil, fmt.Errorf("%w: too many cursors, or too many columns in one", ErrShape)
+	}
+	c.through = true
+	return c, nil
+}
+
+// upToAndIncluding holds for the rows that are not after some values. For the order (a, id) it is
+// a <= x AND (a IS NOT x OR id <= y): the bound on each column stands by itself, so that a scan of an index can end there.
+func upToAndIncluding(t *row.Table, order []row.Sort, values []row.Cell) *Cond {
+	rest := always
+	for i, by := range slices.Backward(order) {
+		isNull, nullsFirst := &Cond{Op: IsNull, Column: by.Column}, by.Desc != by.NullsLow
+		upTo, differs := always, &Cond{Op: NotNull, Column: by.Column}
+		if value := values[i : i+1]; value[0] != nil {
+			upTo = &Cond{Op: choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, Values: value}
+			differs = combine(Or, &Cond{Op: NotEqual, Column: by.Column, Values: value}, isNull)
+			if nullsFirst && t.Columns[by.Column].Nullable {
+				upTo = combine(Or, upTo, isNull)
+			}
+		} else if nullsFirst {
+			upTo = isNull
+		}
+		rest = combine(And, upTo, combine(Or, differs, rest))
+	}
+	return rest
+}
