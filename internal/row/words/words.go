@@ -3,7 +3,7 @@
 //
 // The classes of characters are fixed ranges and not Unicode's categories, because those differ between the versions of
 // Unicode that Go, each browser and Postgres have. For the same reason, the few blocks that still gain cases and
-// decompositions count as separators, and a search for their letters is refused.
+// decompositions are left as they are, so each of their letters matches only itself.
 //
 // Any goroutine may use the package.
 package words
@@ -26,10 +26,10 @@ import (
 const (
 	// separators are spaces, punctuation, symbols and emoji.
 	separators = "[\x00-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368" +
-		"\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f" +
-		"\U00010000-\U0001d3ff\U0001d800-\U0001e8ff\U0001e95e-\U0001ffff\U0002f800-\U0002ffff]+"
-	// unsearchable are the letters among the separators.
-	unsearchable = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0001ee00-\U0001eebb" +
+		"\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ufe00-\ufe6f" +
+		"\U0001cc00-\U0001d3ff\U0001d800-\U0001deff\U0001e95e-\U0001edff\U0001eebc-\U0001ffff]+"
+	// rare are the letters that are neither decomposed nor lowercased.
+	rare = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0001ee00-\U0001eebb" +
 		"\U0002f800-\U0002ffff]"
 	// signs are the letters among the separators that serve as symbols, such as µ, Ⅳ, 々 and the radicals of Chinese.
 	signs = "[\u00aa\u00b5\u00ba\u2071\u207f\u2090-\u209c\u2102-\u2115\u2119-\u211d\u2124-\u2138\u213c-\u2149\u214e\u2160-\u2188" +
@@ -47,8 +47,8 @@ var respelled = []string{
 
 // folder has what each character stands for in a word. A space stands for the end of a word.
 type folder struct {
-	separators, unsearchable, signs, accents, ideographs *regexp.Regexp
-	respell                                              *strings.Replacer
+	separators, rare, signs, accents, ideographs *regexp.Regexp
+	respell                                      *strings.Replacer
 
 	// pages has the characters in blocks of 256. Most nodes never meet most blocks, so each is made when it is first needed.
 	pages [(unicode.MaxRune + 1) >> 8]struct {
@@ -60,7 +60,7 @@ type folder struct {
 var loaded = sync.OnceValue(func() *folder {
 	compile := regexp.MustCompile
 	return &folder{
-		separators: compile(separators), unsearchable: compile(unsearchable), accents: compile(accents),
+		separators: compile(separators), rare: compile(rare), accents: compile(accents),
 		signs: compile(signs), ideographs: compile(ideographs), respell: strings.NewReplacer(respelled...),
 	}
 })
@@ -70,8 +70,11 @@ func (f *folder) fold(c rune) string {
 	page.once.Do(func() {
 		page.folds = new([256]string)
 		for i := range page.folds {
-			text := norm.NFKD.String(f.separators.ReplaceAllString(string(c&^0xff+rune(i)), " "))
-			text = f.respell.Replace(f.accents.ReplaceAllString(strings.ToLower(text), ""))
+			text := string(c&^0xff + rune(i))
+			if !f.rare.MatchString(text) {
+				text = norm.NFKD.String(f.separators.ReplaceAllString(text, " "))
+				text = f.respell.Replace(f.accents.ReplaceAllString(strings.ToLower(text), ""))
+			}
 			page.folds[i] = f.separators.ReplaceAllString(f.ideographs.ReplaceAllString(text, " $0 "), " ")
 		}
 	})
@@ -147,14 +150,13 @@ func (l List) Starts(yield func([]byte) bool) {
 	}
 }
 
-// Unsearchable returns a letter of a search that its Needles would lack, or nil. A sign counts only in a search with no
-// words, which would find every row. Beside a word it is a separator, so that "佐々木" and "10µm" can be found.
+// Unsearchable returns a sign of a search that has no words, and so would find every row; or else nil. Beside a word a
+// sign is a separator, so that "佐々木" and "10µm" can be found.
 func Unsearchable(search []byte) []byte {
-	f := loaded()
-	if letter := f.unsearchable.Find(search); letter != nil || len(Needles(search)) > 0 {
-		return letter
+	if len(Needles(search)) > 0 {
+		return nil
 	}
-	return f.signs.Find(search)
+	return loaded().signs.Find(search)
 }
 
 // Needles returns what a List must contain, byte for byte, to match a search. For "Quick bro" they are " quick " and

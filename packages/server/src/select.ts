@@ -237,8 +237,14 @@ class Compiler {
     const [capitals, smalls] = fold(needles.join("") + Object.keys(words.respelled).join(""));
 
     let has = `concat(' ', concat_ws(' ', ${columns.map((column) => rows.column(column)).join(", ")}), ' ') COLLATE "C"`;
-    has = `normalize(${replace(replace(has, words.separators, " "), /[^ -~]/, "\\&\u034f")}, NFKD)`;
-    has = replace(`translate(${has}, ${text(capitals)}, ${text(smalls)})`, words.accents, "");
+    const runs = pattern(new RegExp(`([^${words.rare.source.slice(1)}*)(${words.rare.source}*)`, "u"));
+    const plain = `translate(normalize(${replace("run[1]", /[^ -~]/, "\\&\u034f")}, NFKD), ${text(capitals)}, ${text(smalls)})`;
+    has = `regexp_matches(${replace(has, words.separators, " ")}, ${runs}, 'g') WITH ORDINALITY runs(run, place)`;
+    has = replace(
+      `(SELECT string_agg(${plain} || run[2], '' ORDER BY place) FROM ${has}) COLLATE "C"`,
+      words.accents,
+      "",
+    );
     for (const [letter, plain] of Object.entries(words.respelled)) has = `replace(${has}, '${letter}', '${plain}')`;
     has = replace(replace(has, words.ideographs, " \\& "), words.separators, " ");
     return `${has} LIKE ALL (${this.parameters.add(

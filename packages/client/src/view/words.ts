@@ -1,9 +1,10 @@
 /** A search by words, exactly as nodes have it. internal/row/words/words.go explains the classes of characters. */
+import { lowerCase } from "../replica/equality.ts";
 
 export const separators =
   // oxlint-disable-next-line no-misleading-character-class -- it is matched against single characters
-  /[\0-/:-@[-`{-\xac\xae-\xbf\xd7\xf7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368\u1c80-\u1c8f\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ua7cb-\ua7ff\ufe00-\ufe6f\u{10000}-\u{1d3ff}\u{1d800}-\u{1e8ff}\u{1e95e}-\u{1ffff}\u{2f800}-\u{2ffff}]+/gu;
-const unsearchable =
+  /[\0-/:-@[-`{-\xac\xae-\xbf\xd7\xf7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ufe00-\ufe6f\u{1cc00}-\u{1d3ff}\u{1d800}-\u{1deff}\u{1e95e}-\u{1edff}\u{1eebc}-\u{1ffff}]+/gu;
+export const rare =
   /[\u1c80-\u1c8f\ua7cb-\ua7ff\u{10000}-\u{1cbff}\u{1df00}-\u{1e8ff}\u{1ee00}-\u{1eebb}\u{2f800}-\u{2ffff}]/u;
 const signs =
   /[\xaa\xb5\xba\u2071\u207f\u2090-\u209c\u2102-\u2115\u2119-\u211d\u2124-\u2138\u213c-\u2149\u214e\u2160-\u2188\u2e80-\u2fdf\u3005-\u3007\u3021-\u3029\u3031-\u303c\ua717-\ua71f]/;
@@ -25,6 +26,7 @@ export const respelled: Readonly<Record<string, string>> = {
 const beyondAscii = /[^\0-\x7f]/gu;
 
 function fold(c: string): string {
+  if (rare.test(c)) return c.replace(ideographs, " $& ");
   return c
     .replace(separators, " ")
     .normalize("NFKD")
@@ -36,8 +38,10 @@ function fold(c: string): string {
 
 const folded = new Map<string, string>();
 
-const foldAll = (text: string) =>
-  text.replace(beyondAscii, (c) => folded.get(c) ?? folded.set(c, fold(c)).get(c)!).toLowerCase();
+function foldAll(text: string): string {
+  const plain = text.replace(beyondAscii, (c) => folded.get(c) ?? folded.set(c, fold(c)).get(c)!);
+  return rare.test(plain) ? lowerCase("ascii", plain) : plain.toLowerCase();
+}
 
 /** Gives the words with one space before, between and after them: `" l ete "` for `"L'Été"`. */
 export const words = (text: string): string => ` ${foldAll(text)} `.replace(separators, " ");
@@ -45,8 +49,7 @@ export const words = (text: string): string => ` ${foldAll(text)} `.replace(sepa
 /** What the words of a row must contain to match a search: `" quick "` and `" bro"` for `"Quick bro"`. */
 export function needles(search: string): string[] {
   const wanted = words(search).split(" ").slice(1, -1);
-  if (unsearchable.test(search) || (wanted.length === 0 && signs.test(search)))
-    throw new TypeError("the text has a letter that cannot be searched");
+  if (wanted.length === 0 && signs.test(search)) throw new TypeError("the text has a letter that cannot be searched");
   return wanted.map((word, i) => (i < wanted.length - 1 ? ` ${word} ` : ` ${word}`));
 }
 
