@@ -89,3 +89,16 @@ func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 	w.exec("ALTER TABLE person ALTER nick TYPE text COLLATE loose")
 	u.refused(q, protocol.BadQuery, "loose") // once the column has been filled in its new order
 }
+
+// Unicode 16 brought U+0897, a mark, so it depends on Postgres's ICU whether the Σ before it ends its word.
+const rareSigmas = `CREATE EXTENSION citext; CREATE TABLE tag (id int PRIMARY KEY, name citext);
+	INSERT INTO tag VALUES (1, U&'AΣ\0897b'), (2, lower(U&'AΣ\0897b')), (3, 'ΟΔΟΣ')`
+
+func TestCitextIsNotTestedAgainstASigmaBesideARareCharacter(t *testing.T) {
+	t.Parallel()
+	u := start(t, openTables(rareSigmas, "tag"), devcluster.Options{}).connect(1, client.Options{})
+	for _, test := range []string{`"=", "AΣ\u0897b"`, `"!=", "aς\u0897b"`, `"in", ["x", "aσ\u0897b"]`} {
+		u.refused(u.open(`{"from": "tag", "where": ["name", `+test+`]}`, nil), protocol.BadQuery, "lower(...)")
+	}
+	u.agree(u.open(`{"from": "tag", "where": ["name", "=", "οδος"]}`, nil), "SELECT * FROM tag WHERE name = 'οδος'")
+}

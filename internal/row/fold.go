@@ -122,6 +122,31 @@ func (f Fold) IsSimpleFor(text Cell) bool {
 	return f == FoldSimple || utf8.RuneCount(text) == len(text)
 }
 
+// SureOfEquals reports whether the texts that fold as this one does are all those that Postgres takes for its equals. That
+// is not so if one of those could have a Σ which Apply leaves as it is.
+func (f Fold) SureOfEquals(text Cell) bool {
+	way, kept, _ := strings.Cut(string(f), " ")
+	if Fold(way) != FoldFull || !bytes.ContainsAny(text, "Σσς") {
+		return true
+	}
+	kept, added, _ := strings.Cut(kept, " ")
+	// A neighbour's other case may be the rare one.
+	inDoubt := func(r rune) bool {
+		return strings.ContainsRune(added, r) || slices.ContainsFunc([]rune{r, unicode.ToUpper(r), unicode.ToLower(r)},
+			func(r rune) bool { return classMayDiffer(r, kept != "") })
+	}
+	var sigma, doubt bool // since the last character that is surely not passed over, that one included
+	for _, r := range string(text) {
+		isSigma, isDoubt := strings.ContainsRune("Σσς", r), inDoubt(r)
+		if sigma && isDoubt || doubt && isSigma {
+			return false
+		}
+		passed := caseIgnorable(r)
+		sigma, doubt = isSigma || sigma && passed, isDoubt || doubt && passed
+	}
+	return true
+}
+
 // lowerSigma follows ICU: a sigma is final if a cased letter comes before it and none after, with marks and the like
 // passed over. It is unsure if that depends on a character which the database's Unicode may class otherwise than ours.
 func lowerSigma(before, after []byte, older bool) (_ rune, unsure bool) {
@@ -158,6 +183,7 @@ func classMayDiffer(r rune, older bool) bool {
 		!unicode.In(r, unicode.Cc, unicode.Cf, unicode.Co, unicode.Z) {
 		return true
 	}
-	common := r < 0x524 && r != '\u037f' || 0x1e00 <= r && r <= 0x2064
+	common := r < 0x524 && r != '\u037f' || 0x1e00 <= r && r <= 0x2064 ||
+		r == '\u2126' || r == '\u212a' || r == '\u212b' // further capitals of ω, k and å
 	return older && !common && (cased(r) || caseIgnorable(r) || unicode.IsMark(r))
 }

@@ -47,7 +47,7 @@ So one such character would stop everybody's list. The test cannot be kept to th
 
 ## A fourth attempt: the weights from Postgres
 
-SQL gives no weights, only comparisons. `scripts/learn-collation.mjs` is a prototype that learns the weights from those, for every code point. It makes three collations, which compare by letters, by accents too, and by case too.
+SQL gives no weights, only comparisons. A prototype, which `ee4c080f` has as learn-collation.mjs, learns the weights from those, for every code point. It makes three collations, which compare by letters, by accents too, and by case too.
 It finds contractions, such as `l·`, as the pairs and triples that sort otherwise when U+034F is put before their last character. It finds what a character such as `ß` stands for by binary search, one weight at a time.
 
 We let Postgres sort random texts of one to four characters, and counted the neighbours that each table has the other way round. The last two rows are drawn to be hard.
@@ -101,3 +101,7 @@ So a table can be exact for the library that it was read from. We did not put it
 
 Choosing the nearest table in place of refusing would leave fewer wrong answers than today, at the third cost. That is a narrowing, and we have not built it.
 `byte_order` or the collation `C` gives an order that is exact.
+
+## The end of these attempts
+
+Levada [no longer claims ICU's order](../940-levadas-own-order-of-text.md). Only a part of the case of `Σ`, which that entry describes, is still open.

@@ -30,7 +30,11 @@ func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 				lowered := ask[[]string](f, "select array(select lower(t) from unnest($1::text[]) t)", texts)
 				for i, text := range texts {
 					got := string(fold.Apply(row.Cell(text)))
-					if got != lowered[i] && !(mayKeepSigma && strings.Contains(got, "Σ")) {
+					refused := !fold.SureOfEquals(row.Cell(text)) && !fold.SureOfEquals(row.Cell(lowered[i]))
+					if refused && !mayKeepSigma {
+						t.Fatalf("%+q cannot be tested", text)
+					}
+					if got != lowered[i] && !(refused && strings.Contains(got, "Σ")) {
 						t.Fatalf("%+q is folded to %+q, and by Postgres to %+q", text, got, lowered[i])
 					}
 				}
@@ -42,7 +46,7 @@ func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 					capitals = append(capitals, string(r))
 				}
 				if !unicode.Is(unicode.Cs, r) {
-					contexts = append(contexts, string(r)+"Σ", "A"+string(r)+"Σ")
+					contexts = append(contexts, string(r)+"Σ", "A"+string(r)+"Σ", "AΣ"+string(r), "AΣ"+string(r)+"a")
 				}
 			}
 			random, alphabet := rand.New(rand.NewPCG(1, 2)), []rune("ΣΣΣσςİIAaΟя ʰ'.’-1\u0301\u0345\u00ad😀漢")
