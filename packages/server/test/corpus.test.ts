@@ -1,6 +1,6 @@
 /** The backend must answer a query as the clients do, so it runs their corpus, on text columns of another collation. */
 import { readdirSync, readFileSync } from "node:fs";
-import { queries, type ColumnSchema, type Json, type Kind, type QueryAst, type TableSchema } from "@levada/client";
+import { type ColumnSchema, type Json, type Kind, type QueryAst, type TableSchema } from "@levada/client";
 import pg from "pg";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { spellAggregate } from "../../testing/aggregates.ts";
