@@ -4,18 +4,19 @@
 
 ## What the work is
 
-We timed each stage alone, from a fresh clone, on a few cores of a 32-core machine whose other cores were busy. The Go and npm caches began empty.
+We timed each stage in a fresh clone, on a few cores of a 32-core machine whose other cores were busy. The Go and npm caches began empty, and later stages reused what earlier ones had compiled.
 
 | stage | cores | time | core-minutes | share of 32 cores |
 |---|---|---|---|---|
 | `prepare`: download and build | 10 | 0:49 | 4.6 | all |
-| `test-ts` | 8 | 3:25 | 23 | 4 |
+| `test-ts` | 4; 8 | 6:00; 3:25 | 23 | 4 |
 | `test-go` | 4 | 7:04 | 25 | 4 |
 | `test-e2e` | 2; 5 | 13:52; 5:42 | 24; 17 | 5 |
 | `test-upstream`, three shards | 2 | 4:06 | 7.5 | 2 |
 | `test-timed` | 2 | 3:19 | 3.6 | after `test-upstream` |
 | `race-timed` | 3 | 4:55 | 12.5 | 3 |
 | `race-upstream`, three shards | 2 | 5:59 | | 3 |
+| `race-go` | 2 | 3:09 | | 2 |
 | `race-lab` | 2 | 3:12 | | after the first of `race` |
 | `known`, 70 bugs | 6 | 5:48 | 18 | 6 |
 | `test-release`, without the git URL (1:12) | 2 | 7:43 | 13 | 3 |
