@@ -193,6 +193,7 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 	}
 	top, _ := filepath.Glob("../*.md")
 	docs, _ := filepath.Glob("../docs/*.md")
+	docs = append(docs, "../protocol/README.md", "../lab/README.md", "../lab/check/README.md")
 	for _, path := range append(top, docs...) {
 		text := w.file(path[len("../"):])
 		for _, line := range find(text, "(?m)(?:^|bin/|`)levada ([a-z]+\\b[^`#\n]*)") {

@@ -13,7 +13,7 @@ failed were not run again. One that passed left the log unable to store anything
 that goes through a post, its circle and a seat in it. Its writes change keys with cascades, leave large values alone,
 store NaN, and roll back to savepoints. Half of its clients' writes are rejected, some only at their second operation.
 
-**A second reader of the histories,** in Python, from [the protocol](../docs/protocol.md) and the format of a history alone.
+**A second reader of the histories,** in Python, from [the protocol](../protocol/README.md) and the format of a history alone.
 It applies every patch and checks that positions chain, versions rise, digests match, and a new epoch resets. It checks that each
 write is reported once and as the ledger has it, that a rejected insert is never shown again nor reaches anyone's replica, and that
 two clients at one version agree on every row that both have. It noticed each of five mistakes planted in a history.

@@ -28,7 +28,7 @@ This was the check as it was written for `b9051ec`. Four runs at once had eight 
 | 270114 | failovers, asynchronous standby | 7,427 | 6 | **`saved-is-kept`** | 53 | 11 |
 
 - **`saved-is-kept` is the product's fault** (U15). Failovers to a standby that was not synchronous lost writes that had been reported saved. The check said so 57 times at seed 270110, and once at 270114.
-- **The three that every run broke are the check's own.** All three go by the rows that `wire.mjs` works out from the patches. It did not know [the brief content](../docs/protocol.md#resuming), which came with `5ff01a6`, and whose places go by
+- **The three that every run broke are the check's own.** All three go by the rows that `wire.mjs` works out from the patches. It did not know [the brief content](../protocol/README.md#resuming), which came with `5ff01a6`, and whose places go by
   only some bits of each check. So it read the bitmap in another order than the node and the client, and kept the wrong rows from then on. Each report of `no-wrong-patch` was of its own digest. No client threw a patch away, and `one-version` held in every state.
   `58aefd2` teaches it that order, and changes no verdict. The protocol's page does not say that the order goes by the shortened checks; we took that from the client.
 - **`no-crash` is not the product's.** The check's own proxy ended 14 and 41 times as it started, each time because something else had one of its ports. The Go tests draw theirs from 11,000 to 32,000, so do not run the check beside them, or give it a network namespace.

@@ -1,4 +1,4 @@
-// Package protocol is what a client and a node say to each other, as docs/protocol.md specifies it.
+// Package protocol is what a client and a node say to each other, as protocol/README.md specifies it.
 // It holds formats only: no sockets and no state, so any goroutine may use it.
 package protocol
 

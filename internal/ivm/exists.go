@@ -19,7 +19,7 @@ import (
 type exists struct{ node *Node }
 
 // verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
-// conclusion from its replica alone. docs/protocol.md says which those are. In a common view, the evidence ends with the
+// conclusion from its replica alone. protocol/README.md says which those are. In a common view, the evidence ends with the
 // mentions of the users for whom the verdict may be another (common.go).
 type verdict struct {
 	passes   bool

@@ -11,7 +11,7 @@ import (
 
 // The results of aggregates reach a client as the rows of a table that Postgres does not have, so patches, digests and
 // resuming treat them like any other rows. That table has the id of the ledger, whose own rows no client is ever sent.
-// docs/protocol.md describes its rows, under "Aggregates".
+// protocol/README.md describes its rows, under "Aggregates".
 const (
 	AggregateTable = LedgerTable
 

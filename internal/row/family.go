@@ -11,7 +11,7 @@ import (
 // a column can have a read rule of its own. The log and the copy still have whole rows. A client is sent pieces instead:
 // a piece is the row with NULL in every column but the key's and one family's, and with one more cell that names the
 // family. That cell is part of the piece's key, so patches, digests, records and resuming take a piece for an ordinary
-// row. docs/protocol.md describes them, under "Column families".
+// row. protocol/README.md describes them, under "Column families".
 
 // Families is a set of one table's column families. Bit n stands for the columns whose Family is n.
 type Families uint8

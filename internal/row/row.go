@@ -1,6 +1,6 @@
 // Package row owns values, rows, their order and the schema that types them.
 //
-// A row has one encoding, from the log through the copy to the socket (docs/protocol.md), so a node never encodes a
+// A row has one encoding, from the log through the copy to the socket (protocol/README.md), so a node never encodes a
 // row for a client. Rows and schemas are never changed once made, and any goroutine may read them.
 package row
 

@@ -6,7 +6,7 @@
 
 **Cause.** A client whose storage has failed sent the device's writes only under the stored id. Under any other, the next start might have repeated them.
 
-**Fix.** Such writes carry [their origin](../../docs/protocol.md#writes), by which a node knows them under any id. So a client that has its database to itself, and no stored id, now sends them like any queue: first, with their true outcomes, and it deletes them from the device.
+**Fix.** Such writes carry [their origin](../../protocol/README.md#writes), by which a node knows them under any id. So a client that has its database to itself, and no stored id, now sends them like any queue: first, with their true outcomes, and it deletes them from the device.
 If it cannot delete them, the next start sends them again. The node does not run them, and that start reports them as `unknown`.
 
 **Test.** "writes that were queued before the first connection have their true outcomes" in packages/client/test/full.test.ts. The scene holds at that seed, unchanged.

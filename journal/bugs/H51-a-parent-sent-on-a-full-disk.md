@@ -10,7 +10,7 @@ If the device could delete but not store, as at a browser's quota, the parent wa
 
 **Fix.** There are two parts.
 
-- `levada.keep_result` puts a write's [origin](../../docs/protocol.md#writes) into its result, for row operations and for any backend's mutators. The next start believes a result that has its own write's origin.
+- `levada.keep_result` puts a write's [origin](../../protocol/README.md#writes) into its result, for row operations and for any backend's mutators. The next start believes a result that has its own write's origin.
   It believes nothing more of the writes before that one: a third copy of the device may have used their ids.
 - A client that cannot store the real ids leaves on the device those saved writes whose ids the rest of the queue uses. They go once their children are settled.
 

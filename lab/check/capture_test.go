@@ -84,7 +84,7 @@ func TestOnlyACharWithALengthIsPadded(t *testing.T) {
 	}
 }
 
-// These bytes were worked out by hand from docs/protocol.md; the other tests only go there and back.
+// These bytes were worked out by hand from protocol/README.md; the other tests only go there and back.
 func TestCellsAreAsDocumented(t *testing.T) {
 	for _, test := range []struct{ kind, literal, cell, text string }{
 		{"int", `"-129"`, "\xff\x7f", "-129"},

@@ -13,7 +13,7 @@ const ledgerName = "levada.ledger"
 
 // valueType is a Postgres type with domains resolved.
 type valueType struct {
-	Kind string // as docs/protocol.md names it
+	Kind string // as protocol/README.md names it
 	Name string // in pg_type
 	SQL  string // for a cast; it has no length or precision, so it never rounds
 	Elem *valueType

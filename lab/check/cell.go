@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 )
 
-// cell is one value as docs/protocol.md encodes it. NULL is nil, and an empty value is not.
+// cell is one value as protocol/README.md encodes it. NULL is nil, and an empty value is not.
 type cell []byte
 
 const (

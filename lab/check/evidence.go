@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// This file is "Which rows a replica holds" of docs/protocol.md, as SQL. Evidence is an array of rows' tags.
+// This file is "Which rows a replica holds" of protocol/README.md, as SQL. Evidence is an array of rows' tags.
 
 const noEvidence = "'{}'::text[]"
 

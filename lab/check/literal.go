@@ -126,7 +126,7 @@ func (t *valueType) parse(text string) (cell, error) {
 			v, err = strconv.ParseFloat(text, 32)
 		}
 		if math.IsNaN(v) {
-			v = math.Float64frombits(0x7ff8 << 48) // the one in docs/protocol.md
+			v = math.Float64frombits(0x7ff8 << 48) // the one in protocol/README.md
 		}
 		return binary.BigEndian.AppendUint64(nil, math.Float64bits(v)), err
 	case "array":

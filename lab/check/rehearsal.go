@@ -172,7 +172,7 @@ func (r *rowOp) doubt(code protocol.Code, e *era) string {
 	return strings.Join(doubts, " OR ")
 }
 
-// plainLiterals has, for each kind, spellings that docs/protocol.md certainly allows.
+// plainLiterals has, for each kind, spellings that protocol/README.md certainly allows.
 var plainLiterals = map[string]*regexp.Regexp{
 	"bool":      regexp.MustCompile(`^(true|false)$`),
 	"int":       regexp.MustCompile(`^"?-?\d+"?$`),

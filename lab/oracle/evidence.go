@@ -2,7 +2,7 @@ package oracle
 
 import "maps"
 
-// This file is "Which rows a replica holds" of docs/protocol.md, sentence by sentence.
+// This file is "Which rows a replica holds" of protocol/README.md, sentence by sentence.
 
 // needs returns the rows that a query needs for one parent, some of them more than once.
 func (r *reference) needs(q object, parent *record) (rows []*record) {

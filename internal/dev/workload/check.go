@@ -27,7 +27,7 @@ LATERAL (WITH RECURSIVE inside AS (
 WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')
 ORDER BY a.attnum`
 
-// syncedTypes are those that have a kind of their own in docs/protocol.md. The lab leaves out generated columns,
+// syncedTypes are those that have a kind of their own in protocol/README.md. The lab leaves out generated columns,
 // and those of other types unless the workload names them.
 var syncedTypes = strings.Fields(`bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext uuid enum
 	date time timestamp timestamptz json jsonb bytea`)

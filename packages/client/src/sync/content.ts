@@ -1,6 +1,6 @@
 /**
  * Describes a replica's rows in 34 bits each, or if brief in about 14, for a node that cannot trust the replica's version.
- * The node answers with a bitmap of the rows to keep. docs/protocol.md specifies the bytes, under "Resuming".
+ * The node answers with a bitmap of the rows to keep. protocol/README.md specifies the bytes, under "Resuming".
  */
 import { fromArray, mix, varint, type Bytes } from "../replica/bytes.ts";
 

@@ -1,7 +1,7 @@
 /**
  * The answer of an aggregate is the node's, plus what the pending writes add to the held rows and minus what they take from
  * them. A write stops being pending in the patch that brings the node's new answer, so it is never counted twice. Until the
- * node has answered, the held rows are aggregated. docs/protocol.md describes the node's rows, under "Aggregates".
+ * node has answered, the held rows are aggregated. protocol/README.md describes the node's rows, under "Aggregates".
  */
 import type { QueryAst } from "../query/ast.ts";
 import { toWire } from "../query/names.ts";
