@@ -290,6 +290,9 @@ func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
 		locked = append(locked, names[1])
 		return statement
 	})
+	if !slices.Contains(present, "levada.seal one") { // the seal comes with a trigger on the ledger
+		locked = append(locked, "levada.ledger")
+	}
 	_, err = conn.Exec(ctx, fmt.Sprintf(lockForUpgradeSQL, strings.Join(append(locked, "levada.epoch"), ","))+script)
 	if sqlState(err) == lockNotAvailable {
 		return fmt.Errorf("the schema levada cannot be upgraded while a transaction uses it for over 3 s, "+
