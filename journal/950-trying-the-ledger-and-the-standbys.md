@@ -1,13 +1,13 @@
 # 950. Trying the ledger and the standbys
 
 Entries [920](920-the-operator-names-the-standbys.md) and [925](925-temporary-ids-that-survive-a-restore.md) to [927](927-forbidden-when-the-rule-is-unsure.md) were tried by somebody who had not written them.
-The runs under load found nothing. Every hole came from reading the code and then writing a sibling of a closed bug.
+The runs under load found one stall. Every other hole came from reading the code and then writing a sibling of a closed bug.
 
 ## What held
 
 | trial | result |
 |---|---|
-| Four black-box runs with an asynchronous standby, on Postgres 15 and 17 (seeds 9501 to 9504; the last two after the fixes) | 46 faults, of which 18 were failovers or restores, and 10,013 saved writes. No promise was broken. |
+| Four black-box runs with an asynchronous standby, on Postgres 15 and 17 (seeds 9501 to 9504; the last two after most of the fixes) | 46 faults, of which 18 were failovers or restores, and 10,013 saved writes. No promise was broken. |
 | Go clients write while two real standbys pause, stop and die, real backups run, a slot is dropped, and the standby that was away is promoted. On 15 and 17: with slots, without, and without `pg_read_all_stats` | None of 4,881 saved writes was lost. The `--never` replica held nobody up. A failover slot kept the epoch. |
 | The same, but the `--never` replica is promoted | 42 writes were lost in each run, as documented. The epoch ended in spite of the failover slot, and clients agreed with Postgres. |
 | `pg_dump`, `pg_restore --clean` and `levada resume`, with both clients | Temporary ids of surviving rows went on working, and the lost row's gave `missing_id`. |
@@ -45,6 +45,7 @@ A row that the user may read is compared again, as in the last release. The read
 | Of two standbys with one name, one is away. The offered command said that there was one, and so forgot the other. | It offers the most that were connected at once. To offer every connection seen would leave sync stopped after a plain restart. |
 | `levada standbys` could list as awaited a standby that nothing had recorded, if no tailer ran. | The command records what it sees. |
 | A sender whose stream has ended loses its slot and keeps its last report, so it counted as a server without a slot. | Its state decides. |
+| After a failover that kept the epoch, a write took 20 s in two runs. Its rejection waited for the node to pass a place in the former primary's WAL. A new epoch had hidden that, by closing the socket. | The wait ends when the node follows another primary. |
 | The offered command silenced the alert while a missing grant still stopped sync. | The grant is a need of its own, from the first replica or backup that is seen. |
 
 Without that grant Postgres shows a sender's name and slot, and little else. To forget such a connection can lose writes, and to remember it can stop sync, so it is still remembered.

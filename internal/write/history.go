@@ -94,6 +94,9 @@ func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool
 		return from == history && version > now
 	}
 	for !passed() && !needless() {
+		if follows := w.pool.history(); follows != 0 && follows != history {
+			return errOtherHistory
+		}
 		select {
 		case <-time.After(firstRetry):
 		case <-ctx.Done():

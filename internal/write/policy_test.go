@@ -94,3 +94,18 @@ func TestAWriteWaitsForTheRulesThatAreInForce(t *testing.T) {
 		f.want("SELECT jsonb_array_length(rejected) FROM levada.ledger", step.rejected)
 	}
 }
+
+// After a failover that keeps the epoch, the node never passes a place in the former primary's WAL.
+func TestAWaitForTheLogEndsWhenTheNodeFollowsAnotherPrimary(t *testing.T) {
+	f := newFixture(t)
+	first, _ := f.pastEveryCommit(func() {})()
+	var history atomic.Uint64
+	history.Store(first)
+	w := f.node(Config{History: history.Load, Reached: func() (_, _ uint64) {
+		history.Store(first + 1)
+		return first + 1, math.MaxUint64
+	}})
+	if err := w.awaitLog(f.Context(), "", func() bool { return false }); err != errOtherHistory {
+		t.Errorf("the wait ended with: %v", err)
+	}
+}
