@@ -16,6 +16,8 @@ func TestClientsWriteAgainAfterLevadasTablesHaveBeenEmptied(t *testing.T) {
 	old := w.connect(1, client.Options{})
 	old.save(client.Insert("note", note(1001, 1, "before")))
 	w.restore(w.value("SELECT 'TRUNCATE ' || string_agg('levada.' || tablename, ', ') FROM pg_tables WHERE schemaname = 'levada'"))
+	w.untilResumeIsAskedFor()
+	w.resume()
 	w.until("the old id has expired", func() bool { return strings.Contains(old.closed(), string(protocol.ClientExpired)) })
 	u := w.connect(1, client.Options{})
 	u.agree(u.complete(teamNotes, u.team()), notesOfTeam, 1)
