@@ -18,6 +18,8 @@ func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
 	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
 	w.Nodes[0].Interrupt()
 	w.exec("UPDATE levada.meta SET version = 26")
+	w.exec(`UPDATE levada.revision SET state = replace(state, '"Provider":"i"', '"Provider":"i","QuotesApart":true')`)
+	epoch := w.value("SELECT id FROM levada.epoch")
 	s := w.shell("LEVADA_UPSTREAM=" + w.Upstream)
 	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), bands.inPostgresOrder().configText(), 0o600))
 	s.run("levada apply").want(1, "nothing was upgraded", `"text_order": "levada"`)
@@ -34,4 +36,7 @@ func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
 	w.settled()
 	u := w.connect(1, client.Options{})
 	u.agree(u.open(`{"from": "band", "order": [["english", "asc"]]}`, nil), "SELECT * FROM band ORDER BY english")
+	if w.value("SELECT id FROM levada.epoch") == epoch {
+		t.Error("the epoch whose curly quotes had another place goes on")
+	}
 }
