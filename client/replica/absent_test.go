@@ -54,3 +54,27 @@ func TestAColumnThatANewRowLeavesOutIsAbsentUntilItIsGiven(t *testing.T) {
 		expect(null, nil)
 	}
 }
+
+func TestAGeneratedColumnIsAbsentWhileAChangeOfItsSourceIsPending(t *testing.T) {
+	const number = `"type": {"kind": "int", "name": "int4"}`
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [{"name": "id", ` + number + `},
+		{"name": "price", ` + number + `}, {"name": "total", "sources": ["price"], ` + number + `}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved := []byte{2, 1, 2, 5, 2, 10}
+	patch := protocol.Patch{Digest: protocol.Hash(1, saved)}
+	patch.Puts = patch.Puts.Append(1, saved)
+	_, err = r.Apply(&patch)
+	list, refusal := r.Compile([]byte(`{"from": "t"}`), nil, nil)
+	if err = errors.Join(err, refusal); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range [][2]string{{"5", `[{"id":1,"price":5,"total":10}]`}, {"6", `[{"id":1,"price":6}]`}} {
+		whole := Values{"id": []byte("1"), "price": []byte(step[0]), "total": []byte("10")}
+		err := r.Try(nil, func(tx *Tx) error { return tx.Apply(protocol.Op{Update: "t", Row: whole}) })
+		if got, _ := json.Marshal(r.Answer(list, nil)); err != nil || string(got) != step[1] {
+			t.Errorf("it shows %s, with the error %v; want %s", got, err, step[1])
+		}
+	}
+}

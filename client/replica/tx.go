@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -74,7 +75,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		for _, column := range t.Key { // an equal key can be spelled differently, and the row keeps its own
 			delete(given, column)
 		}
-		r.leaveOut(t, old, r.absent.of(t, old), given)
+		r.leaveOut(t, old, r.unknownAfter(t, old, given), given)
 		r.guess(t, old, merge(t, old, given))
 	}
 	return nil
@@ -86,9 +87,25 @@ func (r *Replica) leaveOut(t *row.Table, data row.Row, unknown []int, given map[
 	if len(unknown) == 0 {
 		return
 	}
-	left := slices.DeleteFunc(slices.Clone(unknown), func(column int) bool { _, has := given[column]; return has })
+	left := slices.DeleteFunc(slices.Clone(unknown), func(column int) bool {
+		_, has := given[column]
+		return has && t.Columns[column].Sources == nil
+	})
 	r.absent.set(len(r.undo), t, data, left)
 	r.touched = append(r.touched, touch{t.ID, data})
+}
+
+// unknownAfter returns a row's absent columns, and the generated ones of which an update changes a source.
+func (r *Replica) unknownAfter(t *row.Table, old row.Row, given map[int]row.Cell) []int {
+	changes := func(source string) bool {
+		column := t.Column(source)
+		cell, has := given[column]
+		return has && !reflect.DeepEqual(cell, old.Cell(column))
+	}
+	absent := r.absent.of(t, old)
+	return slices.DeleteFunc(allColumns(t), func(column int) bool {
+		return !slices.Contains(absent, column) && !slices.ContainsFunc(t.Columns[column].Sources, changes)
+	})
 }
 
 func allColumns(t *row.Table) []int {

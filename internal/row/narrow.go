@@ -80,7 +80,9 @@ func (t *Table) Narrow(later *Schema) *Table {
 		c := &left.Columns[i]
 		place := now.Column(c.Name)
 		if place < 0 || now.Columns[place].ID != c.ID || !c.Type.admits(now.Type(place)) {
-			c.Name, c.Nullable = "", true
+			c.Name, c.Nullable, c.Default = "", true, nil
+		} else {
+			c.Default = now.Columns[place].publicDefault() // a client's next insert gets this one
 		}
 	}
 	lost := func(column int) bool { return left.Columns[column].Name == "" }

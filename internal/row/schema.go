@@ -99,6 +99,10 @@ type Column struct {
 	Generated bool     `json:"generated,omitempty"`
 	Sources   []string `json:"sources,omitempty"`
 
+	// Default is what an insert that leaves the column out stores there: {"value": literal}, or Unforeseen. It is empty for
+	// a column of the key, and if such an insert fails.
+	Default json.RawMessage `json:"default,omitempty"`
+
 	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
 	ID      uint32 `json:"id,omitempty"`
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
@@ -110,6 +114,20 @@ type Column struct {
 
 	// Numbered says that it is GENERATED ALWAYS AS IDENTITY, and not in the key.
 	Numbered bool `json:"numbered,omitempty"`
+}
+
+// Two values of Column.Default.
+const (
+	Unforeseen  = `true` // only Postgres can tell
+	DefaultNull = `{"value":null}`
+)
+
+// publicDefault keeps a guarded column's default from clients, since it may be the very value that the rule hides.
+func (c *Column) publicDefault() json.RawMessage {
+	if c.Guarded && c.Default != nil && string(c.Default) != DefaultNull {
+		return json.RawMessage(Unforeseen)
+	}
+	return c.Default
 }
 
 // ReadOnly reports whether Postgres alone gives the column its values.
@@ -298,9 +316,15 @@ func (s *Schema) Public() (text json.RawMessage, id string) {
 func (t *Table) Public() *Table {
 	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, Revision: t.Revision}
 	for _, c := range t.Columns {
-		public.Columns = append(public.Columns, Column{
-			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded,
-		})
+		told := Column{
+			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded, Default: c.publicDefault(),
+		}
+		for _, source := range c.Sources {
+			if t.Column(source) >= 0 {
+				told.Sources = append(told.Sources, source)
+			}
+		}
+		public.Columns = append(public.Columns, told)
 	}
 	if t.families != 0 {
 		public.addFamilyColumn()

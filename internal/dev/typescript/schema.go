@@ -149,28 +149,11 @@ func relationFields(d *Drizzle, t *row.Table, r relation) string {
 	return fields
 }
 
-// constant matches how Postgres prints one. It puts anything computed in brackets, or after a function's name.
-var constant = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::[^':]+)$`)
-
 // defaultValue gives a constant as a literal, for optimistic inserts to show, and "true" for what only Postgres knows.
 func defaultValue(t *row.Type, sql string) string {
-	match := constant.FindStringSubmatch(sql)
-	if match == nil {
+	literal, ok := upstream.Constant(t, sql)
+	if !ok {
 		return "true"
-	}
-	literal := match[1] + strings.ReplaceAll(match[2], "''", "'")
-	switch {
-	case t.Kind == row.Array && literal == "{}":
-		literal = "[]"
-	case t.Kind != row.Bool && t.Kind != row.JSON:
-		literal = Quote(literal)
-	}
-	cell, err := t.ParseJSON([]byte(literal))
-	if err != nil {
-		return "true"
-	}
-	if t.Name != "int8" { // a JavaScript number would round that
-		literal = string(t.AppendJSON(nil, cell))
 	}
 	return "{ value: " + literal + " }"
 }

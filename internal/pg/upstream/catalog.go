@@ -19,6 +19,8 @@ type tableShape struct {
 	Columns   []columnShape
 	Key       []string
 	Indexes   []indexShape
+	Defaults  map[string]string // by column, a hash of its default; nil in a note from before version 27
+	Triggered bool              // an insert fires a trigger or a rule
 	Leaves    []leafShape
 	Ghosts    []string `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
 }
@@ -221,7 +223,7 @@ func (r *tableReader) readColumns() {
 			keyed := c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy)
 			r.table.Columns = append(r.table.Columns, row.Column{
 				Name: c.Name, Type: r.wanted.typeOf(c).resolve(),
-				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
+				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial, Default: r.defaultOf(c),
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    keyed && !slices.Contains(r.shape.Key, c.Name),
 				Numbered: c.Always && !slices.Contains(r.shape.Key, c.Name),

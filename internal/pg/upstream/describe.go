@@ -66,28 +66,17 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*
 		oids = append(oids, t.OID)
 	}
 	c := &Catalog{Schema: described.schema, Columns: appColumns(described.notes)}
-	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.Defaults, &c.Triggered, &c.ForeignKeys)
+	c.Defaults, c.Triggered = map[uint32]map[string]string{}, map[uint32]bool{}
+	for id, n := range described.notes {
+		c.Defaults[uint32(id)], c.Triggered[uint32(id)] = n.defaults(), n.Shape.Triggered
+	}
+	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.ForeignKeys)
 	return c, err
 }
 
 const catalogSQL = `
 	with synced as (select oid, place - 1 as id from unnest($1::oid[]) with ordinality t(oid, place))
 	select (
-		select jsonb_object_agg(id, (
-			select jsonb_object_agg(attname, coalesce(pg_get_expr(adbin, adrelid), typdefault, ''))
-			from pg_attribute join pg_type on pg_type.oid = atttypid
-			left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
-			where attrelid = synced.oid and attgenerated = '' and (atthasdef or attidentity <> '' or typdefault is not null)))
-		from synced
-	), (
-		-- An AFTER trigger counts too, since it can update the row. Bit 4 of tgtype is INSERT.
-		select jsonb_object_agg(id, exists (
-			select from pg_trigger join pg_proc on pg_proc.oid = tgfoid
-			where tgtype & 4 <> 0 and not tgisinternal and pronamespace <> 'levada'::regnamespace
-				and (tgrelid = synced.oid or tgrelid in (select relid from pg_partition_tree(synced.oid)))
-		) or exists (select from pg_rewrite where ev_class = synced.oid and ev_type = '3'))
-		from synced
-	), (
 		select jsonb_agg(jsonb_build_object(
 			'table', child.id, 'target', parent.id, 'columns', names.own, 'targetColumns', names.target,
 			'unique', exists (

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 const migrated = `
@@ -41,7 +42,7 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 		for _, ddl := range []string{
 			"alter table other add v int default 1", "create temp table scratch (id int)", "create index on other (id)",
 			"alter table t add unsynced serial", "alter table t alter secret type text", "create index on t (secret)",
-			"alter table m alter n set default 5", "vacuum full m", "grant select (v) on m to public",
+			"vacuum full m", "grant select (v) on m to public",
 			"truncate m; insert into m values (1, 1, 'a', 'glad')", "alter table m alter v type varchar(50)",
 			"cluster m using m_pkey", "reindex table concurrently m", "analyze", "alter table m add check (n > 0)",
 			"begin; alter table m add rolled_back int; rollback",
@@ -60,6 +61,29 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 				f.Fatalf("%q led to the schema %s", ddl, f.schema.Text())
 			}
 		}
+		f.wantSameEpoch()
+	})
+}
+
+func TestClientsAreToldOfANewDefaultAndKeepTheirRows(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		before := f.schema.Table("m")
+		for _, step := range [][2]string{
+			{"alter table m alter n set default 5", `{"value":5}`},
+			{"create rule noted as on insert to m do also notify m", row.Unforeseen},
+			{"drop rule noted on m", `{"value":5}`},
+			{"create function six() returns int return 6; alter table m alter n set default six()", row.Unforeseen},
+			{"drop function six cascade", row.DefaultNull},
+		} {
+			f.exec(step[0], "update m set n = n + 1", "select levada.note()")
+			f.catchUp()
+			m := f.schema.Table("m")
+			if string(m.Public().Columns[m.Column("n")].Default) != step[1] || m.Revision != 0 || m.Birth != before.Birth {
+				f.Fatalf("%q led to the schema %s", step[0], f.schema.Text())
+			}
+		}
+		f.verify()
 		f.wantSameEpoch()
 	})
 }

@@ -182,6 +182,9 @@ begin
           'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
       'key', levada.key_of(c.oid, wanted->>'name'),
+      'defaults', (select coalesce(jsonb_object_agg(column_name, levada.predicate_hash(expression::text)), '{}')
+                   from levada.defaults(c.oid)),
+      'triggered', levada.filled_in(c.oid),
       'indexes', levada.indexes(c.oid),
       'relations', levada.relations(c.oid),
       'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
@@ -198,12 +201,14 @@ return array(
   select r::text::oid from jsonb_path_query(shape, '$.relations[*]') r
   union select r::text::oid from jsonb_path_query(shape, '$.columns.**.relation ? (@ != null)') r order by 1);
 
--- By hash. Unlike the functions above, this locks the table.
+-- The SQL of a table's index predicates and defaults, by hash. Unlike the functions above, this locks the table.
 create or replace function levada.predicates(root oid) returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
-  set standard_conforming_strings = on set extra_float_digits = 1
-return (select jsonb_object_agg(levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
-        from pg_index where indrelid = root and indpred is not null);
+  set standard_conforming_strings = on set extra_float_digits = 1 set intervalstyle = 'postgres' set bytea_output = 'hex'
+return (select jsonb_object_agg(levada.predicate_hash(tree), printed) from (
+  select indpred::text, pg_get_expr(indpred, indrelid) from pg_index where indrelid = root and indpred is not null
+  union all select expression::text, pg_get_expr(expression, 0) from levada.defaults(root) where expression is not null
+) expressions(tree, printed));
 
 -- Null if the table is locked, as it is by the next migration of a run.
 create or replace function levada.predicates_at_once(root oid) returns jsonb

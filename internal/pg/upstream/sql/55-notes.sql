@@ -1,7 +1,7 @@
--- A shape without its indexes, and without one field of each leaf. A file is kept if it may hide an unlogged load.
+-- A shape without its indexes and defaults, and without one field of each leaf. A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return shape - array['catalog', 'ghosts', 'indexes', 'relations'] || jsonb_build_object('leaves', (
+return shape - array['catalog', 'ghosts', 'indexes', 'relations', 'defaults', 'triggered'] || jsonb_build_object('leaves', (
   select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end order by place)
   from jsonb_array_elements(shape->'leaves') with ordinality l(leaf, place)));
 

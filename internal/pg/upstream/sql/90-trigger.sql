@@ -273,14 +273,17 @@ begin
     return case when exists (select from pg_event_trigger where evtname = 'levada_drop' and evtenabled = 'A')
            then '{}'::text[] end;
   end if;
-  select array_agg(objid) filter (where classid = 'pg_class'::regclass),
+  select array_agg(relation) filter (where relation is not null),
          array_agg(objid) filter (where classid = 'pg_type'::regclass and command_tag like 'ALTER %'),
          coalesce(bool_or(case
            when classid = 'pg_class'::regclass then command_tag = 'ALTER TYPE' -- of a table made OF that type
            when classid = 'pg_namespace'::regclass then command_tag <> 'CREATE SCHEMA'
            else classid::regclass <> all (array['pg_type', 'pg_proc', 'pg_trigger', 'pg_policy', 'pg_rewrite',
              'pg_constraint', 'pg_statistic_ext']::regclass[]) end), tag like 'ALTER %')
-  into relations, types, unforeseen from pg_event_trigger_ddl_commands();
+  into relations, types, unforeseen from pg_event_trigger_ddl_commands(), lateral (select case classid
+    when 'pg_class'::regclass then objid
+    when 'pg_trigger'::regclass then (select tgrelid from pg_trigger where oid = objid and levada.fills_in(objid))
+    when 'pg_rewrite'::regclass then (select ev_class from pg_rewrite where oid = objid) end) altered(relation);
   if unforeseen then
     return null;
   elsif types is not null then

@@ -115,9 +115,11 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
   return tables.map((table) => {
     const known = own(back, table.name);
     const name = rename(table.name, known, schema);
+    const field = (column: string) => rename(column, own(known?.columns, column), own(schema, name)?.columns);
     const columns = table.columns.map((column) => ({
       ...column,
-      name: rename(column.name, own(known?.columns, column.name), own(schema, name)?.columns),
+      name: field(column.name),
+      sources: column.sources?.map(field),
     }));
     return { ...table, name, columns };
   });

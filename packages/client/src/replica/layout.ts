@@ -1,5 +1,5 @@
 /** The schema as a node describes it, by which rows are laid out, and how it compares with the app's. */
-import type { ColumnType, Schema } from "../query/schema.ts";
+import type { ColumnSchema, ColumnType, Schema } from "../query/schema.ts";
 import type { Bytes } from "./bytes.ts";
 
 export interface TableLayout {
@@ -21,6 +21,10 @@ export interface ColumnLayout {
   readonly family?: number;
   /** That family has a read rule of its own. */
   readonly guarded?: boolean;
+  /** What an insert that leaves the column out stores there. It is `true` if only Postgres can tell. */
+  readonly default?: ColumnSchema["default"];
+  /** The columns from which Postgres generates this one. */
+  readonly sources?: readonly string[] | undefined;
 }
 
 /** Takes a replica from one position to the next. Deletes come first. */
@@ -62,6 +66,12 @@ export function guessLayout(schema: Schema): string {
   return JSON.stringify({ tables });
 }
 
+/** Whether the app's types promise a value, NULL or a constant default, where an insert has left out the column. */
+export function isForeseen(column: ColumnSchema | undefined): boolean {
+  if (!column || column.generated || column.triggered) return false;
+  return column.default ? column.default !== true : Boolean(column.nullable);
+}
+
 /** Two types give the app the same kind of value just if this is the same. */
 const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
 
@@ -80,6 +90,7 @@ export function findMisfit(schema: Schema, tables: readonly TableLayout[]): stri
         found.type.labels?.some((l) => !type.labels?.includes(l));
       if (shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
       if (wider) return `${name}.${column} allows new values`;
+      if (found.default === true && isForeseen(type) && !type.guarded) return `Postgres now fills in ${name}.${column}`;
     }
   }
   return undefined;

@@ -4,7 +4,7 @@ import { fieldOf, mapValues, own } from "../query/ast.ts";
 import type { Hints } from "./hints.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
-import { isForeseen, placeholder } from "./omitted.ts";
+import { omitted } from "./omitted.ts";
 import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
@@ -154,16 +154,25 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
   const declared = own(schema, name)?.columns;
+  const changes = (source: string) => {
+    const at = table.column(source);
+    return given.has(at) && given.get(at) !== before![at];
+  };
+  const absent: number[] = [];
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
-    return before ? before[at]! : parseLiteral(column.type, placeholder(own(declared, column.name), now));
+    if (before) {
+      if (old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
+      return before[at]!;
+    }
+    const left = omitted(column, own(declared, column.name), now);
+    // An upsert's row may exist outside the replica, with any values.
+    if (op.upsert || left.absent) absent.push(at);
+    return parseLiteral(column.type, left.value);
   });
-  // An upsert's row may exist outside the replica, with any values.
-  const unknown = (at: number) => op.upsert || !isForeseen(own(declared, columns[at]!.name));
-  const absent = (old ? old.absent : [...columns.keys()].filter(unknown))?.filter((at) => !given.has(at));
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const row = table.parse(cells.map(cell).join(""));
-  replica.guess(table, id, absent?.some((at) => columns[at]!.name) ? { ...row, absent } : row);
+  replica.guess(table, id, absent.some((at) => columns[at]!.name) ? { ...row, absent } : row);
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */

@@ -1,16 +1,19 @@
 /**
- * What a pending row has in a column that its write left out. Either the schema says what Postgres will store, or the value
- * is absent: the app reads `undefined`, and the replica has a placeholder by which it sorts and filters the row.
+ * What a pending row has in a column that its write left out. Either it is known what Postgres will store, or the value is
+ * absent: the app reads `undefined`, and the replica has a placeholder by which it sorts and filters the row.
  */
 import type { ColumnSchema, Json } from "../query/schema.ts";
+import { isForeseen, type ColumnLayout } from "../replica/layout.ts";
 
-/** Whether an insert that leaves out the column is sure to store its `placeholder`: NULL, or a constant default. */
-export function isForeseen(column: ColumnSchema | undefined): boolean {
-  if (!column || column.generated || column.triggered) return false;
-  return column.default ? column.default !== true : Boolean(column.nullable);
+/** The app's schema may be older than a migration, so it counts only where no node has said what the default is. */
+export function omitted({ default: said }: ColumnLayout, declared: ColumnSchema | undefined, now: Date) {
+  return {
+    value: typeof said === "object" ? said.value : placeholder(declared, now),
+    absent: said === true || !isForeseen(declared),
+  };
 }
 
-export function placeholder(column: ColumnSchema | undefined, now: Date): Json {
+function placeholder(column: ColumnSchema | undefined, now: Date): Json {
   if (typeof column?.default === "object") return column.default.value;
   if (!column || (column.nullable && !(column.default && column.kind === "timestamp"))) return null;
   const iso = now.toISOString();

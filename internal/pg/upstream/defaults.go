@@ -1,0 +1,68 @@
+package upstream
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// defaults returns the SQL of each column's default. It is "" for an identity.
+func (n *note) defaults() map[string]string {
+	texts := map[string]string{}
+	for column, hash := range n.Shape.Defaults {
+		texts[column] = n.Predicates[hash]
+	}
+	return texts
+}
+
+// defaultOf returns a row.Column's Default.
+func (r *tableReader) defaultOf(c columnShape) json.RawMessage {
+	hash, hasDefault := r.shape.Defaults[c.Name]
+	t := r.wanted.typeOf(c).resolve()
+	literal, constant := Constant(&t, r.predicates[hash])
+	switch {
+	case r.wanted.Name == row.Ledger().Name || slices.Contains(r.shape.Key, c.Name):
+		return nil
+	case r.shape.Triggered || c.Generated || hasDefault && !constant:
+		return json.RawMessage(row.Unforeseen)
+	case constant:
+		return json.RawMessage(`{"value":` + literal + `}`)
+	case c.Nullable && r.shape.Defaults != nil:
+		return json.RawMessage(row.DefaultNull)
+	}
+	return nil
+}
+
+// constantSQL matches how Postgres prints one. It puts anything computed in brackets, or after a function's name.
+var constantSQL = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::[^':]+)$`)
+
+// inexactJSON matches what JavaScript would not give back as it is: a null that is not SQL's, 19.90, or a long number.
+var inexactJSON = regexp.MustCompile(`^\s*null\s*$|\d\.\d*0\b|[\d.]{16}`)
+
+// Constant returns the SQL of a default as a literal in JSON, if it is a constant that every client can hold exactly.
+func Constant(t *row.Type, sql string) (literal string, ok bool) {
+	match := constantSQL.FindStringSubmatch(sql)
+	if match == nil {
+		return "", false
+	}
+	text := []byte(match[1] + strings.ReplaceAll(match[2], "''", "'"))
+	switch {
+	case t.Kind == row.JSON && inexactJSON.Match(text):
+		return "", false
+	case t.Kind == row.Array && string(text) == "{}":
+		text = []byte("[]")
+	case t.Kind != row.Bool && t.Kind != row.JSON:
+		text, _ = json.Marshal(string(text)) // cannot fail
+	}
+	cell, err := t.ParseJSON(text)
+	if err != nil {
+		return "", false
+	}
+	if t.Name != "int8" { // a JavaScript number would round that
+		text = t.AppendJSON(nil, cell)
+	}
+	return string(text), true
+}
