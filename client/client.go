@@ -39,8 +39,8 @@ type Options struct {
 	// Storage keeps the replica and the pending writes for the next Client. Without it they end with this one.
 	Storage Storage
 	// User is the "sub" of the user's tokens. A client with Storage stores each write with its user, so set this if it must
-	// write while it cannot get a token. Otherwise its first writes wait up to 3 s for Token. After that they are those of
-	// the user that Storage has, or fail with ErrNoUser.
+	// write while it cannot get a token. Otherwise its writes fail with ErrNoUser until Token has given one, for which they
+	// wait up to 3 s after New.
 	User string
 	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
 	Mutators map[string]Mutator

@@ -17,6 +17,11 @@ func tokenOf(user string) func(context.Context) (string, error) {
 
 func noToken(context.Context) (string, error) { return "", errors.New("offline") }
 
+func lateToken(ctx context.Context) (string, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
 // Each step is a process that opens the same Storage, cannot reach a node, and writes at once.
 func TestAStoredWriteAlwaysHasItsOwnUser(t *testing.T) {
 	wrongUser := errors.New("the code protocol.WrongUser")
@@ -28,7 +33,10 @@ func TestAStoredWriteAlwaysHasItsOwnUser(t *testing.T) {
 		"there never was a token":     {{Options{Token: noToken}, ErrNoUser}, {Options{Token: tokenOf("2")}, nil}},
 		"the user is signed out":      {{Options{Token: SignedOut}, core.ErrSignedOut}},
 		"the token names nobody":      {{Options{Token: StaticToken("junk")}, ErrNoUser}},
-		"the storage knows the user":  {{Options{Token: tokenOf("1")}, nil}, {Options{Token: noToken}, nil}},
+		"the next names the user":     {{Options{Token: tokenOf("1")}, nil}, {Options{Token: noToken, User: "1"}, nil}},
+		"the next may be anybody":     {{Options{Token: tokenOf("1")}, nil}, {Options{Token: noToken}, ErrNoUser}},
+		"the next has a late token":   {{Options{Token: tokenOf("1")}, nil}, {Options{Token: lateToken}, ErrNoUser}},
+		"the next has a junk token":   {{Options{Token: tokenOf("1")}, nil}, {Options{Token: StaticToken("junk")}, ErrNoUser}},
 		"the next has another token":  {{Options{Token: noToken, User: "1"}, nil}, {Options{Token: tokenOf("2")}, wrongUser}},
 		"the next names another user": {{Options{Token: tokenOf("1")}, nil}, {Options{Token: noToken, User: "2"}, wrongUser}},
 	} {

@@ -124,7 +124,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 	return w.Wait(ctx)
 }
 
-// awaitUser lets a write follow New at once. The user that Storage has is no reason not to wait: it may be the last one's.
+// awaitUser lets a write follow New at once. The time decides only how soon a write without a user is refused.
 func (c *Client) awaitUser() {
 	if c.options.Storage != nil && c.options.User == "" {
 		<-c.firstToken.Done()

@@ -106,7 +106,7 @@ func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
 	c.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.salt), now)
-	c.token.refreshAt, c.token.user = now, config.User
+	c.token.refreshAt, c.token.user, c.token.vouched = now, config.User, config.User != ""
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
 	return c
 }

@@ -110,6 +110,9 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	for _, u := range s.Untold {
 		c.out.Settled = append(c.out.Settled, u.outcome())
 	}
+	if s.User != "" && s.User != c.token.user {
+		return c, nil // the rows and the group are the last user's
+	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
 	c.writes.forgotten, c.writes.takenRef, c.writes.lost = s.Forgot, s.LastRef, s.Lost

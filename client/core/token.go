@@ -24,6 +24,7 @@ type token struct {
 	refreshAt time.Time // zero while the app is being asked, or if the token never expires
 	failures  int
 	user      string // the "sub" of the tokens under which the pending writes were made, once there has been one
+	vouched   bool   // the user is from Config.User or a token, and not only from the saved state, which may be the last user's
 
 	offered string // the last one sent on the present socket
 	// unanswered is set until a patch follows the offered token. No other is offered meanwhile, since a patch does
@@ -59,6 +60,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 		}
 		c.token.user, c.out.Save = user, c.out.Save || len(c.writes.pending) > 0
 	}
+	c.token.vouched = c.token.vouched || user != ""
 	c.now, c.token.text, c.token.expiry, c.token.failures, c.token.refreshAt = now, text, 0, 0, time.Time{}
 	if json.Unmarshal(claimsOf(text)["exp"], &c.token.expiry) != nil {
 		return

@@ -120,11 +120,11 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if len(c.writes.pending) >= MaxPendingWrites {
 		return 0, ErrTooManyWrites
 	}
-	if c.config.Stored && c.token.user == "" && !w.Barrier {
-		return 0, ErrNoUser
-	}
 	if c.stopped != nil && c.stopped.Code == protocol.WrongUser { // it would join the other user's writes
 		return 0, c.stopped
+	}
+	if c.config.Stored && (c.token.user == "" || !c.token.vouched) && !w.Barrier {
+		return 0, ErrNoUser
 	}
 	size, err := measure(w)
 	if err == nil && size+c.writes.growth(&w) > maxBodyBytes {

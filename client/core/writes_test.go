@@ -251,3 +251,13 @@ func TestAWriteWhoseEntryTheLedgerHasDroppedIsNotTakenForSaved(t *testing.T) {
 		t.Fatal(s)
 	}
 }
+
+func TestAnotherUserGetsNoneOfTheSavedRows(t *testing.T) {
+	h, config := liveHarness(t), testConfig()
+	for user, want := range map[string]bool{"1": true, "2": false} {
+		config.User = user
+		if c, err := Restore(config, h.now, h.Save()); err != nil || (c.replica != nil) != want {
+			t.Errorf("the user %s should have rows: %v; the error is %v", user, want, err)
+		}
+	}
+}
