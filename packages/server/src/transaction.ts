@@ -179,7 +179,12 @@ export class PostgresTransaction implements Transaction<Schema> {
       const send = () => this.#session.query(unnamed, values);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
-      results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));
+      try {
+        results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));
+      } catch (error) {
+        this.#savepoints.ran(origin); // it may have failed only for another part's error, whose rollback would hide that
+        throw error;
+      }
     }
     return results;
   }

@@ -35,3 +35,16 @@ test("a mutator may catch the error of a Prisma call that has changed nothing", 
   });
   expect(outcome).toBe("done");
 });
+
+test("a write is not saved without a part that failed only because another part's transaction had", async () => {
+  const { mutate } = await startHandler("CREATE TABLE todo (id int PRIMARY KEY)", ["todo"]);
+  for (const innocent of ["BEGIN", "SAVEPOINT s", "SELECT 1"]) {
+    const { outcome } = await mutate(async (tx) => {
+      const [failing, other] = [await poolOf(tx).connect(), await poolOf(tx).connect()];
+      await failing.query("BEGIN; SELECT 1 / 0").catch(() => {});
+      await other.query(innocent).catch(() => {});
+      await failing.query("ROLLBACK");
+    });
+    expect.soft(outcome, innocent).toBe("rejected");
+  }
+});
