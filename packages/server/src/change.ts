@@ -55,15 +55,18 @@ function knownFields(schema: Schema, name: string, verb: Verb, row: object, pass
     if (known.includes(column)) return new TypeError(`${name} has no column ${field.slice(0, longestName)}`);
     return new UnknownColumn(sqlName, column.slice(0, longestName), known);
   };
+  const operation = `${verb} ${name} ${Object.keys(table.columns).filter((field) => given.has(field))}`;
   let ifNew: TypeError | undefined;
   for (const field of given.keys()) {
     if (Object.hasOwn(table.columns, field)) continue;
-    if (!passed.isRelated(schema, name, known, field, given)) {
+    if (!passed.isRelated(sqlName, known, field, given)) {
       if (verb === "insert" || !passed.isLeftOver(sqlName, table.key, known, field, given)) throw refusal(field);
       ifNew ??= refusal(field);
     }
+    if (!passed.isSpare(sqlName, field) && !passed.trial.hasCleared(operation)) throw refusal(field);
     given.delete(field);
   }
+  passed.trial.note(operation);
   return { given, ifNew };
 }
 

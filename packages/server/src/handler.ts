@@ -10,6 +10,7 @@ import { Session, type Pool } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
+import { conceal, Trial } from "./trial.ts";
 
 export interface HandlerOptions<S extends Schema> {
   readonly schema: S;
@@ -170,6 +171,7 @@ async function decide<S extends Schema>(
   const rewrites = new Rewrites(session, options.isolation !== "read committed");
   let conflict: unknown;
   let races = 0;
+  const trial = new Trial();
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
@@ -178,9 +180,14 @@ async function decide<S extends Schema>(
       if (claimed === undefined) return { outcome: "done" };
       await rewrites.lockLate();
       restartClock();
+      if (trial.wanted) {
+        await trial.hold(() => tryOut(options, call, session, trial));
+        return run(plan);
+      }
       session.mayHaveRaced = false;
       const started = Date.now();
-      const verdict = await attempt(options, call, session, claimed, rewrites);
+      const verdict = await attempt(options, call, session, claimed, rewrites, trial);
+      if (trial.wanted) return run(plan);
       // The node stops waiting for an answer, and its next request would count the races from 0.
       const anotherFits = Date.now() - started < deadline - Date.now();
       return verdict.outcome === "rejected" && session.mayHaveRaced && anotherFits && races++ < mostRaces
@@ -210,7 +217,7 @@ async function decide<S extends Schema>(
 
   if ((await claim(options, call, session, { rehearsal: true })) === undefined) return { outcome: "done" };
   restartClock();
-  const choices = await rehearse(options, call, session);
+  const choices = await rehearse(options, call, session, trial);
   if (!budget.free) throw conflict;
   return budget.spend(timeoutOf(options), async () => {
     for (const tables of choices) {
@@ -222,10 +229,10 @@ async function decide<S extends Schema>(
 }
 
 /** Returns the lists of tables to try with. A failure at this weaker isolation says nothing of the write. */
-async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, trial: Trial) {
   const before = await countsSoFar(session);
   await session.query("SAVEPOINT levada_rehearsal");
-  await runMutator(options, call, session)
+  await runMutator(options, call, session, trial)
     .then(() => session.query("SET CONSTRAINTS ALL IMMEDIATE")) // deferred triggers change rows too
     .catch(() => {});
   if (session.trouble) throw session.trouble;
@@ -236,11 +243,28 @@ async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call
   return choices;
 }
 
-async function runMutator<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+/** The run of a `Trial`. If the mutator fails here, its next run says why. */
+async function tryOut<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, trial: Trial) {
+  await runMutator(options, call, session, trial, new PassedRows(call).doubtful(options.schema)).catch((error) => {
+    if (error instanceof RetryLater || isTimeout(error)) throw error;
+  });
+  if (session.trouble) throw session.trouble;
+  await session.query("ROLLBACK");
+}
+
+async function runMutator<S extends Schema>(
+  options: HandlerOptions<S>,
+  call: Call,
+  session: Session,
+  trial: Trial,
+  concealed = new Set<string>(),
+) {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
   const isolation = options.isolation ?? defaultIsolation;
-  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call));
-  const start = () => options.mutators[call.mutator]!(tx as never, decodeArgs(call.args) as never);
+  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call, trial));
+  const args = decodeArgs(call.args);
+  conceal(args, concealed);
+  const start = () => options.mutators[call.mutator]!(tx as never, args as never);
   const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options));
   return { result, leftRunning: tx.leftRunning };
 }
@@ -314,10 +338,12 @@ async function attempt<S extends Schema>(
   session: Session,
   { encoding, oldest, ...own }: Claimed,
   rewrites: Rewrites,
+  trial: Trial,
 ): Promise<Verdict> {
   let committing = false;
   try {
-    const { result, leftRunning } = await runMutator(options, call, session);
+    const { result, leftRunning } = await runMutator(options, call, session, trial);
+    if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;

@@ -1,11 +1,12 @@
 /**
- * Judges the fields of a row that the backend's schema lacks. Such a field is left out only if the node or the schema knows it as
- * a relation or a former column. The device's hints can only narrow that: the field must come from the mutator's arguments, with
- * the value that the device showed.
+ * Judges the fields of a row that the backend's schema lacks. Such a field is left out only if the node knows it as a relation or
+ * a former column, or a trial shows that the mutator does not set it. The device's hints can only narrow that: the field must come
+ * from the mutator's arguments, with the value that the device showed.
  */
 import { encodeArgs, type Json, type Schema, type TableSchema } from "@levada/client";
 import { bare, objectsIn, own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
+import { Trial } from "./trial.ts";
 
 type Row = ReadonlyMap<string, unknown>;
 
@@ -19,16 +20,9 @@ function once<K, V>(known: Map<K, V>, key: K, make: () => V): V {
   return known.get(key)!;
 }
 
-/** Whether one of a table's relations could have given the value. An app that declares no query may give a relation any name. */
-function holdsRelatedRows(schema: Schema, name: string, value: unknown): boolean {
-  return Object.values(schema[name]!.relations ?? {}).some(({ table, one }) => {
-    const isRow = (row: unknown) => schema[table]!.key.every((column) => Object.hasOwn(Object(row), column));
-    return Array.isArray(value) ? !one && value.every(isRow) : isRow(value);
-  });
-}
-
 /** A client chooses how many fields there are, so the work for one field must not grow with the hints or the arguments. */
 export class PassedRows {
+  readonly trial: Trial;
   readonly #call: Pick<Call, "args" | "hints" | "synced" | "spare">;
   /** The lists of the hints. */
   readonly #sets = new Map<readonly string[], Set<string>>();
@@ -43,8 +37,28 @@ export class PassedRows {
   /** What may still be compared. A mutator can give one value to any number of rows; past this, no hint counts. */
   #characters: number | undefined;
 
-  constructor(call: Pick<Call, "args" | "hints" | "synced" | "spare"> = {}) {
+  constructor(call: Pick<Call, "args" | "hints" | "synced" | "spare"> = {}, trial = new Trial()) {
     this.#call = call;
+    this.trial = trial;
+  }
+
+  /** Whether the node knows the field as a declared relation, or as a column that is gone. */
+  isSpare(table: string, field: string): boolean {
+    const { relations = [], former = [] } = own(this.#call.spare, table) ?? {};
+    const column = this.column(table, field);
+    // Only the device says which column a field stands for, so it may not name just any.
+    return relations.includes(field) || (bare(column) === bare(field) && former.includes(column));
+  }
+
+  /** The fields that only the hints would have left out. */
+  doubtful(schema: Schema): Set<string> {
+    return new Set(
+      Object.entries(schema).flatMap(([name, { sqlName = name, columns }]) => {
+        const { related, unchanged } = own(this.#call.hints, sqlName) ?? {};
+        const hinted = [...(related ?? []), ...(unchanged ?? [])];
+        return hinted.filter((field) => !Object.hasOwn(columns, field) && !this.isSpare(sqlName, field));
+      }),
+    );
   }
 
   /** Postgres's name for what the app calls `field`, as far as the device has told. */
@@ -53,12 +67,9 @@ export class PassedRows {
   }
 
   /** Whether a field has the related rows that the app's query gave it. */
-  isRelated(schema: Schema, name: string, known: string[], field: string, row: Row): boolean {
-    const table = schema[name]!.sqlName ?? name;
-    const spare = own(this.#call.spare, table);
-    if (!spare || !this.#isListed(table, "related", field) || this.#mayBeNewer(table, known, field)) return false;
-    const isRelation = spare.relations?.includes(field) ?? holdsRelatedRows(schema, name, row.get(field));
-    return isRelation && this.#wasPassed(noKey, field, row);
+  isRelated(table: string, known: string[], field: string, row: Row): boolean {
+    if (!this.#isListed(table, "related", field) || this.#mayBeNewer(table, known, field)) return false;
+    return this.#wasPassed(noKey, field, row);
   }
 
   /**
@@ -67,10 +78,7 @@ export class PassedRows {
    */
   isLeftOver(table: string, key: TableSchema["key"], known: string[], field: string, row: Row) {
     if (!this.#isListed(table, "unchanged", field) || this.#mayBeNewer(table, known, field)) return false;
-    const column = this.column(table, field);
-    // Only the device says which column a field stands for, so it may not name just any.
-    const gone = bare(column) === bare(field) && own(this.#call.spare, table)?.former?.includes(column);
-    return (gone || known.includes(field)) && this.#wasPassed(key, field, row);
+    return !this.#mayBeNewer(table, known, this.column(table, field)) && this.#wasPassed(key, field, row);
   }
 
   /** Whether the field is named like a synced column that is not `known`, or the node cannot tell. This asks no hint. */

@@ -32,17 +32,45 @@ test("a relation under a name that only the app has given is left out", async ()
   expect(await rig.saved("SELECT title FROM book ORDER BY id")).toEqual(["new", "old", "old", "old"]);
 });
 
-test("an app that declares its queries has just their names for relations left out", async () => {
+test.for([true, false])("a named count or list is left out, at once if its query is declared: %s", async (declared) => {
   const total = { from: "book", on: { shelf_id: "id" }, aggregate: ["count"] };
-  const config = { queries: { shelves: { from: "shelf", related: { total } } } };
-  const save = (tx: any, row: object) => tx.update("shelf", row);
-  const { q, connect, release } = await startWorldWithBackend(ddl, ["shelf", "book"], { save }, config);
+  const config = declared ? { queries: { shelves: { from: "shelf", related: { total } } } } : {};
+  let runs = 0;
+  async function save(tx: any, row: any) {
+    runs += Number(tx.location === "server");
+    await tx.insert("book", { id: row.total ? 4 : 5, legacy: Object.keys(row) });
+    await tx.update("shelf", row);
+  }
+  const { rig, q, connect, release } = await startWorldWithBackend(ddl, ["shelf", "book"], { save }, config);
   release("shelf", (columns) => columns);
   const client = connect();
   const [counted] = await client.fetch(q.shelf.related("books", count, "total"));
   const [undeclared] = await client.fetch(q.shelf.related("books", undefined, "others").local());
-  expect(await statusOf(client.mutate.save(counted))).toBe("saved");
-  expect(await statusOf(client.mutate.save(undeclared))).toBe("rejected");
+  expect([await statusOf(client.mutate.save(counted)), runs]).toEqual(["saved", declared ? 1 : 3]);
+  expect(await statusOf(client.mutate.save(undeclared))).toBe("saved");
+  const seen = await rig.saved("SELECT legacy->>1 FROM book WHERE id > 3 ORDER BY id");
+  expect(seen, "the run that is saved has its whole arguments").toEqual(["total", "others"]);
+});
+
+test("no hint leaves out a field that the mutator itself sets, be it a column's SQL name or like a relation", async () => {
+  const mutators: Record<string, (tx: any, args: any) => unknown> = {
+    spread: (tx, [row, field]) => tx.update("book", { ...row, [field]: structuredClone(row[field]) }),
+    assign: (tx, [row, field]) => tx.update("book", Object.assign(row, { [field]: row[field] })),
+    // Its trial makes no such update, and so proves nothing.
+    branch: (tx, [row, field]) =>
+      Object.keys(row).includes(field) && tx.update("book", { id: 1n, [field]: row[field] }),
+  };
+  const { q, connect, release } = await startWorldWithBackend(ddl, ["shelf", "book"], mutators);
+  const client = connect();
+  const book = await client.fetch(q.book.related("shelf", undefined, "place").one());
+  for (const field of ["place", "shelf_id"]) {
+    release("book", ({ shelf_id, ...rest }) => ({
+      ...rest,
+      [field === "place" ? "shelf_id" : "shelfId"]: { ...shelf_id!, sqlName: "shelf_id" },
+    }));
+    for (const name of Object.keys(mutators))
+      expect.soft(await statusOf(client.mutate[name]([book, field])), `${name} ${field}`).toBe("rejected");
+  }
 });
 
 test.for(["DROP legacy", "RENAME legacy TO modern"])(
