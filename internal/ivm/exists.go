@@ -19,8 +19,8 @@ import (
 type exists struct{ node *Node }
 
 // verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
-// conclusion from its replica alone. protocol/README.md says which those are. In a common view, the evidence ends with the
-// mentions of the users for whom the verdict may be another (common.go).
+// conclusion from its replica alone. protocol/README.md says which those are. In a common view, the evidence ends with
+// the mentions of the users for whom the verdict may be another (common.go).
 type verdict struct {
 	passes   bool
 	evidence []*rows.Row

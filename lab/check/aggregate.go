@@ -11,9 +11,9 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// This file is "Aggregates" of protocol/README.md. The checker does not work out the names of aggregates, since a history
-// does not keep the very bytes of a query. It compares all of each row but for the name. What the app was shown of an
-// aggregate is compared with Postgres's answer if no write was pending; otherwise it is only the client's guess.
+// This file is "Aggregates" of protocol/README.md. The checker does not work out the names of aggregates, since a
+// history does not keep the very bytes of a query. It compares all of each row but for the name. What the app was shown
+// of an aggregate is compared with Postgres's answer if no write was pending; otherwise it is only the client's guess.
 
 const (
 	aggregateTable     = 0

@@ -6,8 +6,9 @@ import (
 	"strings"
 )
 
-// This file is "Column families" of protocol/README.md. The checker keeps a row's pieces joined, with NULL in the columns of
-// the families that are not held. A row's tag stands for its piece of family 0, and pieceTag names the others.
+// This file is "Column families" of protocol/README.md. The checker keeps a row's pieces joined, with NULL in the
+// columns of the families that are not held. A row's tag stands for its piece of family 0, and pieceTag names the
+// others.
 
 // families is a set of one table's column families, with bit n for family n.
 type families uint8

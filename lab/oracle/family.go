@@ -11,8 +11,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// This file is "Column families" of protocol/README.md. A row of an answer that lacks some column is written with those that
-// it has, as in "a{id,title}".
+// This file is "Column families" of protocol/README.md. A row of an answer that lacks some column is written with those
+// that it has, as in "a{id,title}".
 
 // FirstFamilySeed is the first seed whose case has column families and chooses columns. Earlier seeds have neither.
 const FirstFamilySeed = 2 << 32

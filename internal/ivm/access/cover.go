@@ -70,8 +70,8 @@ func (t Term) Value(args *row.Split, other row.Row) row.Cell {
 //     one of the labels named bug".
 //   - A union has one cover for each branch of an or: "sender = me, or else recipient = me".
 //
-// A row outside a cover fails the source's condition for a reason that needs no evidence (protocol/README.md), so it can
-// be skipped.
+// A row outside a cover fails the source's condition for a reason that needs no evidence (protocol/README.md), so it
+// can be skipped.
 type Cover struct {
 	Terms []Term        // at most one for each column, sorted by column
 	Tests []*query.Cond // that every row in the cover passes
