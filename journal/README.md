@@ -244,6 +244,13 @@ Fixing bugs one at a time kept making new ones ([850](850-a-third-round-of-teste
 - **Numbers.** In three of five kinds of full storage, deleting a reserve made no room. The client grew by 2 KB.
 - **Wrong guess.** We expected less code, and got about 500 lines more. ([905](905-a-queue-has-one-home.md))
 
+### 31. The operator says when a restore has ended
+
+- **Problem.** Postgres says neither that the restore of a dump has begun nor that it has ended. We guessed from sessions' names, the spelling of statements and pauses, and five bugs were wrong guesses.
+- **Options.** Add further signs; or store the identities of the database and its tables, which a restore changes. We chose the second. While they differ, writes wait for `levada resume`.
+- **Numbers.** Checking them takes 31 µs with 5 tables, and 95 µs with 200. Twenty clients wrote through four kinds of restore, and no write was rejected.
+- **Wrong guess.** We thought that writes which wait cannot be lost. They waited, and then ended as `unknown` when their clients' ids expired. ([900](900-seal-the-identity.md), [901](901-move-the-sequences-on.md))
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -569,6 +576,8 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [835](835-a-delete-that-seemed-to-pass-its-rule.md) A delete that seemed to be saved against its rule
 - [840](840-a-second-round-of-testers.md) A second round of testers
 - [850](850-a-third-round-of-testers.md) A third round of testers
+- [900](900-seal-the-identity.md) Seal the identity, and let the operator end a restore
+- [901](901-move-the-sequences-on.md) Nodes remember the highest ids, and move the sequences past them
 - [905](905-a-queue-has-one-home.md) A queue has one home
 - [906](906-a-leader-that-sleeps.md) A leader that sleeps
 - [907](907-revoked-rows-and-formats.md) A bound on revoked rows, and a number for SQLite's format
@@ -582,8 +591,11 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [927](927-forbidden-when-the-rule-is-unsure.md) `forbidden` when the rule's result is unsure
 - [930](930-event-triggers-by-default.md) Event triggers by default, behind a relay
 - [931](931-upgrades-between-real-builds.md) Upgrades are tested between real builds, and roll only from the last release
+- [935](935-stages-on-cores-of-their-own.md) 935: CI's stages run side by side, on cores of their own
+- [936](936-installing-as-files.md) 936: A project keeps Levada's packages as files
 - [945](945-runs-of-the-first-engine.md) Runs of the first engine on one node
 - [946](946-two-engines-on-eight-apps.md) Two engines on eight apps
 - [947](947-the-target-on-the-second-engine.md) The target, on the second engine
 - [948](948-runs-under-faults-and-overload.md) Runs under faults and overload
 - [949](949-attacks-that-once-worked.md) Attacks that once worked
+- [950](950-trying-the-ledger-and-the-standbys.md) Trying the ledger and the standbys
