@@ -593,6 +593,9 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [931](931-upgrades-between-real-builds.md) Upgrades are tested between real builds, and roll only from the last release
 - [935](935-stages-on-cores-of-their-own.md) 935: CI's stages run side by side, on cores of their own
 - [936](936-installing-as-files.md) 936: A project keeps Levada's packages as files
+- [940](940-levadas-own-order-of-text.md) Levada's order of text is its own
+- [941](941-a-field-for-the-end-of-a-page.md) The end of a page has a field of its own
+- [942](942-rare-scripts-in-a-search.md) Letters of rare scripts match only themselves
 - [945](945-runs-of-the-first-engine.md) Runs of the first engine on one node
 - [946](946-two-engines-on-eight-apps.md) Two engines on eight apps
 - [947](947-the-target-on-the-second-engine.md) The target, on the second engine
