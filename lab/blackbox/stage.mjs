@@ -219,10 +219,10 @@ function judgeWrites(s, commits) {
  */
 export async function stage({ sql, rules, tables = {}, recorded = Object.keys(rules), relations = {}, backend, cluster, play, judge }) {
   const seed = Number(flags.seed), dir = flags.out ? (mkdirSync(flags.out), resolve(flags.out)) : mkdtempSync(`${tmpdir()}/promises-`), s = new Stage();
-  const superuser = flags.trigger ? flags.trigger === "yes" : seed % 2 === 1, apart = seed % 4 < 2, problems = [];
-  say(`seed ${seed}: ${superuser ? "with" : "without"} the event trigger, tailers ${apart ? "apart" : "in the nodes"}, from ${new Date().toISOString()}, in ${dir}`);
+  const triggered = flags.trigger ? flags.trigger === "yes" : seed % 2 === 1, apart = seed % 4 < 2, problems = [];
+  say(`seed ${seed}: ${triggered ? "with" : "without"} the event trigger, tailers ${apart ? "apart" : "in the nodes"}, from ${new Date().toISOString()}, in ${dir}`);
   const all = { trace: TRACE_RULES, ...rules }, more = { sql: SQL + sql, backend, rules: all, tables: Object.fromEntries(Object.keys(all).map((name) => [name, tables[name] ?? {}])) };
-  const c = (s.c = new Cluster({ dir, port: Number(flags.port), seed, problems, superuser, apart, anyQuery: true, logMib: "256", standby: "", locale: flags.locale, plant: flags.plant, more, ...cluster }));
+  const c = (s.c = new Cluster({ dir, port: Number(flags.port), seed, problems, triggered, apart, anyQuery: true, logMib: "256", standby: "", locale: flags.locale, plant: flags.plant, more, ...cluster }));
   await c.start();
   s.schema = c.generate();
   for (const table in relations) s.schema[table].relations = relations[table];
