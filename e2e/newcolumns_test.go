@@ -66,7 +66,9 @@ func TestANewColumnWaitsUntilItIsNamed(t *testing.T) {
 
 	w.exec("ALTER TABLE person RENAME city TO town; ALTER TABLE person DROP name")
 	u.agree(all, "SELECT id, town FROM person")
-	w.levada(flags("apply")...).want(1, "levada columns update")
+	w.levada(flags("apply")...).want(0)
+	w.levada(flags("generate")...).want(0, "town")
+	w.levada(flags("columns")...).want(0, "levada columns update")
 	w.levada(flags("columns", "update")...).want(0, "[id, town]")
 	w.levada(flags("apply")...).want(0)
 }

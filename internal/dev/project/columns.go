@@ -42,9 +42,9 @@ func columnNotices(tables []upstream.TableColumns, flags string) (notices []stri
 		if len(t.Waiting) > 0 {
 			notices = append(notices, t.Need(flags).String())
 		}
-		if t.Renamed {
+		if t.Renamed || t.Lapsed != nil {
 			notices = append(notices, fmt.Sprintf(
-				"The configuration has a former name for a column of %s. Run: levada columns update%s", t.Table, flags))
+				"The configuration names a column of %s that was renamed or dropped. Run: levada columns update%s", t.Table, flags))
 		}
 	}
 	return notices
@@ -117,7 +117,7 @@ func (e *ColumnEditor) write(concerns func(table string) bool) (changes []string
 			})...)
 		}
 		set(t.Table, "exclude", was.Exclude, t.Excluded)
-		e.tables[i].Renamed = false
+		e.tables[i].Renamed, e.tables[i].Lapsed = false, nil
 	}
 	if err == nil {
 		_, err = update(e.file, edited.Text())

@@ -17,6 +17,7 @@ import (
 type admission struct {
 	Admitted map[string]string `json:"admitted,omitzero"`
 	Excluded map[string]string `json:"excluded,omitempty"`
+	Lapsed   []string          `json:"lapsed,omitempty"`
 	Strayed  []strayed         `json:"strayed,omitempty"`
 	Guarded  bool              `json:"guarded"`
 	Withheld []string          `json:"renamed,omitempty"`
@@ -41,12 +42,12 @@ func (a *admission) admits(column string) bool { return a.Admitted[column] != ""
 
 func (a *admission) waits(column string) bool { return !a.admits(column) && a.Excluded[column] == "" }
 
-// knowsAs reports whether a name in the configuration stands for a column, which may have another name by now.
+// knowsAs reports whether a name in the configuration stands for a column, which may have been renamed or dropped since.
 func (a *admission) knowsAs(name string, t *tableShape) bool {
 	_, found := t.column(func(c columnShape) bool {
 		return c.Name == name || a.Admitted[c.Name] == name || a.Excluded[c.Name] == name
 	})
-	return found
+	return found || slices.Contains(a.Lapsed, name)
 }
 
 // strayed names the columns that have a family's hidden values, although the family does not list them.
@@ -93,10 +94,12 @@ type TableColumns struct {
 	Strayed []string
 	// Renamed says that the configuration knows one of the columns by a former name, which a new database would lack.
 	Renamed bool
+	// Lapsed has the listed names of columns that have been dropped, which a new database would lack too.
+	Lapsed []string
 }
 
 func (n *note) columns() TableColumns {
-	t := TableColumns{Table: n.Wanted.Name}
+	t := TableColumns{Table: n.Wanted.Name, Lapsed: n.Lapsed}
 	for _, c := range n.Shape.Columns {
 		switch {
 		case n.waits(c.Name):

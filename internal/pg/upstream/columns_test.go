@@ -55,6 +55,7 @@ func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
 		"added again, and listed":   {[]string{listed, "alter table t drop v, add v text"}, "id v", ""},
 		"and then the list goes":    {[]string{listed, "alter table t drop v, add v text", excluding}, "id v", ""},
 		"renamed, then listed anew": {[]string{listed, "alter table t rename v to w", `{"columns": ["id", "w"]}`}, "id w", "hash"},
+		"a listed one is dropped":   {[]string{listed, "alter table t drop v", listed, add, `{"columns": ["id", "v", "token"]}`}, "id token", "hash"},
 		"another table":             {[]string{bare, "alter table t drop hash", remake, bare}, "id v", "token hash"},
 		"configured again":          {[]string{bare, add, "null", forget, bare}, "id v hash", "token"},
 		"the setting is turned on":  {[]string{excluding, add, `{"exclude": ["hash"], "sync_new_columns": true}`}, "id v token", ""},

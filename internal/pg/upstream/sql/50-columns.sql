@@ -1,6 +1,7 @@
 -- A column is synced only if its table's note admits it. These are the note's fields, by the columns' present names:
 --   admitted  for each column that may be synced, the name by which the configuration knows it
 --   excluded  the same for each column that the configuration keeps from clients
+--   lapsed    the names in the list whose columns have gone, and which are therefore no misspellings
 --   strayed   see levada.strayed
 --   guarded   whether the table has ever had a column that was not admitted
 --   renamed   the columns that are not admitted, under the name by which installation 26's tailers withhold them
@@ -75,6 +76,7 @@ declare
   takes_all boolean;
   takes_new boolean;
   withheld jsonb;
+  lapsed jsonb;
   c text;
 begin
   if not shape ? 'columns' then
@@ -124,8 +126,11 @@ begin
     end if;
   end loop;
   withheld := present - array(select jsonb_object_keys(admitted));
+  select jsonb_agg(name) into lapsed from jsonb_array_elements_text(listed) name
+  where (jsonb_path_query_array(last, '$.admitted.*') ? name or last->'lapsed' ? name)
+    and not jsonb_path_query_array(admitted, '$.*') ? name;
   return jsonb_build_object('admitted', admitted, 'excluded', excluded, 'strayed', strayed, 'renamed', withheld,
-    'guarded', (last->'guarded' = 'true') is true or withheld <> '[]');
+    'lapsed', lapsed, 'guarded', (last->'guarded' = 'true') is true or withheld <> '[]');
 end $$;
 
 -- Installations before 27 noted the columns to withhold. Every other column that they list is synced, and stays so.
