@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-const withHash = "create table t (id int primary key, v text, hash text)"
+const withHash = `create table t (id int primary key, v text collate "C", hash text collate "C")`
 
 // applyT stores settings for the table t, or takes it out of the configuration if they are null.
 func (f *fixture) applyT(settings string) {
