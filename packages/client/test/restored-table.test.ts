@@ -18,20 +18,24 @@ test("a query of a table that was dropped for a restore is served again", async 
   await seen().toEqual(["complete", ["restored"]]);
 });
 
-test("a write that was sent during a restore is saved under the client's next id", async () => {
+test("a write that was sent during a restore is saved under the client's next id, also in a second restore", async () => {
   const { rig, connect } = await startWorld(`${memo}; CREATE TABLE other (id int PRIMARY KEY)`, ["memo", "other"]);
   const client = connect();
-  await client.insert("memo", { id: 1, name: "lost" }).outcome;
   const told: string[] = [];
   client.status.subscribe(({ error }: any) => told.push(error?.code));
-  await rig.sql(`DROP TABLE memo; ${memo}`);
-  const waiting = client.insert("other", { id: 1 });
   const [login, host] = rig.admin.split("@");
   const metrics = () => fetch(`http://${host}/metrics`, { headers: { authorization: `Basic ${btoa(login!)}` } });
-  await expect.poll(async () => (await metrics()).text()).toMatch(/write_retries\S* [1-9]/);
-  await rig.ask({ do: "levada resume" });
-  expect(await waiting.outcome).toMatchObject({ status: "saved" });
-  expect(told).toContain("client_expired");
+  const retries = async () => Number(/write_retries\S* (\d+)/.exec(await (await metrics()).text())?.[1] ?? 0);
+  for (const id of [1, 2]) {
+    await client.insert("memo", { id, name: "lost" }).outcome;
+    const before = await retries();
+    await rig.sql(`DROP TABLE memo; ${memo}`);
+    const waiting = client.insert("other", { id });
+    await expect.poll(retries).toBeGreaterThan(before);
+    await rig.ask({ do: "levada resume" });
+    expect(await waiting.outcome).toMatchObject({ status: "saved" });
+    expect(told.splice(0)).toContain("client_expired");
+  }
 });
 
 test.each([

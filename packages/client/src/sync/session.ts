@@ -395,8 +395,8 @@ export class Session {
 
   /** With a reason, the writes that may have been applied are given up. */
   #newGroup(reason?: Problem, resendFrom = 0): void {
-    const { sent, settled } = this.#state;
-    const unsure = resendFrom > settled ? Math.min(sent, resendFrom - 1) : sent;
+    const { sent, settled, offset } = this.#state;
+    const unsure = offset + resendFrom > settled ? Math.min(sent, offset + resendFrom - 1) : sent;
     if (reason) this.#outbox.abandon(unsure, reason);
     this.#outbox.renumber();
     this.#held?.forgetRecord(this.#state.position.step);
