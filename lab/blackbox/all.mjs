@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 
 const RUN = fileURLToPath(new URL("run", import.meta.url));
 const seed = Number(process.argv[2] ?? 1), plants = process.argv[3] === "plants";
-const jobs = Number(process.env.CHECK_JOBS ?? Math.min(Math.max(availableParallelism() >> 2, 2), 4)), port = Number(process.env.CHECK_PORT ?? 22000);
+const jobs = Number(process.env.CHECK_JOBS ?? Math.min(Math.max(availableParallelism() >> 2, 2), 8)), port = Number(process.env.CHECK_PORT ?? 22000);
 
 // Each run has its flags, and then its version of Postgres. Its seed decides on the event trigger and on the tailers.
 const MIGRATIONS = "add-column,drop-column,rename-column,rewrite-column,rewrite-key,rewrite-rule-column,rewrite-members,index,apply-rules,reword-rules,apply-queries";
@@ -21,6 +21,7 @@ const RUNS = [
   [`--reloads --seconds 95 --overlap 3 --faults ${MIGRATIONS},kill-node,drain-node,old-node-disk,kill-tailer,pause-tailer,silence-node-log,crash-postgres`],
   ["--reloads --seconds 80 --overlap 2 --alone"],
   ["--seconds 80 --overlap 3 --chain 2 --any-query --async"],
+  ["--reloads --seconds 70 --calm 5 --clients 20 --overlap 2 --in-order --faults roll-back-postgres,apply-rules,roll-back-postgres,kill-all-nodes,roll-back-postgres,isolate-node,roll-back-postgres-unseen,apply-queries"],
   ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover"],
   ["--seconds 60 --calm 5 --clients 20 --locale icu --in-order --faults long-strand-node,strand-node-and-restart-others"],
   ["--seconds 40 --calm 5 --clients 20 --locale libc --faults strand-holder-with-log"],
@@ -36,6 +37,10 @@ const RUNS = [
   ["--scene words --seconds 25 --locale libc"],
   ["--scene columns --seconds 30 --trigger yes"],
   ["--scene columns --seconds 30 --trigger no"],
+  ["--scene dumps --seconds 45 --trigger yes", "17"],
+  ["--scene dumps --seconds 45 --trigger no", "17"],
+  ["--scene pending --seconds 20"],
+  ["--scene replicas --seconds 40"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = ["--clients 200 --workers 5 --seconds 45 --calm 15 --in-order --faults kill-node,drain-node,wipe-node,kill-all-nodes"];
@@ -44,16 +49,22 @@ const PLANTS = {
   "late-row": "one-version", "late-aggregate": "aggregates one-version", "lost-delete": "only-needed-rows", "false-save": "saved-means-committed", zombie: "rejected-shown", "bad-digest": "no-wrong-patch",
   double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
   "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows", "wide-closure": "no-needless-refusal", "kept-query": "declared-only",
+  "reused-id": "fresh-ids", "forgotten-ids": "real-ids", "needless-rewind": "keeps-the-epoch",
 };
 // These need faults. The image of Postgres is taken first, so the restore takes the apply back.
 const RESTORED = "--overlap 2 --in-order --faults roll-back-postgres";
-const PLANT_FAULTS = { "lost-save": "--standby sync --faults failover --seconds 20", "wide-closure": `${RESTORED},apply-rules`, "kept-query": `${RESTORED},apply-queries` };
+const PLANT_FAULTS = {
+  "lost-save": "--standby sync --faults failover --seconds 20", "wide-closure": `${RESTORED},apply-rules`, "kept-query": `${RESTORED},apply-queries`,
+  ...Object.fromEntries(["reused-id", "forgotten-ids", "needless-rewind"].map((name) => [name, "--faults roll-back-postgres"])),
+};
 // These are planted in a scene, which each names first.
 const SCENE_PLANTS = {
   "byte-order": ["words --locale icu --seconds 4", "one-version"], "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"], "half-commit": ["writes --seconds 4", "whole-or-nothing"],
   "rounded-json": ["writes --seconds 4", "untouched-stays"], "give-up": ["writes --seconds 4 --faults brief-outage", "right-outcome"], "stale-read": ["writes --seconds 6", "no-lost-update"],
   "silent-quota": ["tabs --seconds 10", "queued-is-sent"], "lost-mark": ["feed --seconds 6", "one-version"], "late-detach": ["shapes --seconds 15", "one-version"],
   "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
+  "early-resume": ["dumps --seconds 4", "writes-wait", "17"], "old-sequence": ["dumps --seconds 4", "fresh-ids", "17"], "made-up-null": ["pending --seconds 4 --faults none", "no-made-up-values"],
+  "awaited-reports": ["replicas --seconds 1 --faults pause-reports", "never-holds-up"], "unawaited-standby": ["replicas --seconds 1 --faults deafen-standby", "awaits-the-standby"], "kept-queue": ["tabs --seconds 4", "rejected-shown"],
   "open-diary": ["hostile --faults trespass", "only-readable-rows"], stalled: ["hostile --faults trespass", "delays-only-itself"],
 };
 
@@ -66,13 +77,14 @@ const COVERS = {
   "says-so": "34 44", "majority-goes-on": "41", "whole-or-nothing": "3 31", "upsert-takes-effect": "3 21", "no-lost-update": "D9", "untouched-stays": "33", "queued-is-sent": "26 57 59 D29",
   "delays-only-itself": "40 D52", "bounded-memory": "40 68",
   "only-named-columns": "D40 83", "named-columns-arrive": "83",
+  "writes-wait": "8 26 D55", "fresh-ids": "D57", "no-made-up-values": "D60", "never-holds-up": "D63", "awaits-the-standby": "39",
   "no-crash": "B15", storage: "59", harness: "none: the check doubts its own record",
 };
 
 const runs = plants
   ? [
     ...Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${PLANT_FAULTS[name] ?? "--faults none"}`, undefined, PLANTS[name]]),
-    ...Object.entries(SCENE_PLANTS).map(([name, [flags, caughtBy]]) => [`--scene ${flags} --plant ${name}`, undefined, caughtBy]),
+    ...Object.entries(SCENE_PLANTS).map(([name, [flags, caughtBy, version]]) => [`--scene ${flags} --plant ${name}`, version, caughtBy]),
   ]
   : [CROWD, ...RUNS];
 for (const version of new Set(runs.map((run) => run[1] ?? ""))) {

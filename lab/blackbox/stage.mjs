@@ -49,7 +49,7 @@ class Device {
     this.client.status.subscribe(({ connection, error }) => {
       if (error && error !== this.error && !this.closed) {
         stage.ends[error.code] = (stage.ends[error.code] ?? 0) + 1;
-        if (/^(bad_patch|bad_message|bad_resume|internal|client_expired|ledger_behind)$/.test(error.code)) this.wrong("no-wrong-patch", `${error.code}: ${error.message}`);
+        if (/^(bad_patch|bad_message|bad_resume|internal|client_expired|ledger_behind)$/.test(error.code) && !stage.expected.has(error.code)) this.wrong("no-wrong-patch", `${error.code}: ${error.message}`);
         if (connection === "stopped") this.wrong("convergence", `it stopped: ${error.code}: ${error.message}`);
       }
       this.error = error;
@@ -107,6 +107,8 @@ class Stage {
   struck = 0;
   busy = true;
   loops = [];
+  /** The errors that a scene has given cause for. */
+  expected = new Set();
 
   wrong(promise, text) { get(this.broken, promise, () => []).push(text); }
   device(user, options) { return new Device(this, user, options); }
@@ -190,21 +192,29 @@ async function judgeStates(s, db, tables, commits) {
   });
 }
 
-/** Gives each write the `commits` that applied it. */
+/** Gives each write the `commits` that last applied it, and the restore that it was then `lostAt`, if any. Only a restore takes rows out of `trace`. */
 function judgeWrites(s, commits) {
   const traces = new Map(), outcomes = (s.figures.writes = {});
-  commits.forEach(({ changes }, n) => { for (const [table, , row] of changes) if (table === "trace" && row) get(traces, `${row.device} ${row.tag}`, () => []).push({ n, part: row.part }); });
+  commits.forEach(({ changes }, n) => {
+    for (const [table, old, row] of changes) {
+      if (table !== "trace") continue;
+      const { device, tag, part } = row ?? old, trace = get(traces, `${device} ${tag}`, () => []);
+      if (row) trace.push({ n, part }); else for (const each of trace) each.lostAt ??= n;
+    }
+  });
   for (const d of s.devices) {
     let before = -1;
     for (const w of d.writes) {
-      const trace = traces.get(`${d.id} ${w.tag}`) ?? [], parts = trace.map(({ part }) => part), [n] = (w.commits = [...new Set(trace.map((each) => each.n))]);
+      const ever = traces.get(`${d.id} ${w.tag}`) ?? [];
+      w.lostAt = ever.at(-1)?.lostAt;
+      const trace = ever.filter(({ lostAt }) => lostAt === w.lostAt), parts = trace.map(({ part }) => part), [n] = (w.commits = [...new Set(trace.map((each) => each.n))]);
       w.what = `device ${d.id}: write ${w.tag} (${w.kind}, made at ${new Date(w.t).toISOString().slice(11, 23)}) is ${w.status ?? "not settled"} ${w.code ?? ""} ${w.message ?? ""}, and left the parts [${parts}] in commits [${w.commits}]`;
       const key = `${w.kind} ${w.status}`;
       outcomes[key] = (outcomes[key] ?? 0) + 1;
       if (!w.status) s.wrong("convergence", w.what); else if (!w.right(w)) s.wrong("right-outcome", w.what);
-      if (new Set(parts).size < parts.length) s.wrong("at-most-once", w.what);
+      if (new Set(ever.map(({ part, lostAt }) => `${part} ${lostAt}`)).size < ever.length) s.wrong("at-most-once", w.what);
       else if (n !== undefined && (w.commits.length > 1 || `${parts}` !== `${w.parts}`)) s.wrong("whole-or-nothing", w.what);
-      if (w.status === "rejected" && n !== undefined) s.wrong("rejected-has-no-effect", w.what);
+      if (w.status === "rejected" && n !== undefined && !w.lostAt) s.wrong("rejected-has-no-effect", w.what);
       if (w.status === "saved" && !(n <= commitsAt(commits, w.version).at(-1))) s.wrong("saved-means-committed", w.what);
       if (w.status !== "saved") continue;
       if (n <= before) s.wrong("in-order", w.what);
@@ -228,7 +238,7 @@ export async function stage({ sql, rules, tables = {}, recorded = Object.keys(ru
   for (const table in relations) s.schema[table].relations = relations[table];
   s.q = queries(s.schema);
   s.pool = new (need("pg").Pool)({ connectionString: c.url("app"), max: 8 }).on("error", () => {}).on("connect", (client) => client.on("error", () => {}));
-  const writers = c.helper("writers", "load.mjs", { role: "writers", url: c.url("app"), seed, rate: 30 }), loop = monitorEventLoopDelay({ resolution: 2 });
+  const writers = (s.writers = c.helper("writers", "load.mjs", { role: "writers", url: c.url("app"), seed, rate: 30 })), loop = monitorEventLoopDelay({ resolution: 2 });
   loop.enable();
 
   await play(s);

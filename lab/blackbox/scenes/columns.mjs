@@ -1,8 +1,5 @@
 // Migrations add columns in pairs, and the operator names only one of each pair. Every unnamed column holds SECRET.
-import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { promisify } from "node:util";
-import { BIN } from "../cluster.mjs";
 import { until } from "../process.mjs";
 import { flags, stage } from "../stage.mjs";
 
@@ -45,7 +42,7 @@ await stage({
       async name() {
         const file = `${c.dir}/named.json`, columns = names.map((t) => `${t}.a${pairs}`);
         c.writeConfig(file, c.applied);
-        await promisify(execFile)(BIN, ["columns", "sync", ...columns, "--upstream", c.url("levada"), "--config", file], { env: c.env });
+        await c.command("columns", "sync", ...columns, "--config", file);
         c.more.tables = JSON.parse(readFileSync(file, "utf8")).tables;
         await c.applying(() => c.apply({}));
         return pairs++, columns.join();

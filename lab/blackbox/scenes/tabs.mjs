@@ -17,9 +17,11 @@ IDBTransaction.prototype._start = function () {
   return this.tooLarge && this._state !== "finished" && this._requests.length === 0 ? this._abort("QuotaExceededError") : step.call(this);
 };
 
+const lying = new Set();
 function sqlite(name) {
   const db = new (need("@photostructure/sqlite").DatabaseSync)(":memory:");
   return sqliteStorage((sql, params) => {
+    if (flags.plant === "kept-queue" && sql === "COMMIT" && lying.has(name)) sql = "ROLLBACK";
     if (full.has(name) && sql.startsWith("REPLACE")) throw new Error("database or disk is full");
     return db.prepare(sql).all(...params);
   });
@@ -48,6 +50,14 @@ await stage({
         tab.watch("ticks", q.tick.where("id", ">", from).orderBy("n", "desc").limit(3), `select id || ' ' || n from tick where id > ${from} order by n desc, id limit 3`, (row) => `${row.id} ${row.n}`);
         tab.watch("latest", q.trace.orderBy("id", "desc").limit(3), `select device || ' ' || tag from trace where owner = ${user} order by id desc limit 3`, (row) => `${row.device} ${row.tag}`);
         tab.watch("count", count(q.trace), `select count(*) from trace where owner = ${user}`, String);
+        // Tabs hear of a rejection one after the other, so only the writer's tab and those that open later are judged.
+        const invalid = tab.client.watch(q.trace.where("part", "<", 0)), opened = Date.now();
+        invalid.subscribe(() => {
+          for (const { device, tag } of invalid.current.data) {
+            const { status, code, end } = s.devices[device - 1].writes[tag - 1];
+            if (status === "rejected" && (device === tab.id || end < opened)) tab.wrong("rejected-shown", `write ${tag} of device ${device} was rejected as ${code}`);
+          }
+        });
         b.tabs.push(tab);
       });
       const close = (b.close = (tab) => (b.tabs.splice(b.tabs.indexOf(tab), 1), tab.close()));
@@ -63,6 +73,15 @@ await stage({
       browsers.push(b);
       for (let i = 0; i < Math.min(most, 2); i++) open();
 
+      if (flags.plant === "kept-queue" && most === 1) { // storage only pretends to take a rejected write off the queue
+        await s.converge("the start");
+        offline(true);
+        const w = write(b.tabs[0], 1, false);
+        await until("the queue", async () => w.queued);
+        lying.add(name), offline(false);
+        await w.settled, await close(b.tabs[0]);
+        lying.delete(name), open();
+      }
       s.every(400, (rng) => { const tab = rng.pick(b.tabs); if (tab) write(tab, 1, rng.next() < 0.9); });
       s.every(1500, async (rng) => {
         const act = rng.weighted({ open: 2, close: 2, reload: 2, travel: 1, fill: user > 2 ? 1 : 0, queue: user > 2 ? 1.5 : 0 }), tab = rng.pick(b.tabs);

@@ -1,0 +1,95 @@
+// The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
+import { execFile } from "node:child_process";
+import { promisify } from "node:util";
+import { random, sleep } from "../app.mjs";
+import { faults } from "../faults.mjs";
+import { flags, mine, stage } from "../stage.mjs";
+
+const TABLES = ["trace", "reply"];
+/** For each restore: whether its dump had the ledger, when the tables were gone, and when `levada resume` began. */
+const restores = [];
+// A restore fires no row trigger. Rows here are only ever inserted, so one commit tells the history which of them are lost.
+const TELL_HISTORY = TABLES.map((table) => `insert into oracle.change (tbl, old) select '${table}', r from (
+  select new r from oracle.change where tbl = '${table}' and new is not null
+  except select old from oracle.change where tbl = '${table}'
+  except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";");
+
+await stage({
+  sql: "create table reply (id bigserial primary key, owner int not null, device int not null, tag int not null, parent bigint not null); call oracle.record('reply');",
+  rules: { reply: { read: mine("owner"), insert: { after: mine("owner"), columns: ["owner", "device", "tag", "parent"] } } },
+
+  async play(s) {
+    const { c, q } = s, other = faults(c, random(`${flags.seed} meanwhile`));
+    for (let user = 1; user <= 12; user++) {
+      const d = s.device(user);
+      for (const table of TABLES) d.watch(table, q[table].orderBy("id", "desc").limit(20), `select id || ' ' || tag from ${table} where owner = ${user} order by id desc limit 20`, (row) => `${row.id} ${row.tag}`, ["migrating"]);
+      s.every(300, (rng) => { // half of the writes reply to an earlier one, by its temporary id
+        const parent = rng.next() < 0.5 ? rng.pick(d.writes.slice(-40)) : undefined;
+        let temp;
+        const w = d.write(parent ? "reply" : "plain", ({ part, ...names }) => d.client.write((rows) => {
+          temp = rows.insert("trace", { ...names, part });
+          if (parent) rows.insert("reply", { ...names, parent: parent.temp() });
+        }), { of: parent?.tag, temp: () => temp, right: (w) => hasCause(w, parent) });
+        w.settled.then(() => w.status === "saved" && (w.id = Number(d.client.realId(temp))));
+      });
+    }
+    await s.converge("the start");
+
+    const tool = (name, ...args) => promisify(execFile)(`${process.env.PG_BIN}/${name}`, ["--dbname", c.url("postgres", c.pg.primary.port), ...args]);
+    const restore = async (whole, meanwhile) => {
+      const file = `${c.dir}/app.dump`, load = (...args) => tool("pg_restore", ...args, file).then(() => "", (error) => error.stderr);
+      await tool("pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
+      await sleep(2500);
+      s.writers.signal("SIGSTOP");
+      s.expected.add(whole ? "ledger_behind" : "client_expired");
+      const began = Date.now();
+      // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
+      await c.sql(`drop table ${TABLES}`);
+      const gone = Date.now(), struck = other[meanwhile]?.();
+      let errors = "";
+      if (whole) errors += await load("--clean", "--if-exists");
+      else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
+      await c.sql(TELL_HISTORY);
+      const [{ kept }] = await c.sql("select max(id) kept from trace");
+      if (flags.plant === "early-resume") await c.command("resume"), await s.converge("the plant");
+      await Promise.all([struck, sleep(2000)]);
+      restores.push({ whole, began, gone, resumed: Date.now() });
+      await c.command("resume");
+      s.writers.signal("SIGCONT");
+      await s.converge("levada resume");
+      if (flags.plant === "old-sequence") await c.sql(`select setval('trace_id_seq', ${kept})`), await sleep(1000);
+      return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errors.match(/error: .*/g)?.join("; ") ?? "no errors"}`;
+    };
+    await s.strike("database tables database-without-nodes tables-without-tailer", {
+      database: () => restore(true),
+      tables: () => restore(false),
+      "database-without-nodes": () => restore(true, "kill-all-nodes"),
+      "tables-without-tailer": () => restore(false, "kill-tailer"),
+    });
+  },
+
+  judge(s, commits) {
+    const writes = s.devices.flatMap((d) => d.writes), given = new Map();
+    s.figures.writes_that_waited = 0;
+    for (const w of writes) {
+      const during = restores.find(({ gone, resumed }) => gone < w.t && w.t < resumed);
+      if (during) s.figures.writes_that_waited++;
+      if (during && w.code !== "missing_id" && (w.status !== "saved" || w.end < during.resumed || w.lostAt)) s.wrong("writes-wait", w.what);
+      if (w.id && given.has(w.id)) s.wrong("fresh-ids", `${w.what}; its id ${w.id} also went to ${given.get(w.id).what}`);
+      given.set(w.id, w);
+    }
+    for (const [table, , row] of commits.flatMap(({ changes }) => changes)) {
+      if (table !== "reply" || !row) continue;
+      const own = s.devices[row.device - 1].writes, w = own[row.tag - 1], { id } = own[w.of - 1];
+      if (id && w.status === "saved" && commits[w.commits[0]].changes.some((change) => change[2] === row) && row.parent !== id) s.wrong("real-ids", `${w.what}; it replies to ${id}, and Postgres has ${row.parent}`);
+    }
+    if (!s.figures.writes_that_waited || !writes.some((w) => w.lostAt)) s.wrong("harness", "no write waited, or none was lost");
+  },
+});
+
+/** Without its ledger, a restore leaves in doubt the ids that were made before it, and a write that was applied unheard. */
+function hasCause(w, parent) {
+  const blind = restores.filter(({ whole, began }) => !whole && began < w.end);
+  if (w.code === "missing_id") return parent && (parent.status !== "saved" || parent.lostAt !== undefined || blind.some(({ gone }) => parent.t < gone));
+  return w.status === "saved" || (w.status === "unknown" && w.commits.length > 0 && blind.some(({ gone }) => w.t < gone));
+}
