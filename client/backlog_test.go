@@ -51,7 +51,7 @@ func patchesShareSaves(t *testing.T, observer Observer) {
 			Puts: protocol.Items{}.Append(1, note), PutCount: 1, Digest: digest,
 		})
 	}
-	node.say(protocol.Errorf(protocol.Unauthorized, "it comes after all the patches"))
+	node.say(protocol.Errorf(protocol.WrongUser, "it comes after all the patches"))
 	s, _ := c.Wait(deadline(t), func(s *Snapshot) bool { return s.Stopped != nil })
 	if rows := len(q.Result().Rows); rows != 1+patches || s.Position.Version != 5+patches {
 		t.Errorf("it shows %d rows at %v", rows, s.Position)

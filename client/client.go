@@ -299,6 +299,14 @@ func (s *Snapshot) Next() <-chan struct{} { return s.next }
 // Snapshot returns what is shown now. Use it to read several queries at one position.
 func (c *Client) Snapshot() *Snapshot { return c.snapshot.Load() }
 
+// whyInVain is the error of a wait whose context has ended. It also wraps Status.Unauthorized, if there is one.
+func (c *Client) whyInVain(ctx context.Context) error {
+	if refusal := c.Snapshot().Unauthorized; refusal != nil {
+		return fmt.Errorf("%w, after %w", context.Cause(ctx), refusal)
+	}
+	return context.Cause(ctx)
+}
+
 // Wait returns the first snapshot that it sees and done accepts. It fails if the client is closed or has stopped.
 func (c *Client) Wait(ctx context.Context, done func(*Snapshot) bool) (*Snapshot, error) {
 	for {
@@ -312,7 +320,7 @@ func (c *Client) Wait(ctx context.Context, done func(*Snapshot) bool) (*Snapshot
 		select {
 		case <-s.next:
 		case <-ctx.Done():
-			return s, context.Cause(ctx)
+			return s, c.whyInVain(ctx)
 		case <-c.ctx.Done():
 			return s, context.Cause(c.ctx)
 		}

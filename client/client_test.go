@@ -207,9 +207,9 @@ func TestStoppedClientWaitsForTheApp(t *testing.T) {
 	q, _ := c.Open(`{"from": "note"}`, nil)
 	node := <-peers
 	node.read()
-	node.say(protocol.Errorf(protocol.Unauthorized, "who?"))
+	node.say(protocol.Errorf(protocol.WrongUser, "who?"))
 	var reason *protocol.Error
-	if _, err := q.Complete(deadline(t)); !errors.As(err, &reason) || reason.Code != protocol.Unauthorized {
+	if _, err := q.Complete(deadline(t)); !errors.As(err, &reason) || reason.Code != protocol.WrongUser {
 		t.Fatal(err)
 	}
 	c.Resume()

@@ -183,7 +183,7 @@ func (w *Write) Wait(ctx context.Context) error {
 	default:
 	}
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		return w.client.whyInVain(ctx)
 	}
 	return context.Cause(w.client.ctx)
 }

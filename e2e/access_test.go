@@ -80,9 +80,11 @@ func TestTokens(t *testing.T) {
 
 	w.until("a token expires", func() bool { return strings.Contains(once.closed(), string(protocol.TokenExpired)) })
 	forged := w.connect(3, client.Options{Token: client.StaticToken(sign(3, time.Hour, nil) + "x")})
-	if _, err := forged.open(teamNotes, forged.team()).Wait(w.ctx(), func(client.Result) bool {
-		return forged.Snapshot().Stopped != nil
-	}); err != nil && codeOf(err) != protocol.Unauthorized || forged.Snapshot().Stopped.Code != protocol.Unauthorized {
+	unanswered := forged.open(teamNotes, forged.team())
+	forged.await("a forged token is refused", func(s *client.Snapshot) bool { return s.Unauthorized != nil })
+	ended, cancel := context.WithCancel(w.ctx())
+	cancel()
+	if _, err := unanswered.Complete(ended); codeOf(err) != protocol.Unauthorized || forged.Snapshot().Live {
 		t.Errorf("a forged token gave %v", err)
 	}
 }

@@ -90,7 +90,7 @@ func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
 func (c Code) action() Action {
 	switch c {
-	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired:
+	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired, Unauthorized:
 		return Retry
 	case BadResume, LedgerBehind, ClientExpired:
 		return Resync

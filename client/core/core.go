@@ -163,13 +163,16 @@ type Status struct {
 	Pending   int             // writes not yet settled
 	LastWrite uint64          // the id of the latest write, settled or not
 	Stats     Stats
+
+	// Unauthorized is why a node last refused the token, until the client is live again. It keeps trying, with fresh tokens.
+	Unauthorized *protocol.Error
 }
 
 // Status returns how the client stands.
 func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.link.Addr(), Live: c.link.Online(),
-		Stopped: c.stopped, Pending: len(c.writes.pending), Stats: c.stats,
+		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
 		LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}
 }

@@ -64,12 +64,13 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 
 func TestEachErrorGetsItsAction(t *testing.T) {
 	for want, codes := range map[string][]protocol.Code{
-		"moved, group, held":   {"unavailable", "overloaded", "draining", "behind", "new_epoch", "internal"},
-		"group, held":          {protocol.Slow, protocol.WriteGap},
-		"group":                {protocol.BadResume},
-		"held":                 {protocol.LedgerBehind, protocol.ClientExpired},
-		"token, group, held":   {protocol.TokenExpired},
-		"stopped, group, held": {"bad_message", "too_large", "unauthorized", "wrong_user", "replaced", "old_protocol"},
+		"moved, group, held":        {"unavailable", "overloaded", "draining", "behind", "new_epoch", "internal"},
+		"group, held":               {protocol.Slow, protocol.WriteGap},
+		"group":                     {protocol.BadResume},
+		"held":                      {protocol.LedgerBehind, protocol.ClientExpired},
+		"token, group, held":        {protocol.TokenExpired},
+		"token, moved, group, held": {protocol.Unauthorized},
+		"stopped, group, held":      {"bad_message", "too_large", "wrong_user", "replaced", "old_protocol"},
 	} {
 		for _, code := range codes {
 			h := liveHarness(t, "b")

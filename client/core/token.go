@@ -19,6 +19,8 @@ const (
 
 // token is the client's credential.
 type token struct {
+	refusal *protocol.Error // as Status.Unauthorized
+
 	text      string    // empty while a fresh one is needed
 	expiry    float64   // its "exp", or 0
 	refreshAt time.Time // zero while the app is being asked, or if the token never expires

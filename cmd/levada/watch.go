@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/examples/tallyboard"
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/dev/workload"
+	"github.com/levada-sync/levada/protocol"
 )
 
 type watch struct {
@@ -89,8 +91,8 @@ func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, los
 	screen := screen{out: os.Stdout, live: !w.once}
 	for said := ""; ; {
 		snapshot := c.Snapshot()
-		if snapshot.Stopped != nil {
-			return snapshot.Stopped
+		if reason := shutOut(snapshot); reason != nil {
+			return reason
 		}
 		select {
 		case <-ctx.Done():
@@ -98,7 +100,7 @@ func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, los
 		case <-snapshot.Next():
 			continue
 		case why := <-lost:
-			if why != said && c.Snapshot().Stopped == nil {
+			if why != said && shutOut(c.Snapshot()) == nil {
 				said = why
 				fmt.Fprintln(os.Stderr, "reconnecting after", why)
 			}
@@ -123,6 +125,9 @@ func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, los
 		}
 	}
 }
+
+// shutOut counts a refused token as final, since the person who gave it is waiting to hear.
+func shutOut(s *client.Snapshot) *protocol.Error { return cmp.Or(s.Stopped, s.Unauthorized) }
 
 func parseSpec(text string, pairs []string) (client.Spec, error) {
 	spec := client.Spec{Query: text, Params: client.Values{}}

@@ -136,6 +136,9 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 		c.expand("mutators.url", &c.Mutators.URL, lookupEnv),
 		c.expand("mutators.secret", &c.Mutators.Secret, lookupEnv),
 	}
+	for i := range c.Auth.OtherSecrets {
+		mistakes = append(mistakes, c.expand(otherSecret(i), &c.Auth.OtherSecrets[i], lookupEnv))
+	}
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
@@ -163,8 +166,16 @@ func (c *Config) checkAuth() error {
 	if (c.Auth.Secret == "") == (c.Auth.JWKSURL == "") {
 		return c.file.mistake("auth", `give either "secret", for HS256 tokens, or "jwks_url"`)
 	}
+	if len(c.Auth.OtherSecrets) > 0 && c.Auth.Secret == "" {
+		return c.file.mistake("auth.other_secrets", `these go with "secret", and not with "jwks_url"`)
+	}
+	if i := slices.Index(c.Auth.OtherSecrets, ""); i >= 0 {
+		return c.file.mistake(otherSecret(i), "anyone could sign with an empty secret: take it out")
+	}
 	return c.checkURL("auth.jwks_url", c.Auth.JWKSURL)
 }
+
+func otherSecret(i int) string { return fmt.Sprintf("auth.other_secrets.%d", i) }
 
 func (c *Config) checkTextOrder() error {
 	if c.TextOrder != "" && c.TextOrder != postgresOrder && c.TextOrder != levadaOrder {
@@ -284,7 +295,8 @@ func (c *Config) CheckRules(schema *row.Schema) error {
 // Digest tells whether two processes were given the same file and the same secrets. A URL that comes from the
 // environment is left out, since each node may have its own way to a service.
 func (c *Config) Digest() string {
-	return fmt.Sprintf("%.3x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", c.Auth.Secret, c.Mutators.Secret, c.file.text)))
+	signing := strings.Join(append([]string{c.Auth.Secret}, c.Auth.OtherSecrets...), "\x00")
+	return fmt.Sprintf("%.3x", sha256.Sum256(fmt.Appendf(nil, "%q %q %s", signing, c.Mutators.Secret, c.file.text)))
 }
 
 // Grace is how long a closed query stays synced. It is never zero, which others take to mean their default.

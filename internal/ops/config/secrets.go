@@ -45,6 +45,9 @@ func (c *Config) Weaknesses() (weak []error) {
 	if c.Auth.Secret != "" {
 		note("auth.secret", checkSecret(c.Auth.Secret, leastSigningBytes))
 	}
+	for i, secret := range c.Auth.OtherSecrets {
+		note(otherSecret(i), checkSecret(secret, leastSigningBytes))
+	}
 	if c.Mutators.Secret != "" {
 		note("mutators.secret", CheckPassword(c.Mutators.Secret))
 	}

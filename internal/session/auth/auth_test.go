@@ -101,15 +101,28 @@ func TestOnlyGoodTokensPass(t *testing.T) {
 	}
 }
 
+func TestOtherSecretsAreAcceptedToo(t *testing.T) {
+	v := verifier(t, Config{Secret: "new", OtherSecrets: []string{"old", "older"}})
+	for secret, good := range map[string]bool{"new": true, "old": true, "older": true, "oldest": false} {
+		if _, err := v.Verify(t.Context(), signed(t, jwt.SigningMethodHS256, []byte(secret), "", nil)); (err == nil) != good {
+			t.Errorf("%s: %v", secret, err)
+		}
+	}
+}
+
 // issuer serves one key of a JWKS URL, or fails while it has none.
 type issuer struct {
-	url  string
-	keys atomic.Pointer[string]
+	url   string
+	keys  atomic.Pointer[string]
+	delay time.Duration // before each answer
+	asked atomic.Int64
 }
 
 func newIssuer(t *testing.T) *issuer {
 	i := new(issuer)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		i.asked.Add(1)
+		time.Sleep(i.delay)
 		if keys := i.keys.Load(); keys != nil {
 			fmt.Fprint(w, *keys)
 		} else {

@@ -26,8 +26,10 @@ var publicMethods = []string{
 
 const (
 	keyRefresh      = 10 * time.Minute // how long a withdrawn key may still be accepted
-	unknownKeyGap   = 5 * time.Second  // between fetches that tokens of unknown keys can cause
-	keyFetchTimeout = 2 * time.Second  // also how long a token waits for a fetch
+	keyRetry        = 30 * time.Second // replaces keyRefresh after a fetch that failed
+	keyFetchGap     = 5 * time.Second  // between fetches, however many tokens of unknown keys come
+	keyFetchTimeout = 30 * time.Second
+	keyWait         = 2 * time.Second // how long a token, or a node that starts, waits for a fetch; the fetch goes on
 	maxKeySetBytes  = 16 << 20
 )
 
@@ -57,26 +59,38 @@ func fetchKeys(ctx context.Context, url string, log *slog.Logger) (*keySet, erro
 	if err != nil {
 		return nil, fmt.Errorf("auth.jwks_url: %w", redact.Error(err))
 	}
+	request.Close = true // a kept connection that has died silently would fail every later fetch
 	s := &keySet{request: request, log: cmp.Or(log, slog.Default())}
+	first := newFetch()
 	s.keys.Store(new([]jwkset.JWK))
-	s.next.Store(newFetch())
-	s.refresh(ctx)
+	s.next.Store(first)
+	s.latest.Store(first)
 	go s.keepFresh(ctx)
+	select {
+	case <-first.done:
+	case <-time.After(keyWait):
+	}
 	return s, nil
 }
 
 func (s *keySet) keepFresh(ctx context.Context) {
-	for ctx.Err() == nil {
+	s.refresh(ctx)
+	for {
+		due := keyRefresh
+		if !s.latest.Load().ok {
+			due = keyRetry
+		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(keyRefresh):
-			s.refresh(ctx)
+			return
+		case <-time.After(due):
 		case <-s.next.Load().wanted:
-			s.refresh(ctx)
-			select {
-			case <-ctx.Done():
-			case <-time.After(unknownKeyGap):
-			}
+		}
+		s.refresh(ctx)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(keyFetchGap):
 		}
 	}
 }

@@ -135,3 +135,40 @@ func TestAKeyForEncryptionVerifiesNoToken(t *testing.T) {
 		}
 	}
 }
+
+// untilAccepted offers a token as clients do, again and again.
+func untilAccepted(t *testing.T, v *Verifier, token string) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		if _, err := v.Verify(t.Context(), token); err == nil {
+			return
+		}
+	}
+	t.Error("the token was never accepted")
+}
+
+func TestKeysArriveThoughNoTokenWaitsThatLong(t *testing.T) {
+	t.Parallel()
+	key, sign := newKey(t, "key", "")
+	i := newIssuer(t)
+	i.list(key)
+	i.delay = keyWait + time.Second
+	untilAccepted(t, verifier(t, Config{JWKSURL: i.url}), sign(time.Hour))
+}
+
+func TestACrowdOutlastsAKeyServiceThatWasDownAtTheStartAndCostsItLittle(t *testing.T) {
+	t.Parallel()
+	key, sign := newKey(t, "key", "")
+	i := newIssuer(t)
+	v := verifier(t, Config{JWKSURL: i.url})
+	if _, err := v.Verify(t.Context(), sign(time.Hour)); !errors.Is(err, ErrNoKeys) {
+		t.Fatalf("while it is down: %v", err)
+	}
+	i.list(key)
+	var crowd sync.WaitGroup
+	for range 200 {
+		crowd.Go(func() { untilAccepted(t, v, sign(time.Hour)) })
+	}
+	if crowd.Wait(); i.asked.Load() != 3 {
+		t.Errorf("it was asked %d times, want once each for the start, the first token and the crowd", i.asked.Load())
+	}
+}

@@ -40,6 +40,9 @@ type Config struct {
 	JWKSURL  string `json:"jwks_url,omitempty"`
 	Issuer   string `json:"issuer,omitempty"`
 	Audience string `json:"audience,omitempty"`
+
+	// OtherSecrets are accepted beside Secret, so that the nodes and the backend need not change theirs at the same time.
+	OtherSecrets []string `json:"other_secrets,omitempty"`
 }
 
 // Identity is what a verified token says.
@@ -72,10 +75,13 @@ func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, 
 		options = append(options, jwt.WithAudience(cfg.Audience))
 	}
 	if cfg.Secret != "" {
-		secret := []byte(cfg.Secret)
+		secrets := jwt.VerificationKeySet{Keys: []jwt.VerificationKey{[]byte(cfg.Secret)}}
+		for _, other := range cfg.OtherSecrets {
+			secrets.Keys = append(secrets.Keys, []byte(other))
+		}
 		return &Verifier{
 			parser: jwt.NewParser(append(options, jwt.WithValidMethods([]string{"HS256"}))...),
-			key:    func(*jwt.Token) (any, error) { return secret, nil },
+			key:    func(*jwt.Token) (any, error) { return secrets, nil },
 		}, nil
 	}
 	keys, err := fetchKeys(ctx, cfg.JWKSURL, log)

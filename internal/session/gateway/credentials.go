@@ -19,6 +19,14 @@ import (
 
 var errTokenExpired = protocol.Errorf(protocol.TokenExpired, "the token has expired")
 
+// unauthorized refuses a token for now. A node cannot tell a forged token from one whose key is not listed yet, or whose secret
+// or issuer the next node has. So the client tries again with a fresh token, but no sooner than in a second.
+func unauthorized(reason string) *protocol.Error {
+	refusal := protocol.Errorf(protocol.Unauthorized, "%.200s", reason)
+	refusal.RetryMS = time.Second.Milliseconds()
+	return refusal
+}
+
 // credentials is who is at the other end of a socket. It belongs to the session's goroutine, but any may call expired.
 //
 // Invariant: from the first good token on, the user never changes.
@@ -105,7 +113,7 @@ func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, 
 	case errors.Is(err, auth.ErrNoKeys):
 		return who, unavailable("%v", auth.ErrNoKeys)
 	case err != nil:
-		return who, protocol.Errorf(protocol.Unauthorized, "%.200s", err)
+		return who, unauthorized(err.Error())
 	}
 	c.server.claims.check(c.server.schema(), who, c.server.cfg.Log)
 	return who, nil

@@ -16,8 +16,9 @@ import (
 const ipv6Bits = 56
 
 var (
-	errNothingPublic  = protocol.Errorf(protocol.Unauthorized, "no table is public, so a client needs a token")
-	errSignedOutWrite = protocol.Errorf(protocol.Unauthorized, "a signed-out client cannot write")
+	errNothingPublic = unauthorized("no table is public, so a client needs a token")
+	// The client would send the same write on its next socket, so it must stop.
+	errSignedOutWrite = &protocol.Error{Code: protocol.Unauthorized, Action: protocol.Stop, Message: "a signed-out client cannot write"}
 
 	signedOutIdentity = auth.Identity{
 		SignedOut: true, Claims: query.SignedOutClaims(), Expires: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),

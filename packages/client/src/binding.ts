@@ -248,7 +248,8 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     const wasOnline = status.connection === "online" || this.#superseded!.size > 0;
     const hasItsOwn =
       status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
-    if (live.status !== "partial" || status.connection === "stopped" || hasItsOwn) return undefined;
+    const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
+    if (live.status !== "partial" || shutOut || hasItsOwn) return undefined;
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
     const isPast = epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
     return !isPast ? this.rendered : live.reason ? undefined : this.#outdated;

@@ -95,7 +95,7 @@ async function readAnswers(client: Client, queries: readonly Query[], timeoutMs:
   givenUp.catch(() => {}); // there may be no query that waits for it
   const follow = ({ connection, error }: Status) => {
     if (error) trouble = error.message;
-    if (connection === "stopped") giveUp();
+    if (connection === "stopped" || error?.code === "unauthorized") giveUp();
   };
   follow(client.status.current);
   const watched = queries.map((query) => client.watch(query));
