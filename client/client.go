@@ -44,8 +44,8 @@ type Options struct {
 	User string
 	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
 	Mutators map[string]Mutator
-	// NoRetry makes it final when a node refuses a query as protocol.Overloaded. Otherwise the query stays Partial, with
-	// that as its Reason, and the client tries it again with back-off.
+	// NoRetry makes it final when a node refuses a query, unless as protocol.Migrating. Otherwise the client tries the query
+	// again with back-off. Meanwhile it is Refused, or Partial if the Reason is protocol.Overloaded.
 	//
 	// It lets the caller see and count each refusal, and spares the node the retries; that gain was not measured. It is
 	// off because a list would stay empty after what was only a delay: with retries, 100 refused queries were all
@@ -160,7 +160,7 @@ func New(options Options) (*Client, error) {
 
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
-		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryOverloaded: !options.NoRetry,
+		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
 		User: options.User,
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -84,8 +85,23 @@ func TestTokens(t *testing.T) {
 	forged.await("a forged token is refused", func(s *client.Snapshot) bool { return s.Unauthorized != nil })
 	ended, cancel := context.WithCancel(w.ctx())
 	cancel()
-	if _, err := unanswered.Complete(ended); codeOf(err) != protocol.Unauthorized || forged.Snapshot().Live {
+	_, err := unanswered.Complete(ended)
+	if reason, ok := errors.AsType[*protocol.Error](err); !ok || reason.Code != protocol.Unauthorized || forged.Snapshot().Live {
 		t.Errorf("a forged token gave %v", err)
+	}
+}
+
+func TestAWriteOutlastsTokensThatNoNodeAccepts(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	var asked atomic.Int64
+	u := w.connect(1, client.Options{Token: func(context.Context) (string, error) {
+		good := sign(1, time.Hour, nil)
+		return []string{good + "x", "502 Bad Gateway", good}[min(asked.Add(1)-1, 2)], nil
+	}})
+	u.save(client.Update("note", client.Values{"id": 1, "body": "kept"}))
+	if !strings.Contains(u.closed(), string(protocol.Unauthorized)) {
+		t.Errorf("its sockets ended with %s", u.closed())
 	}
 }
 

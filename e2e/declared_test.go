@@ -16,7 +16,9 @@ func TestOnlyDeclaredQueriesAreServedAndApplyChangesThemLive(t *testing.T) {
 		devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
 	u := w.connect(1, client.Options{})
 	notes, accounts := u.complete(teamNotes, u.team()), u.complete(teamAccounts, u.team())
-	u.refused(u.open(richest, u.team()), protocol.Undeclared, "levada apply")
+	early := u.open(richest, u.team())
+	u.refused(early, protocol.Undeclared, "levada apply")
+	early.Close()
 	u.received()
 	if logs := w.Nodes[0].Output() + w.Nodes[1].Output(); !strings.Contains(logs, "refused a query that is not declared") {
 		t.Errorf("no node logged the refusal:\n%s", logs)
@@ -40,4 +42,15 @@ func TestOnlyDeclaredQueriesAreServedAndApplyChangesThemLive(t *testing.T) {
 	if u.Stats().Sockets != 1 {
 		t.Errorf("its sockets ended with %s", u.closed())
 	}
+}
+
+func TestAnOpenQueryIsServedOnceItIsDeclared(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank.with("queries", `{"accounts": `+teamAccounts+`}`), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	notes := u.open(teamNotes, u.team())
+	u.refused(notes, protocol.Undeclared, "")
+	w.apply(bank.with("queries", `{"notes": `+teamNotes+`}`))
+	u.await("the query is served", func(s *client.Snapshot) bool { return s.Results[notes.ID()].State == client.Complete })
+	u.agree(notes, teamNotesSQL, 1)
 }

@@ -42,7 +42,7 @@ const (
 	BadQuery   Code = "bad_query"
 	Undeclared Code = "undeclared"
 	OverBudget Code = "over_budget"
-	Migrating  Code = "migrating" // the one that is not final: the node keeps the query, and completes it when it can
+	Migrating  Code = "migrating" // the node keeps the query, and completes it when it can; clients retry the others
 )
 
 // Codes that reject a write.

@@ -21,9 +21,9 @@ type Config struct {
 	Addrs    []string // at least one
 	Rand     *rand.Rand
 	Mutators map[string]Mutator
-	// RetryOverloaded keeps a query that a node refuses as protocol.Overloaded Partial, and opens it again with back-off.
-	// Without it that refusal is final, and a query's id is always the one in the protocol.
-	RetryOverloaded bool
+	// RetryRefused opens a refused query again with back-off, and keeps it Partial if the reason is protocol.Overloaded.
+	// Without it every refusal but protocol.Migrating is final, and a query's id is always the one in the protocol.
+	RetryRefused bool
 	// EarlyHello lets Send have the hello together with Dial, so that it can travel in the upgrade request.
 	EarlyHello bool
 	// Stored says that the caller keeps what Save returns, so that it may come back from a backup.

@@ -24,8 +24,7 @@ const (
 	Partial State = iota
 	// Complete rows are Postgres's answer at the replica's version, with pending writes on top.
 	Complete
-	// Refused has no rows. It is final unless its reason is protocol.Migrating; to try again, open the query again.
-	// The client does so itself for a protocol.BadQuery when its id expires, as after a restore.
+	// Refused has no rows. While the query stays open, it becomes Complete by itself once the cause has passed.
 	Refused
 )
 
@@ -50,27 +49,32 @@ type queries struct {
 	byWire  map[uint32]*openQuery // the same queries, by the id that the node last knew them by
 	lastID  uint32
 	unsent  []uint32 // open, and unknown to the present socket
-	waiting []uint32 // open, refused as overloaded, and not yet tried again
+	waiting []uint32 // open, refused, and not yet tried again
 	closing []uint32 // closed, and open on the present socket; these are the node's ids
 }
 
-// An overloaded query is tried again after a random delay that doubles each time, between these bounds. The delay does
+// A refused query is tried again after a random delay that doubles each time, between these bounds. The delay does
 // not start anew when the query completes, so one that the node keeps evicting cannot make a tight loop.
 const (
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = 10 * time.Second
+	// A node must run a query to find it over its budget, so the delay is then so many times as long.
+	overBudgetFactor = 3
+	// Each query that is already waiting adds this, so that a client retries about ten a second at most.
+	retrySpacing = 100 * time.Millisecond
 )
 
 type openQuery struct {
 	protocol.Query
-	handle   uint32 // its key in queries.open
-	size     int
-	result   Result
-	compiled *replica.Query // nil if it does not fit the schema; the node will say why
-	stale    bool           // it must be compiled again
-	changed  bool           // its result must be reported
-	retries  int
-	retryAt  time.Time // set while it is in queries.waiting
+	handle    uint32 // its key in queries.open
+	size      int
+	result    Result
+	compiled  *replica.Query // nil if it does not fit the schema; the node will say why
+	stale     bool           // it must be compiled again
+	changed   bool           // its result must be reported
+	retries   int
+	forgotten bool      // the node has refused it and does not keep it
+	retryAt   time.Time // set while it is in queries.waiting
 }
 
 // maxBodyBytes leaves room in a message for its type and its numbers.
@@ -154,7 +158,7 @@ func (qs *queries) room() int {
 	}
 	room := protocol.MaxUnanswered + len(qs.unsent)
 	for _, q := range qs.open {
-		if q.alive() && q.result.State == Partial {
+		if q.alive() && q.result.State != Complete {
 			room--
 		}
 	}
@@ -198,30 +202,34 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 	for _, s := range p.Queries {
 		switch q := qs.byWire[s.ID]; {
 		case q == nil || !q.alive():
-		case s.State == protocol.Refused && s.Code == protocol.Overloaded && c.config.RetryOverloaded:
-			q.enter(Partial, &protocol.Error{Code: s.Code, Message: s.Message})
-			delay := min(firstRetryDelay<<min(q.retries, 16), maxRetryDelay)
-			q.retries, q.retryAt = q.retries+1, c.now.Add(c.between(delay/2, delay))
-			qs.waiting = append(qs.waiting, q.handle)
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)
 		case s.State == protocol.Refused:
-			q.enter(Refused, &protocol.Error{Code: s.Code, Message: s.Message})
+			c.receiveRefusal(q, &protocol.Error{Code: s.Code, Message: s.Message})
 		default:
 			q.enter(Partial, nil)
 		}
 	}
 }
 
-// retryBadQueries is for after a restore, when the database may have what a query was refused for.
-func (c *Core) retryBadQueries() {
+// receiveRefusal plans the next try, whatever the reason: a migration, a declaration, other claims, fewer rows or another
+// node may each cure it. The node itself tries again only what it has refused as protocol.Migrating.
+func (c *Core) receiveRefusal(q *openQuery, reason *protocol.Error) {
 	qs := &c.queries
-	for _, handle := range slices.Sorted(maps.Keys(qs.open)) {
-		if q := qs.open[handle]; q.result.State == Refused && q.result.Reason.Code == protocol.BadQuery {
-			q.result.State, q.result.Reason, q.stale, q.changed = Partial, nil, true, true
-			q.retryAt, qs.waiting = c.now, append(qs.waiting, handle)
-		}
+	if reason.Code == protocol.Overloaded && c.config.RetryRefused {
+		q.enter(Partial, reason)
+	} else {
+		q.enter(Refused, reason)
 	}
+	if q.forgotten = reason.Code != protocol.Migrating; !q.forgotten || !c.config.RetryRefused {
+		return
+	}
+	delay := min(firstRetryDelay<<min(q.retries, 16), maxRetryDelay)
+	if reason.Code == protocol.OverBudget {
+		delay *= overBudgetFactor
+	}
+	delay = c.between(delay/2, delay) + time.Duration(len(qs.waiting))*retrySpacing
+	q.retries, q.retryAt, qs.waiting = q.retries+1, c.now.Add(delay), append(qs.waiting, q.handle)
 }
 
 // retryQueries opens again the waiting queries whose time has come. An id serves one opening only, so each gets a new one.
@@ -234,7 +242,7 @@ func (c *Core) retryQueries() {
 		}
 		delete(qs.byWire, q.ID)
 		qs.lastID++
-		q.ID, q.retryAt = qs.lastID, time.Time{}
+		q.ID, q.retryAt, q.forgotten = qs.lastID, time.Time{}, false
 		qs.byWire[q.ID], qs.unsent = q, append(qs.unsent, handle)
 		return true
 	})
@@ -267,9 +275,7 @@ func (q *openQuery) shown() Result {
 }
 
 // alive reports whether the node keeps the query, or is about to be sent it.
-func (q *openQuery) alive() bool {
-	return q.retryAt.IsZero() && (q.result.State != Refused || q.result.Reason.Code == protocol.Migrating)
-}
+func (q *openQuery) alive() bool { return !q.forgotten }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
 func (c *Core) refreshAnswers() {

@@ -28,7 +28,7 @@ func (h *harness) retried() (id uint32, waited time.Duration) {
 
 func TestAnOverloadedQueryIsTriedAgainUnderNewIDsWithBackOff(t *testing.T) {
 	h := liveHarness(t)
-	h.config.RetryOverloaded = true
+	h.config.RetryRefused = true
 	id := uint32(1)
 	for delay := firstRetryDelay; delay < 4*maxRetryDelay; delay *= 2 {
 		h.refuseForLoad(id)
@@ -55,7 +55,7 @@ func TestAnOverloadedQueryIsTriedAgainUnderNewIDsWithBackOff(t *testing.T) {
 
 func TestAWaitingQueryIsLeftOutOfAHelloAndEndsWhenClosed(t *testing.T) {
 	h := liveHarness(t)
-	h.config.RetryOverloaded = true
+	h.config.RetryRefused = true
 	other := h.open(allNotes)
 	h.queries.open[1].retries, h.queries.open[other].retries = 99, 99 // so that they wait longer than a reconnect takes
 	h.refuseForLoad(1)
@@ -100,5 +100,58 @@ func TestQueriesFarOverTheBudgetAreRefusedAlone(t *testing.T) {
 	}
 	if len(sent) > 0 {
 		t.Errorf("%d queries were sent again", len(sent))
+	}
+}
+
+func TestARefusalOfAnyKindStaysShownUntilARetryIsAnswered(t *testing.T) {
+	for code, longest := range map[protocol.Code]time.Duration{
+		protocol.BadQuery: 10 * time.Second, protocol.Undeclared: 10 * time.Second, protocol.Internal: 10 * time.Second,
+		protocol.OverBudget: 30 * time.Second,
+	} {
+		h := liveHarness(t)
+		h.config.RetryRefused = true
+		id, waited := uint32(1), time.Duration(0)
+		for range 8 {
+			h.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: id, State: protocol.Refused, Code: code}}}, nil)
+			if id, waited = h.retried(); h.results[1].State != Refused || h.results[1].Reason.Code != code {
+				t.Fatalf("%s: the app sees %v during a retry", code, h.results[1])
+			}
+		}
+		if waited < longest/2 || waited > longest+time.Millisecond {
+			t.Errorf("%s: the last retry came after %v", code, waited)
+		}
+		if hello := h.reconnect(); len(hello.Queries) != 1 {
+			t.Fatalf("%s: the next node was not asked for the unanswered retry", code)
+		}
+		h.patch(protocol.Patch{First: true, Queries: complete(id)}, nil)
+		h.shows(1, "complete 1:a 2:b")
+	}
+}
+
+func TestManyRefusedQueriesAreRetriedAboutTenASecond(t *testing.T) {
+	h := liveHarness(t)
+	h.config.RetryRefused = true
+	var refusals []protocol.QueryState
+	refuse := func(id uint32) {
+		refusals = append(refusals, protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.Undeclared})
+	}
+	for range 200 {
+		refuse(h.open(allNotes))
+	}
+	h.take()
+	retries := 0
+	for range 600 {
+		h.now = h.now.Add(100 * time.Millisecond)
+		h.patch(protocol.Patch{Queries: refusals}, nil)
+		refusals = nil
+		for _, message := range h.last.Send {
+			for _, q := range message.(*protocol.Open).Queries {
+				refuse(q.ID)
+				retries++
+			}
+		}
+	}
+	if retries < 200 || retries > 600 {
+		t.Errorf("%d retries in a minute", retries)
 	}
 }

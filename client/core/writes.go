@@ -265,7 +265,6 @@ func (c *Core) newGroup(reason *protocol.Error) {
 			ws.sentEver = int(min(uint64(ws.sentEver), reason.ResendFrom-ws.settled-1))
 		}
 		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
-		c.retryBadQueries()
 	}
 	ws.noteLostRows(reason.LostFrom)
 	ws.keepRealIDs(func(former string, write uint64) bool {

@@ -54,8 +54,8 @@ export interface Result<Data> {
   readonly data: Data;
   /**
    * `partial`: the answer on whatever rows the replica holds. `complete`: Postgres's answer at the replica's version.
-   * `refused`: the node will not run the query, and there are no rows. That is final unless the code is `migrating`,
-   * or a restore brings back what a `bad_query` lacked.
+   * `refused`: the node will not run the query, and there are no rows. While the query stays open, it becomes
+   * `complete` by itself once the cause has passed.
    * `local`: the answer of a query that ends with `local()`, on whatever rows the replica holds.
    */
   readonly status: "partial" | "complete" | "refused" | "local";

@@ -1,4 +1,5 @@
 /** The queries of all tabs as the node knows them: equal ones are opened once. */
+import type { Problem } from "../api.ts";
 import type { WireQuery } from "../query/ast.ts";
 import { fromText } from "../replica/bytes.ts";
 import { between } from "./link.ts";
@@ -17,10 +18,14 @@ const MAX_HELLO_BYTES = 8 << 20;
 // Each reload without a network adds to the inherited queries, and they count against the node's budget.
 const MAX_INHERITED = 256;
 
-// A query that was refused for load is tried again after a random delay that doubles each time. The delay does not start
+// A refused query is tried again after a random delay that doubles each time. The delay does not start
 // anew when the query completes, so one that the node keeps evicting cannot make a tight loop.
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 10_000;
+// A node must run a query to find it over its budget, so the delay is then so many times as long.
+const OVER_BUDGET_FACTOR = 3;
+// Each query that is already waiting adds this, so that a client retries about ten a second at most.
+const RETRY_SPACING_MS = 100;
 
 export const bodyOf = ({ text, params }: WireQuery) => `"query":${text},"params":${params}`;
 
@@ -28,7 +33,7 @@ interface Opening {
   id: number;
   readonly body: string;
   sent: boolean;
-  /** `overloaded` stays while the query is tried again, so that the app can say why it waits. */
+  /** A refusal stays while the query is tried again, so that the app can say why it waits. */
   verdict?: Verdict;
   retries?: number;
   /** Set while it waits to be tried again. The node has forgotten it. */
@@ -129,36 +134,40 @@ export class SyncedQueries {
 
   receive({ first, queries }: Patch): void {
     if (!first && queries.size === 0) return;
-    for (const opening of this.#open.values()) {
+    const all = [...this.#open.values()];
+    let waiting = all.length - all.filter(isAlive).length;
+    for (const opening of all) {
       if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
       opening.verdict = queries.get(opening.id);
-      if (isOverloaded(opening.verdict)) this.#retryLater(opening);
+      const { code } = Object(opening.verdict) as Partial<Problem>;
+      const overBudget = code === "over_budget";
       // Inherited queries may have taken its room, and they are about to be closed.
-      if (this.#inherited.size > 0 && Object(opening.verdict).code === "over_budget") this.#reopen(opening);
+      if (overBudget && this.#inherited.size > 0) {
+        opening.verdict = undefined;
+        this.#reopen(opening);
+      } else if (code && code !== "migrating") {
+        this.#retryLater(opening, overBudget ? OVER_BUDGET_FACTOR : 1, waiting++);
+      }
     }
     this.#inherited = new Set();
     this.#closeUnwanted();
   }
 
-  /** After a restore, the database may have what a query was refused for. */
-  reopenBad(): void {
-    for (const opening of this.#open.values()) if (Object(opening.verdict).code === "bad_query") this.#reopen(opening);
-  }
-
-  #reopen(opening: Opening): void {
-    Object.assign(opening, { id: ++this.#lastId, sent: false, verdict: undefined });
-  }
-
   /** An id serves one opening only, so the query gets a new one. */
-  #retryLater(opening: Opening): void {
+  #reopen(opening: Opening): void {
+    Object.assign(opening, { id: ++this.#lastId, sent: false, retry: undefined });
+  }
+
+  /** Any refusal may pass: with a migration, a declaration, other claims, fewer rows or another node. */
+  #retryLater(opening: Opening, factor: number, waiting: number): void {
     const { retries = 0 } = opening;
     opening.retries = retries + 1;
     opening.retry = setTimeout(
       () => {
-        Object.assign(opening, { id: ++this.#lastId, sent: false, retry: undefined });
+        this.#reopen(opening);
         this.#retrying();
       },
-      Math.min(FIRST_RETRY_MS * 2 ** retries, MAX_RETRY_MS) * between(0.5, 1),
+      Math.min(FIRST_RETRY_MS * 2 ** retries, MAX_RETRY_MS) * factor * between(0.5, 1) + waiting * RETRY_SPACING_MS,
     );
   }
 
@@ -174,14 +183,12 @@ export class SyncedQueries {
   }
 }
 
-/** The node was too busy for the query. That is no answer: the query is tried again, and stays partial. */
+/** The node was too busy for the query. That is no answer: the query stays partial. */
 export const isOverloaded = (verdict: Verdict | undefined) =>
   typeof verdict === "object" && verdict.code === "overloaded";
 
 /** Whether the node keeps the query, or is about to be sent it. It forgets one that it refuses, unless as `migrating`. */
-function isAlive({ verdict, retry }: Opening): boolean {
-  return isOverloaded(verdict) ? retry === undefined : typeof verdict !== "object" || verdict.code === "migrating";
-}
+const isAlive = ({ retry }: Opening) => retry === undefined;
 
 const toJson = ({ id, body }: Opening) => `{"id":${id},${body}}`;
 

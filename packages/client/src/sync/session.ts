@@ -383,7 +383,6 @@ export class Session {
     }
     if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
     if (code === "ledger_behind" || code === "client_expired") this.#outbox.distrustRealIds(lost_from);
-    if (code === "client_expired") this.#queries.reopenBad();
     if (code === "token_expired" || (code === "unauthorized" && action === "retry")) this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup();
     else if (error.code === "client_expired") this.#newGroup(error, resend_from);
