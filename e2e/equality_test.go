@@ -94,11 +94,19 @@ func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 const rareSigmas = `CREATE EXTENSION citext; CREATE TABLE tag (id int PRIMARY KEY, name citext);
 	INSERT INTO tag VALUES (1, U&'AΣ\0897b'), (2, lower(U&'AΣ\0897b')), (3, 'ΟΔΟΣ')`
 
-func TestCitextIsNotTestedAgainstASigmaBesideARareCharacter(t *testing.T) {
+func TestCitextWithASigmaBesideARareCharacterIsComparedAsInPostgres(t *testing.T) {
 	t.Parallel()
 	u := start(t, openTables(rareSigmas, "tag"), devcluster.Options{}).connect(1, client.Options{})
-	for _, test := range []string{`"=", "AΣ\u0897b"`, `"!=", "aς\u0897b"`, `"in", ["x", "aσ\u0897b"]`} {
-		u.refused(u.open(`{"from": "tag", "where": ["name", `+test+`]}`, nil), protocol.BadQuery, "lower(...)")
+	for test, sql := range map[string]string{
+		`["name", "=", "AΣ\u0897b"]`:         `name = U&'AΣ\0897b'`,
+		`["name", "!=", "aς\u0897b"]`:        `name != U&'aς\0897b'`,
+		`["name", "in", ["x", "aσ\u0897b"]]`: `name IN ('x', U&'aσ\0897b')`,
+		`["name", "like", "aς%"]`:            `name LIKE 'aς%'`,
+		`["name", "ilike", "aσ%"]`:           `name ILIKE 'aσ%'`,
+
+		`{"exists": {"from": "tag", "on": {"name": "name"}, "where": ["id", "=", 2]}}`: `name IN (SELECT name FROM tag WHERE id = 2)`,
+	} {
+		u.agree(u.open(`{"from": "tag", "where": `+test+`}`, nil), "SELECT * FROM tag WHERE "+sql+" ORDER BY id")
 	}
 	u.agree(u.open(`{"from": "tag", "where": ["name", "=", "οδος"]}`, nil), "SELECT * FROM tag WHERE name = 'οδος'")
 }

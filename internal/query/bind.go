@@ -131,8 +131,6 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		b.fail("%w: a pattern is over %d bytes", ErrShape, MaxPattern)
 	case t.isPattern() && endsInEscape(value):
 		b.fail("a pattern must not end with a backslash")
-	case t.op == Equal || t.op == NotEqual:
-		b.checkEquals(t.operandType(), value)
 	}
 	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
 	c.claims = t.claims()
@@ -143,16 +141,6 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		return withPrefix(c, t.table.Type(t.column))
 	}
 	return c
-}
-
-// checkEquals refuses a value for which Postgres might find a row that Levada would not.
-func (b *binder) checkEquals(t *row.Type, values ...row.Cell) {
-	for _, value := range values {
-		if t.Fold != "" && !t.Fold.SureOfEquals(value) {
-			b.fail("%.60q has a sigma beside a rare character, which versions of ICU lowercase in different ways, so it cannot "+
-				"be compared as citext: keep lower(...) in a generated column of the type text, and test that", value)
-		}
-	}
 }
 
 // withPrefix adds to a pattern the range of texts that start as it does, which an index can seek to.
@@ -184,7 +172,6 @@ func (b *binder) values(t *condTemplate) (values []row.Cell) {
 	if len(values) > MaxListLength {
 		b.fail("%w: a list has over %d values", ErrShape, MaxListLength)
 	}
-	b.checkEquals(columnType, values...)
 	slices.SortFunc(values, columnType.Compare)
 	return slices.CompactFunc(values, columnType.Equal)
 }

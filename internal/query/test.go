@@ -145,7 +145,7 @@ func lowered(by row.Fold, text, pattern row.Cell, steps *Steps) (_, _ row.Cell, 
 		return text, pattern, true
 	}
 	steps.Left -= (len(text) + len(pattern)) * runeSteps
-	return by.ForILike(text), by.ForILike(pattern), false
+	return by.Apply(text), by.Apply(pattern), false
 }
 
 func contains(t *row.Type, list row.Row, cell row.Cell, steps *Steps) bool {

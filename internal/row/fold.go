@@ -13,7 +13,8 @@ import (
 // Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
 // so which way applies depends on the database. If that has an older Unicode than ours, the name is followed by a space
 // and the capitals that it leaves as they are. If it has a newer one, the name is followed by two spaces and each further
-// capital with its small letter. For ilike, Postgres goes by the column's collation.
+// capital with its small letter. After a third space comes how its Letters differ from UsualLetters.
+// For ilike, Postgres goes by the column's collation.
 //
 // Two texts that Postgres tells apart must never fold alike, since they can be the keys of two rows.
 type Fold string
@@ -55,10 +56,26 @@ func (f Fold) With(pairs string) Fold {
 	return f + "  " + Fold(pairs)
 }
 
+// WithLetters returns the Fold for a database whose Letters differ so from UsualLetters. It comes after AsOf and With.
+func (f Fold) WithLetters(difference Letters) Fold {
+	way, kept, added, _ := f.parts()
+	if way != FoldFull || difference == "" {
+		return f
+	}
+	return way + Fold(" "+kept+" "+added+" "+string(difference))
+}
+
+func (f Fold) parts() (way Fold, kept, added string, difference Letters) {
+	name, rest, _ := strings.Cut(string(f), " ")
+	kept, rest, _ = strings.Cut(rest, " ")
+	added, rest, _ = strings.Cut(rest, " ")
+	return Fold(name), kept, added, Letters(rest)
+}
+
 // Added returns the letters, capital and small, that the Fold pairs and our own version of Unicode does not.
 func (f Fold) Added() string {
-	_, pairs, _ := strings.Cut(string(f), "  ")
-	return pairs
+	_, _, added, _ := f.parts()
+	return added
 }
 
 // small returns the letter that follows a capital among some pairs, or the character itself if it is no capital of theirs.
@@ -74,12 +91,7 @@ func small(pairs string, r rune) rune {
 }
 
 // Apply returns text as it is compared. It returns the same slice if there is plainly nothing to change.
-func (f Fold) Apply(text Cell) Cell { return f.apply(text, true) }
-
-// ForILike is Apply for text that is no key. Where the database could take a sigma for either small one, it goes by our Unicode.
-func (f Fold) ForILike(text Cell) Cell { return f.apply(text, false) }
-
-func (f Fold) apply(text Cell, isKey bool) Cell {
+func (f Fold) Apply(text Cell) Cell {
 	if f == FoldSpaces {
 		return text[:len(bytes.TrimRight(text, " "))] // an empty text is not NULL
 	}
@@ -87,22 +99,17 @@ func (f Fold) apply(text Cell, isKey bool) Cell {
 	if f == "" || !slices.ContainsFunc(text, changeable) {
 		return text
 	}
-	way, kept, _ := strings.Cut(string(f), " ")
-	kept, added, _ := strings.Cut(kept, " ")
+	way, kept, added, difference := f.parts()
 	lower := make(Cell, 0, len(text))
 	for at, size := 0, 0; at < len(text); at += size {
 		var r rune
 		switch r, size = utf8.DecodeRune(text[at:]); {
 		case size == 1 || f == FoldASCII:
 			lower, size = append(lower, lowerASCII(text[at])), 1
-		case r == 'İ' && Fold(way) == FoldFull:
+		case r == 'İ' && way == FoldFull:
 			lower = append(lower, "i\u0307"...)
-		case r == 'Σ' && Fold(way) == FoldFull:
-			sigma, unsure := lowerSigma(text[:at], text[at+size:], kept != "")
-			if unsure && isKey {
-				sigma = r // which can equal neither of the small ones
-			}
-			lower = utf8.AppendRune(lower, sigma)
+		case r == 'Σ' && way == FoldFull:
+			lower = utf8.AppendRune(lower, usualLettersBut(difference).smallSigma(text[:at], text[at+size:]))
 		case added != "" && !unicode.IsGraphic(r): // which our Unicode lacks
 			lower = utf8.AppendRune(lower, small(added, r))
 		case unicode.ToLower(r) == r || strings.ContainsRune(kept, r):
@@ -120,70 +127,4 @@ func (f Fold) IsSimpleFor(text Cell) bool {
 		return !bytes.Contains(text, []byte("İ")) && !bytes.Contains(text, []byte("Σ"))
 	}
 	return f == FoldSimple || utf8.RuneCount(text) == len(text)
-}
-
-// SureOfEquals reports whether the texts that fold as this one does are all those that Postgres takes for its equals. That
-// is not so if one of those could have a Σ which Apply leaves as it is.
-func (f Fold) SureOfEquals(text Cell) bool {
-	way, kept, _ := strings.Cut(string(f), " ")
-	if Fold(way) != FoldFull || !bytes.ContainsAny(text, "Σσς") {
-		return true
-	}
-	kept, added, _ := strings.Cut(kept, " ")
-	// A neighbour's other case may be the rare one.
-	inDoubt := func(r rune) bool {
-		return strings.ContainsRune(added, r) || slices.ContainsFunc([]rune{r, unicode.ToUpper(r), unicode.ToLower(r)},
-			func(r rune) bool { return classMayDiffer(r, kept != "") })
-	}
-	var sigma, doubt bool // since the last character that is surely not passed over, that one included
-	for _, r := range string(text) {
-		isSigma, isDoubt := strings.ContainsRune("Σσς", r), inDoubt(r)
-		if sigma && isDoubt || doubt && isSigma {
-			return false
-		}
-		passed := caseIgnorable(r)
-		sigma, doubt = isSigma || sigma && passed, isDoubt || doubt && passed
-	}
-	return true
-}
-
-// lowerSigma follows ICU: a sigma is final if a cased letter comes before it and none after, with marks and the like
-// passed over. It is unsure if that depends on a character which the database's Unicode may class otherwise than ours.
-func lowerSigma(before, after []byte, older bool) (_ rune, unsure bool) {
-	passes := func(r rune) bool {
-		unsure = unsure || classMayDiffer(r, older)
-		return caseIgnorable(r)
-	}
-	previous, _ := utf8.DecodeLastRune(bytes.TrimRightFunc(before, passes))
-	final := cased(previous)
-	if final {
-		next, _ := utf8.DecodeRune(bytes.TrimLeftFunc(after, passes))
-		final = !cased(next)
-	}
-	if final {
-		return 'ς', unsure
-	}
-	return 'σ', unsure
-}
-
-func cased(r rune) bool {
-	return unicode.In(r, unicode.Ll, unicode.Lu, unicode.Lt, unicode.Other_Lowercase, unicode.Other_Uppercase)
-}
-
-func caseIgnorable(r rune) bool {
-	const insideWords = "'.:\u00b7\u0387\u055f\u05f4\u2018\u2019\u2024\u2027\ufe13\ufe52\ufe55\uff07\uff0e\uff1a"
-	return unicode.In(r, unicode.Mn, unicode.Me, unicode.Cf, unicode.Lm, unicode.Sk) || strings.ContainsRune(insideWords, r)
-}
-
-// classMayDiffer reports whether the database could disagree on whether a character is cased or passed over. A newer
-// Unicode can for those that ours lacks, and for two that it has moved. An older one can for any mark or cased letter
-// beyond the common Latin, Greek and Cyrillic ones.
-func classMayDiffer(r rune, older bool) bool {
-	if r == '\u0295' || r == '\U0001171e' || !unicode.IsGraphic(r) &&
-		!unicode.In(r, unicode.Cc, unicode.Cf, unicode.Co, unicode.Z) {
-		return true
-	}
-	common := r < 0x524 && r != '\u037f' || 0x1e00 <= r && r <= 0x2064 ||
-		r == '\u2126' || r == '\u212a' || r == '\u212b' // further capitals of ω, k and å
-	return older && !common && (cased(r) || caseIgnorable(r) || unicode.IsMark(r))
 }

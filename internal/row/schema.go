@@ -203,6 +203,8 @@ type Schema struct {
 	Applied string `json:"applied,omitempty"`
 	// Stored is that configuration, by which package upstream can tell that Postgres has gone back to an earlier one.
 	Stored json.RawMessage `json:"stored,omitempty"`
+	// Letters is UsualLetters, in a schema for clients that has a use for them. That keeps the table out of their code.
+	Letters Letters `json:"letters,omitempty"`
 
 	byName     map[string]*Table
 	generation int
@@ -301,6 +303,9 @@ func (s *Schema) Public() (text json.RawMessage, id string) {
 	for _, t := range s.Tables[LedgerTable+1:] {
 		if !t.Hidden {
 			public.Tables, latest = append(public.Tables, t.Public()), max(latest, t.Revision)
+			if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Type.hasFinalSigma() }) {
+				public.Letters = UsualLetters
+			}
 		}
 	}
 	text = public.Text()

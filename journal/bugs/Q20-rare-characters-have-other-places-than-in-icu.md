@@ -1,4 +1,4 @@
-# Q20. Under ICU's root order, some characters have other places than in Postgres (partly open)
+# Q20. Under ICU's root order, some characters have other places than in Postgres
 
 **Found by.** A developer or a tester of earlier fixes; which of them was not recorded.
 
@@ -104,4 +104,4 @@ Choosing the nearest table in place of refusing would leave fewer wrong answers 
 
 ## The end of these attempts
 
-Levada [no longer claims ICU's order](../940-levadas-own-order-of-text.md). Only a part of the case of `Σ`, which that entry describes, is still open.
+Levada [no longer claims ICU's order](../940-levadas-own-order-of-text.md). For the case of `Σ`, it asks Postgres about every character.

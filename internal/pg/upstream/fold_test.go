@@ -14,34 +14,41 @@ import (
 // The ICU of the Postgres 17 on npm is older than Unicode 11, which gave Georgian its capitals.
 func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 	t.Parallel()
-	for name, server := range map[string]func(*testing.T) string{
-		"the usual Postgres": func(t *testing.T) string { return pgtest.Server(t, localpg.Options{}).URL("postgres") },
-		"an old ICU":         func(t *testing.T) string { return onPostgres(t, "17-npm") },
+	const icu = "locale_provider icu icu_locale 'en-US'"
+	for name, c := range map[string]struct{ major, locale string }{
+		"the usual Postgres": {"", icu},
+		"an old ICU":         {"17-npm", icu},
+		"a new ICU":          {"18", icu},
+		"Postgres's own":     {"18", "locale_provider builtin builtin_locale 'PG_UNICODE_FAST'"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			url := server(t)
-			pgtest.Exec(t, url, "create database app template template0 locale_provider icu icu_locale 'en-US'")
+			var url string
+			if c.major == "" {
+				url = pgtest.Server(t, localpg.Options{}).URL("postgres")
+			} else {
+				url = onPostgres(t, c.major)
+			}
+			pgtest.Exec(t, url, "create database app template template0 "+c.locale)
 			f := followAs(t, strings.Replace(url, "/postgres?", "/app?", 1), true,
 				"create extension citext; create table tag (name citext primary key)", tables("tag"))
 			fold := f.schema.Table("tag").Columns[0].Type.Fold
-			compare := func(texts []string, mayKeepSigma bool) {
+			compare := func(texts []string) {
 				t.Helper()
 				lowered := ask[[]string](f, "select array(select lower(t) from unnest($1::text[]) t)", texts)
 				for i, text := range texts {
 					got := string(fold.Apply(row.Cell(text)))
-					refused := !fold.SureOfEquals(row.Cell(text)) && !fold.SureOfEquals(row.Cell(lowered[i]))
-					if refused && !mayKeepSigma {
-						t.Fatalf("%+q cannot be tested", text)
-					}
-					if got != lowered[i] && !(refused && strings.Contains(got, "Σ")) {
+					if got != lowered[i] {
 						t.Fatalf("%+q is folded to %+q, and by Postgres to %+q", text, got, lowered[i])
 					}
 				}
 			}
 
 			var capitals, contexts, mixed []string
-			for r := rune(1); r < 0x20000; r++ {
+			for r := rune(1); r < 0xe1000; r++ {
+				if r == 0x20000 {
+					r = 0xe0000
+				}
 				if unicode.ToLower(r) != r {
 					capitals = append(capitals, string(r))
 				}
@@ -57,9 +64,9 @@ func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 				}
 				mixed = append(mixed, string(text))
 			}
-			compare(capitals, false)
-			compare(mixed, false)
-			compare(contexts, true)
+			compare(capitals)
+			compare(mixed)
+			compare(contexts)
 		})
 	}
 }

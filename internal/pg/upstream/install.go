@@ -248,6 +248,9 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) erro
 		if err := runInstallSQL(ctx, conn); err != nil {
 			return err
 		}
+		if err := askForLetters(ctx, conn); err != nil {
+			return err
+		}
 		// A database that a restore has left without the schema is no new installation, and goes on by polling.
 		if isNew := version == 0 && !restored; isNew && !db.PollForMigrations {
 			if err := requireTriggers(ctx, conn); err != nil {

@@ -49,8 +49,13 @@ func (t *Tail) reconcile() error {
 	}
 	_, err := r.conn.Exec(t.running, "select levada.adopt_locale()")
 	r.try("follow lc_monetary", err)
-	for {
+	for followed := false; ; {
 		s := t.state.Load()
+		if !followed {
+			err = followLetters(t.running, r.conn, s)
+			followed = err == nil
+			r.try("ask how Postgres lowercases text", err)
+		}
 		r.try("compare the catalog", r.compare(s))
 		r.try("set a replica identity", r.identify(s))
 		r.try("change the publication", r.publish(s))

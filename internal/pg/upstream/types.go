@@ -40,6 +40,8 @@ const foldProbe = "IÉİΑΣ Ì"
 type capitals struct {
 	Newer string `json:",omitempty"` // what it makes of newCapitals
 	Later string `json:",omitempty"` // each capital that it has from after Unicode 15, followed by its small letter
+
+	Unusual row.Letters `json:",omitempty"` // how it differs from row.UsualLetters
 }
 
 // newCapitals has a capital from each version of Unicode that brought any, with the version before that one.
@@ -133,8 +135,8 @@ func (c capitals) adjust(fold row.Fold) row.Fold {
 	}
 	for _, capital := range newCapitals {
 		if strings.ContainsRune(c.Newer, capital.letter) {
-			return fold.AsOf(capital.before)
+			return fold.AsOf(capital.before).WithLetters(c.Unusual)
 		}
 	}
-	return fold.With(c.Later)
+	return fold.With(c.Later).WithLetters(c.Unusual)
 }

@@ -1,3 +1,7 @@
+-- What each library that has a final sigma makes of the characters beside one. Asking takes too long for the app's
+-- migrations, so sigma.go keeps the answers here.
+create table if not exists levada.letters (provider text primary key, library text not null, unusual text);
+
 -- Which capitals a collation knows, for capitals in types.go. The catalog does not say which version of Unicode a library
 -- has, so this asks it. That is no matter of a snapshot: a collation's library stays the same while the server runs.
 -- The ranges are where Unicode has put capitals since version 15, and the first of those is U+A7CB.
@@ -15,7 +19,10 @@ begin
         where ascii(lower(chr(n) collate %1$s)) <> n) end$sql$, collation_oid::regcollation)
     into newer, later
     using convert_from(decode('cdb0d4a4d4a6e18387cdbfea9eb4ea9eaee1b290ea9ebaea9f87e2b0af', 'hex'), 'UTF8'), chr(x'a7cb'::int);
-  return jsonb_strip_nulls(jsonb_build_object('newer', newer, 'later', later));
+  return jsonb_strip_nulls(jsonb_build_object('newer', newer, 'later', later, 'unusual', (
+    select unusual from levada.letters, pg_collation c, pg_database
+    where c.oid = collation_oid and datname = current_database()
+      and provider = coalesce(nullif(collprovider, 'd'), datlocprovider)::text)));
 exception when syntax_error or undefined_object or insufficient_privilege or invalid_parameter_value then
   return '{}'; -- it has been dropped since, or cannot be used
 end $$;

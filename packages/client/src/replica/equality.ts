@@ -7,6 +7,28 @@ const laterCapitals = "\u1c89-\u1c8f\ua7cb-\ua7cf\ua7d2\ua7d4\ua7da-\ua7f1\u{10d
 
 const lowerCases = new Map<string, (text: string) => string>();
 
+/** Unicode 15's `Letters`, which internal/row/sigma.go explains. They never change, and come with a node's schema. */
+let usual: string | undefined;
+export const learnLetters = (letters?: string) => (usual ??= letters);
+
+/** Matches each Σ that ends a word, for a database whose letters differ so from the usual ones. */
+function finalSigma(difference: string): RegExp {
+  const casedFrom = 0x110000;
+  const edges = [usual!, difference].flatMap((letters) => {
+    let edge = 0;
+    return letters.match(/\w+/g)?.map((distance) => (edge += parseInt(distance, 36))) ?? [];
+  });
+  const sets = ["", ""];
+  const point = (n: number) => `\\u{${(n % casedFrom).toString(16)}}`;
+  for (edges.sort((a, b) => a - b); edges.length;) {
+    const [from, to] = edges.splice(0, 2) as [number, number];
+    if (from < to) sets[+(from >= casedFrom)] += `${point(from)}-${point(to - 1)}`;
+  }
+  const [passed, cased] = sets;
+  const start = cased!.startsWith(point(0)) ? `|^[${passed}]` : "";
+  return new RegExp(`Σ(?<=([${cased}]${start})[${passed}]*Σ)(?![${passed}]*[${cased}])`, "gu");
+}
+
 /**
  * Lowercases text in one of Postgres's ways, which internal/row/fold.go explains. JavaScript's is the full mapping, which
  * differs from the simple one for two letters.
@@ -14,12 +36,17 @@ const lowerCases = new Map<string, (text: string) => string>();
 export function lowerCase(way: string | undefined, text: string): string {
   if (way === "ascii" || way === "bytes") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
   if (way && !lowerCases.has(way)) {
-    const [plain, kept = "", pairs = ""] = way.split(" ");
+    const [plain, kept = "", pairs = "", difference = ""] = way.split(" ");
     const small = new Map(pairs.match(/../gu)?.map((pair) => [...pair] as [string, string]));
     const parts = new RegExp(`([^${kept}${laterCapitals}]+)|.`, "gu");
-    const lower = (part: string) =>
-      (plain === "simple" ? part.replaceAll("İ", "i").replaceAll("Σ", "σ") : part).toLowerCase();
-    lowerCases.set(way, (text) => text.replace(parts, (c, part) => (part ? lower(part) : (small.get(c) ?? c))));
+    let final: RegExp | undefined;
+    lowerCases.set(way, (text) => {
+      if (plain === "simple") text = text.replaceAll("İ", "i");
+      else if (usual && text.includes("Σ")) text = text.replace((final ??= finalSigma(difference)), "ς");
+      // Until a node has spoken, JavaScript's own letters decide.
+      if (plain === "simple" || usual) text = text.replaceAll("Σ", "σ");
+      return text.replace(parts, (c, part) => part?.toLowerCase() ?? small.get(c) ?? c);
+    });
   }
   return way ? lowerCases.get(way)!(text) : text;
 }

@@ -1,6 +1,7 @@
 /** The schema as a node describes it, by which rows are laid out, and how it compares with the app's. */
 import type { ColumnSchema, ColumnType, Schema } from "../query/schema.ts";
 import type { Bytes } from "./bytes.ts";
+import { learnLetters } from "./equality.ts";
 
 export interface TableLayout {
   readonly id: number;
@@ -49,7 +50,9 @@ const aggregates = {
 };
 
 export function parseLayout(layout: string): readonly TableLayout[] {
-  return [...JSON.parse(layout).tables, aggregates];
+  const { tables, letters } = JSON.parse(layout);
+  learnLetters(letters);
+  return [...tables, aggregates];
 }
 
 /** A layout for showing writes on a device that has never reached a node. */
