@@ -97,6 +97,33 @@ func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
 	}
 }
 
+func TestNoMigrationPutsAWaitingColumnsValuesInTheStream(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		f := followOwnServer(t, triggered, `create table t (id int primary key, v text) partition by list (id);
+			create table t1 partition of t for values in (1); insert into t values (1, 'a')`, []Table{{Name: "t"}})
+		for _, migration := range []string{
+			"alter table t add token text default 'secret', add derived text generated always as (token || '!') stored",
+			"alter table t drop derived, alter v type varchar(9) using v || 'b'",
+			`create table t2 (token text, v varchar(9), id int not null); insert into t2 values ('secret', 'c', 2);
+				alter table t attach partition t2 for values in (2)`,
+			"alter table t rename v to w; alter table t rename token to v",
+			`create table next (v text, id int primary key, w text); insert into next select v, id, w from t;
+				drop table t; alter table next rename to t`,
+		} {
+			f.exec(migration, "update t set id = id")
+			f.await("the table is served", func() bool { f.verify(); return f.schema.Table("t") != nil })
+			if columns := columnsOf(f.schema.Table("t")); len(strings.Fields(columns)) != 2 || len(f.copy) == 0 {
+				t.Fatalf("after %s, %d rows have the columns %q", migration, len(f.copy), columns)
+			}
+			for _, r := range f.copy {
+				if strings.Contains(string(r), "secret") {
+					t.Fatalf("after %s, there is a row %q", migration, r)
+				}
+			}
+		}
+	})
+}
+
 func TestATableWaitsUntilItsNewKeyIsNamed(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, withHash), []Table{{Name: "t"}})

@@ -71,6 +71,10 @@ func TestOnlyTheTriggersKeepCommitsBehindAMigrationThatStallsInItsCommit(t *test
 			f.retail(TailOptions{})
 		}
 
+		if !triggered { // a tailer that has seen the migration wait for the standby goes on waiting for it
+			f.tail.Close()
+			f.retail(TailOptions{})
+		}
 		f.exec("update t set v = 'later'")
 		passed := false
 		look := func(tx row.Transaction) { passed = passed || len(tx.Ops) > 0 && f.schema.Number == 0 }
