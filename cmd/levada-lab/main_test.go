@@ -168,6 +168,27 @@ func TestFilmsInHumanOrderWithJunctionsJSONIntervalsAndFamilies(t *testing.T) {
 	}
 }
 
+func TestARuleMayHaveARangeOfTextOnWhichAViewDepends(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("../../internal/dev/workload/testdata/films")); err != nil {
+		t.Fatal(err)
+	}
+	change := func(name string, edit func(string) string) {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		edited := edit(string(text))
+		if err != nil || edited == string(text) || os.WriteFile(filepath.Join(dir, name), []byte(edited), 0o600) != nil {
+			t.Fatalf("%s was not changed", name)
+		}
+	}
+	change("schema.sql", func(text string) string { return text + "CREATE VIEW billed AS SELECT name FROM actor;\n" })
+	change("workload.json", func(text string) string {
+		return strings.Replace(text, `"actor": {"read": true}`, `"actor": {"read": ["name", "<", "b"]}`, 1)
+	})
+	if r := short(t, "--workload "+dir+" --seconds 2"); r.Check.CheckedShows == 0 {
+		t.Error("want answers that were shown to be compared with SQL")
+	}
+}
+
 func TestIDsThatPostgresMakesThroughACrash(t *testing.T) {
 	r := short(t, "--workload ../../internal/dev/workload/testdata/forum --seconds 4 --fault kill-node")
 	if r.Check.CheckedIDs == 0 || r.Check.CheckedReferences == 0 || r.Check.CheckedOrphans == 0 {

@@ -35,9 +35,10 @@ const (
 
 // Config says what Run checks.
 type Config struct {
-	Capture   string          // the folder of a finished Capture
-	Histories string          // a folder of histories, and of snapshots
-	Rules     json.RawMessage // "rules" of workload.json
+	Capture   string              // the folder of a finished Capture
+	Histories string              // a folder of histories, and of snapshots
+	Rules     json.RawMessage     // "rules" of workload.json
+	ByteOrder map[string][]string // by table, the columns that the configuration lists under "byte_order"
 
 	Hindrances []Hindrance
 	Doubts     []Doubt
@@ -100,7 +101,7 @@ func (k *checker) readCapture() (err error) {
 	if k.manifest, err = readManifest(k.config.Capture); err != nil {
 		return err
 	}
-	k.eras, k.changes = []*era{{catalog: k.manifest.Catalog}}, map[int]int{}
+	k.eras, k.changes = []*era{{catalog: k.inByteOrder(k.manifest.Catalog)}}, map[int]int{}
 	if k.eras[0].rules, err = parseRules(k.config.Rules); err != nil {
 		return err
 	}

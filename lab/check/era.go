@@ -50,7 +50,7 @@ func (k *checker) readEra(tx *transaction) error {
 	if stored := settingsIn(tx, last.catalog); stored != nil || tx.Migration != nil {
 		next := &era{from: tx.End, catalog: last.catalog, began: stamp{tx.End, tx.Micros}}
 		if m := tx.Migration; m != nil {
-			next.catalog, next.altered, next.began = m.Catalog, slices.Clone(m.Altered), m.Began
+			next.catalog, next.altered, next.began = k.inByteOrder(m.Catalog), slices.Clone(m.Altered), m.Began
 		}
 		if err := next.configure(last, stored); err != nil {
 			return err
@@ -61,6 +61,16 @@ func (k *checker) readEra(tx *transaction) error {
 		k.eras[len(k.eras)-1].visible = tx.Micros
 	}
 	return nil
+}
+
+// inByteOrder gives a catalog's columns that order where the configuration asks for it.
+func (k *checker) inByteOrder(tables catalog) catalog {
+	for _, t := range tables {
+		for _, c := range t.Columns {
+			c.Type.Collated = c.Type.Collated && !slices.Contains(k.config.ByteOrder[t.Name], c.Name)
+		}
+	}
+	return tables
 }
 
 func (e *era) configure(before *era, stored map[string]*wanted) error {

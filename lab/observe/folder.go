@@ -50,7 +50,7 @@ func (o *Observation) Check(ctx context.Context, dir, replay string, states int)
 	}
 	config := check.Config{
 		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir), Rules: rules,
-		Hindrances: o.Hindrances, Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
+		ByteOrder: o.ByteOrder, Hindrances: o.Hindrances, Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
 	}
 	for _, d := range o.Tally.Doubts {
 		config.Doubts = append(config.Doubts,

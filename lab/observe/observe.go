@@ -70,6 +70,7 @@ type Observation struct {
 	Usage      []measure.Usage
 	Faults     []part.Fault
 	Hindrances []check.Hindrance
+	ByteOrder  map[string][]string // as in check.Config
 	ClockDoubt time.Duration
 	Stats      []NodeStats
 	IdleHeap   int64  // live bytes in all nodes, before the first client
@@ -141,7 +142,7 @@ func (o *observer) prepare(ctx context.Context) (err error) {
 	if err := o.workload.Check(ctx, o.Plan.Upstream); err != nil {
 		return err
 	}
-	o.layouts = newLayouts(o.workload.Config(""))
+	o.layouts, o.seen.ByteOrder = newLayouts(o.workload.Config("")), o.workload.ByteOrder()
 	histories := filepath.Join(o.Dir, historiesDir)
 	return errors.Join(os.RemoveAll(histories), os.MkdirAll(histories, 0o755),
 		os.WriteFile(filepath.Join(o.Dir, rulesFile), o.workload.RulesJSON(), 0o644))

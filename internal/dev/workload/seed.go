@@ -45,9 +45,6 @@ func (w *Workload) Seed(ctx context.Context, url string, data Data, log *slog.Lo
 	if err := w.Check(ctx, url); err != nil {
 		return err
 	}
-	if err := w.orderRulesByBytes(ctx, url); err != nil {
-		return err
-	}
 	if err := w.seed.runParts(ctx, url, data, min(runtime.GOMAXPROCS(0), 16), log); err != nil {
 		return err
 	}

@@ -201,6 +201,9 @@ func (w *Workload) Config(secret string) []byte {
 			}
 		}
 	}
+	for name, columns := range w.ByteOrder() {
+		tables[name]["byte_order"] = columns
+	}
 	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.nodeRules(),
 		"text_order": "levada"}
 	if w.Queries != nil {
