@@ -24,3 +24,22 @@ func TestCitextKeysThatOnlyPostgresToldApartAreAllSynced(t *testing.T) {
 		t.Errorf("the node copied Postgres %d times", copies)
 	}
 }
+
+// A Postgres has one ICU, so the test stands in for another by replacing its answers. In Unicode 15 a Σ is final after
+// a Georgian letter, and in this ICU it is not.
+func TestCitextFollowsICUWhenThatChangesWhichSigmaIsFinal(t *testing.T) {
+	t.Parallel()
+	a := openTables("CREATE EXTENSION citext; CREATE TABLE tag (name citext PRIMARY KEY); INSERT INTO tag VALUES ('აΣ')", "tag")
+	w := startInDatabase(t, a, postgresOfVersion(t, "17-npm"), "LOCALE_PROVIDER icu ICU_LOCALE 'und'", false)
+	finds := func(name string) {
+		q := w.connect(1, client.Options{}).open(`{"from": "tag", "where": ["name", "=", "`+name+`"]}`, nil)
+		w.until(name+" is found", func() bool { return len(q.Result().Rows) == 1 })
+	}
+	finds("აσ")
+	w.exec("UPDATE levada.letters SET unusual = NULL")
+	finds("აς")
+	w.Nodes[0].Interrupt()
+	w.exec("UPDATE levada.letters SET library = 'another'")
+	w.must(w.Nodes[0].Start())
+	finds("აσ")
+}

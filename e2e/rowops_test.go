@@ -342,15 +342,22 @@ func TestASkippedOperationTakesNoOtherChangeForItsTriggers(t *testing.T) {
 		protocol.Constraint, "")
 
 	// The other transaction gets its id after the write has, and commits first.
-	other, err := pgtest.Connect(w, w.Upstream).Begin(w.ctx())
-	w.must(err)
-	_, err = other.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(4)")
-	w.must(err)
-	write := u.write(client.Insert("cart", item(4, "2")))
-	w.until("the write waits", func() bool {
-		return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") != "0"
-	})
-	_, err = other.Exec(w.ctx(), "INSERT INTO cart VALUES (4, 1, 1)")
-	w.must(errors.Join(err, other.Commit(w.ctx())))
-	want("an insert that lost a race", write.Wait(w.ctx()), protocol.Constraint, "(4,1,1.0)")
+	loseRace := func(op client.Op, owner int) error {
+		w.exec("DELETE FROM cart")
+		other, err := pgtest.Connect(w, w.Upstream).Begin(w.ctx())
+		w.must(err)
+		_, err = other.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(4)")
+		w.must(err)
+		write := u.write(op)
+		w.until("the write waits", func() bool {
+			return w.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()") != "0"
+		})
+		_, err = other.Exec(w.ctx(), "INSERT INTO cart VALUES (4, $1, 1)", owner)
+		w.must(errors.Join(err, other.Commit(w.ctx())))
+		return write.Wait(w.ctx())
+	}
+	// If the winner's row passed for the trigger's work, the first two would be saved, and the third forbidden.
+	want("an upsert that lost a race", loseRace(client.Upsert("cart", item(4, "2")), 1), protocol.Constraint, "(4,1,1.0)")
+	want("an insert that lost a race", loseRace(client.Insert("cart", item(4, "2")), 1), protocol.Constraint, "(4,1,1.0)")
+	want("an insert that lost to a hidden row", loseRace(client.Insert("cart", item(4, "2")), 2), "", "(4,2,1.0)")
 }

@@ -13,7 +13,7 @@ import (
 // describeTable reads the catalog of a database that has a table called t.
 func describeTable(t *testing.T, url string) *row.Table {
 	t.Helper()
-	db, err := New(url, tables("t"), nil)
+	db, err := New(url, []Table{{Name: "t"}}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -82,8 +82,10 @@ test("a device has curly quotes beside straight ones, whatever the ICU of its Po
     FROM string_to_table('''‘’‚‛‹"“”„‟«', NULL) quote, unnest('{Brien,Neil}'::text[]) rest`;
   const { q, connect } = await startWorld(sql, ["guest"]);
   const shown: { name: string }[] = await connect().fetch(q.guest.orderBy("name"));
-  expect(shown).toHaveLength(24);
-  const first = ["O'Brien", "O‘Brien", "O’Brien", "O‚Brien", "O‛Brien", "O'Neil"].map((name) => ({ name }));
-  expect(shown.slice(0, 6)).toEqual(first);
-  expect(await connect().fetch(q.guest.orderBy("name").limit(6))).toEqual(first);
+  const group = (quotes: string) =>
+    ["Brien", "Neil"].flatMap((rest) => [...quotes].map((c) => ({ name: `O${c}${rest}` })));
+  const all = ["'‘’‚‛", "‹", '"“”„‟', "«"].flatMap(group);
+  expect(shown).toEqual(all);
+  for (const limit of [6, 18])
+    expect(await connect().fetch(q.guest.orderBy("name").limit(limit))).toEqual(all.slice(0, limit));
 });
