@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Version 26 sorted text of ICU's en-US with no text_order, and let a rule have a range of such text.
@@ -22,7 +24,6 @@ func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
 	epoch := w.value("SELECT id FROM levada.epoch")
 	s := w.shell("LEVADA_UPSTREAM=" + w.Upstream)
 	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), bands.inPostgresOrder().configText(), 0o600))
-	s.run("levada apply").want(1, "nothing was upgraded", `"text_order": "levada"`)
 	w.exec(fmt.Sprintf(setRule, `["english", "<", "B"]`))
 	s.run("levada serve --listen 127.0.0.1:0 --admin '' --any-query --allow-weak-secrets").
 		want(1, "nothing was upgraded", "rules.band.read", "byte_order")
@@ -39,4 +40,32 @@ func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
 	if w.value("SELECT id FROM levada.epoch") == epoch {
 		t.Error("the epoch whose curly quotes had another place goes on")
 	}
+}
+
+func TestAFileThatChoosesNoOrderKeepsTheOneOfTheUpgrade(t *testing.T) {
+	t.Parallel()
+	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
+	w.exec("UPDATE levada.meta SET version = 26")
+	s := w.shell("LEVADA_UPSTREAM=" + w.Upstream)
+	var config map[string]any
+	w.must(json.Unmarshal(bands.configText(), &config))
+	apply := func() {
+		text, _ := json.Marshal(config)
+		w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), text, 0o600))
+		s.run("levada apply").want(0)
+		w.settled()
+	}
+	const sorted = `{"from": "band", "order": [["english", "asc"]]}`
+	delete(config, "text_order")
+	config["queries"] = map[string]json.RawMessage{"sorted": []byte(sorted)}
+	apply() // which upgrades
+	delete(config, "queries")
+	apply()
+	u := w.connect(1, client.Options{})
+	u.agree(u.open(sorted, nil), "SELECT * FROM band ORDER BY english")
+
+	config["text_order"] = "postgres"
+	apply()
+	u = w.connect(2, client.Options{})
+	u.refused(u.open(sorted, nil), protocol.BadQuery, "text_order")
 }

@@ -88,8 +88,7 @@ export class Build {
       word: open,
     };
     const tables = Object.fromEntries(Object.keys(rules).map((table) => [table, {}]));
-    const order = this.name === "new" && process.env.UPGRADE_ICU ? { text_order: "levada" } : {}; // as docs/upgrading.md asks
-    const config = { auth: { secret }, ...order, tables, rules, mutators: { url: `http://${at("backend")}`, secret } };
+    const config = { auth: { secret }, tables, rules, mutators: { url: `http://${at("backend")}`, secret } };
     writeFileSync(this.database.config, JSON.stringify(config));
     if (this.early) return;
 

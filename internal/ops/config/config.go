@@ -312,6 +312,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	for name, t := range c.Tables {
 		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
 		table.LevadaOrder, table.SyncNewColumns = c.TextOrder == levadaOrder, t.SyncNewColumns
+		table.PostgresOrder = c.TextOrder == postgresOrder
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {

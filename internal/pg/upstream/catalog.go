@@ -118,7 +118,11 @@ func readShapes(ctx context.Context, conn *pgx.Conn, sources []wantedTable) (not
 
 // describe reads the catalog, and fails unless all that the configuration asks for can be synced.
 func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
-	notes, triggered, err := readShapes(ctx, conn, db.sources)
+	wanted, err := withKeptOrder(ctx, conn, db.sources)
+	if err != nil {
+		return nil, err
+	}
+	notes, triggered, err := readShapes(ctx, conn, wanted)
 	if err != nil {
 		return nil, err
 	}

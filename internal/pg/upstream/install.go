@@ -139,11 +139,15 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 }
 
 // compareStored says whether Postgres has a configuration, and whether that is another than this process's.
-func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, err error) {
+func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, _ error) {
+	tables, err := withKeptOrder(ctx, conn, db.sources)
+	if err != nil {
+		return false, false, err
+	}
 	err = conn.QueryRow(ctx, `select count(*) > 0,
 		count(*) > 0 and jsonb_object_agg(name, note->'wanted') <>
 			(select jsonb_object_agg(t->>'name', t) from jsonb_array_elements($1) t)
-		from levada.synced where note->'wanted' <> 'null'`, db.sources).Scan(&stored, &differs)
+		from levada.synced where note->'wanted' <> 'null'`, tables).Scan(&stored, &differs)
 	return stored, differs, err
 }
 
@@ -192,9 +196,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 	if err != nil {
 		return nil, err
 	}
-	err = conn.QueryRow(ctx, "select array(select name from levada.want($1) name where name <> $2)",
-		db.sources, row.Ledger().Name).Scan(&changed)
-	return changed, err
+	return storeTables(ctx, conn, db.sources)
 }
 
 func explainConnect(err error) error {
@@ -266,7 +268,7 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) erro
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret, restored)
 		if err == nil && version == 0 {
 			err = seal.Begin(ctx, conn, restored)
-		} else if err == nil && version < firstOwnOrderVersion && !restored {
+		} else if err == nil && version < firstOwnOrderVersion {
 			err = upgradeTextOrder(ctx, conn, db, why)
 		}
 		return err

@@ -74,7 +74,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		// A ledger that came with the tables knows by itself which writes are lost.
 		kept := found.Installed && !found.Moved && !found.NewLedger
 		expired = r.RowsOnly || !r.Migrated && kept && (now.Unsealed || len(now.Replaced) > 0)
-		if _, err := conn.Exec(ctx, "select levada.want($1)", db.sources); err != nil || r.Migrated && !now.Broken() {
+		if _, err := storeTables(ctx, conn, db.sources); err != nil || r.Migrated && !now.Broken() {
 			return err
 		}
 		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {

@@ -17,44 +17,87 @@ import (
 // configuration asks for Levada's order, and in which no rule may depend on that order.
 const firstOwnOrderVersion = 27
 
-const addTextOrder = `add the line "text_order": "levada" to the configuration`
-
-// upgradeTextOrder keeps the sorted lists and the rules of an earlier installation working, or else fails, which undoes
-// the upgrade. A stored configuration that stays in force is given Levada's order. A file that is about to replace the
-// stored configuration must ask for that order itself.
+// upgradeTextOrder keeps the sorted lists of an earlier installation working: each stored table that had Levada's order
+// now asks for it. Its note says "kept_order", so that a file which is as old cannot take that back.
 func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, db *DB, why occasion) error {
-	var inForce []wantedTable
-	var restarted bool
-	err := conn.QueryRow(ctx, `select (select jsonb_agg(note->'wanted') from levada.synced where note->'wanted' <> 'null'), `+
-		restartedSQL, db.sources, db.LastStart).Scan(&inForce, &restarted)
-	if err != nil || inForce == nil {
-		return err
-	}
-	if err := endEpochOfAnotherOrder(ctx, conn); err != nil {
-		return err
-	}
-	fromFile := why == applying || db.AppliesFile && !restarted
-	if fromFile {
-		inForce = db.sources
-	}
-	notes, _, err := readShapes(ctx, conn, inForce)
+	lacking, badRule, err := judgeStoredOrder(ctx, conn)
 	if err != nil {
 		return err
 	}
-	lacking, err := judgeTextOrder(notes)
-	switch {
-	case err != nil:
-		return setupError(fmt.Sprintf("nothing was upgraded; change this rule, and run levada apply: %v", err))
-	case len(lacking) == 0:
-		return nil
-	case fromFile:
-		return setupError(fmt.Sprintf("nothing was upgraded, since the text of %q could no longer be sorted: %s", lacking, addTextOrder))
+	if why != resuming { // which ends the epoch, and checks the rules that it stores
+		if err := refuseRulesOnOrder(ctx, conn, db, why, badRule); err != nil {
+			return err
+		}
+		if err := endEpochOfAnotherOrder(ctx, conn); err != nil {
+			return err
+		}
 	}
-	db.log.Warn("the stored configuration now asks for Levada's order of text, which these tables had; "+
-		"before your next levada apply, "+addTextOrder, "tables", lacking)
-	_, err = conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('wanted', note->'wanted' || '{"levada_order": true}'), false)
+	_, err = conn.Exec(ctx, `select levada.renote(name,
+			jsonb_build_object('kept_order', true, 'wanted', note->'wanted' || '{"levada_order": true}'), false)
 		from levada.synced where name = any ($1)`, lacking)
 	return err
+}
+
+// refuseRulesOnOrder undoes the upgrade if a rule that is to be in force depends on the order of text. badRule is that
+// of the stored configuration, which the caller's file may be about to replace.
+func refuseRulesOnOrder(ctx context.Context, conn *pgx.Conn, db *DB, why occasion, badRule error) error {
+	var restarted bool
+	if err := conn.QueryRow(ctx, "select "+restartedSQL, db.sources, db.LastStart).Scan(&restarted); err != nil {
+		return err
+	}
+	if why == applying || db.AppliesFile && !restarted {
+		notes, _, err := readShapes(ctx, conn, db.sources)
+		if err != nil {
+			return err
+		}
+		_, badRule = judgeTextOrder(notes)
+	}
+	if badRule != nil {
+		return setupError(fmt.Sprintf("nothing was upgraded; change this rule, and run levada apply: %v", badRule))
+	}
+	return nil
+}
+
+// withKeptOrder returns a file's tables as they are to be stored. Where the file chooses no order of text, a table has
+// the one that the upgrade kept for it, or is going to.
+func withKeptOrder(ctx context.Context, conn *pgx.Conn, file []wantedTable) ([]wantedTable, error) {
+	var kept []string
+	var early bool
+	err := conn.QueryRow(ctx, `select exists (select from levada.meta where version < $1), array(
+		select name from levada.synced where note @> '{"kept_order": true, "wanted": {"levada_order": true}}')`,
+		firstOwnOrderVersion).Scan(&early, &kept)
+	if err == nil && early {
+		kept, _, err = judgeStoredOrder(ctx, conn)
+	}
+	tables := slices.Clone(file)
+	for i, t := range tables {
+		tables[i].LevadaOrder = t.LevadaOrder || !t.PostgresOrder && slices.Contains(kept, t.Name)
+	}
+	return tables, err
+}
+
+// storeTables stores a file's tables, and returns the names of the app's for which anything changed.
+func storeTables(ctx context.Context, conn *pgx.Conn, file []wantedTable) (changed []string, _ error) {
+	tables, err := withKeptOrder(ctx, conn, file)
+	if err == nil {
+		err = conn.QueryRow(ctx, "select array(select name from levada.want($1) name where name <> $2)",
+			tables, row.Ledger().Name).Scan(&changed)
+	}
+	return changed, err
+}
+
+// judgeStoredOrder is judgeTextOrder for the stored configuration.
+func judgeStoredOrder(ctx context.Context, conn *pgx.Conn) (lacking []string, badRule, _ error) {
+	var stored []wantedTable
+	err := conn.QueryRow(ctx, `select jsonb_agg(note->'wanted') from levada.synced where note->'wanted' <> 'null'`).Scan(&stored)
+	if err != nil || stored == nil {
+		return nil, nil, err
+	}
+	notes, _, err := readShapes(ctx, conn, stored)
+	if err == nil {
+		lacking, badRule = judgeTextOrder(notes)
+	}
+	return lacking, badRule, err
 }
 
 // judgeTextOrder returns the tables that have text of an ICU collation with no chosen order. It fails if a rule depends

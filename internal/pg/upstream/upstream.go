@@ -52,8 +52,10 @@ type Table struct {
 	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
 	ByteOrder []string `json:"byte_order,omitempty"`
 	// LevadaOrder asks for Levada's order of text in the columns that Postgres does not order by bytes.
-	LevadaOrder bool     `json:"levada_order,omitempty"`
-	Indexes     [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+	LevadaOrder bool `json:"levada_order,omitempty"`
+	// PostgresOrder says that the file asks for the opposite, and is not just silent. See withKeptOrder.
+	PostgresOrder bool     `json:"-"`
+	Indexes       [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
 	Rules json.RawMessage `json:"rules,omitempty"`
 	// Queries are the declared queries that select from this table, by name.
