@@ -4,21 +4,21 @@ import { packedTable } from "./collation.ts";
 
 /**
  * The table is packed, which halves its size after gzip. Each character is a number, whose last digit is one of the 64
- * from "#" on, and whose other digits are of the 28 from "c" on. Its lowest bit says whether the character is near the
- * last one or the one before that, and the rest is the distance from there, in zigzag.
+ * from "#" on, and whose other digits are of the 28 from "c" on. Its lowest two bits say which of the last four
+ * characters it is near, and the rest is the distance from there, in zigzag.
  */
 function unpack(packed: string): string {
-  const points = [0, 0];
+  const points = [0, 0, 0, 0];
   let leading = 0;
   for (const digit of toArray(packed)) {
     if (digit >= 99) leading = leading * 28 + digit - 99;
     else {
       const n = leading * 64 + digit - 35;
-      points.push(points.at(-1 - (n & 1))! + (n & 2 ? ~(n >> 2) : n >> 2));
+      points.push(points.at(-1 - (n & 3))! + (n & 4 ? ~(n >> 3) : n >> 3));
       leading = 0;
     }
   }
-  return String.fromCodePoint(...points.slice(2));
+  return String.fromCodePoint(...points.slice(4));
 }
 
 const [runs, accents, spelled, formed] = packedTable.map(unpack) as [string, string, string, string];
