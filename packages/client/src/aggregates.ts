@@ -9,8 +9,7 @@
 import type { AggregateName, QueryAst } from "./query/ast.ts";
 import type { AnyQuery, Query, QueryBuilder, Register } from "./query/query.ts";
 import type { ColumnName, Flat, Row, Schema, TableName } from "./query/schema.ts";
-import { compileAggregate } from "./view/aggregate.ts";
-import { extensions } from "./view/plan.ts";
+import { enableAggregates } from "./view/aggregate.ts";
 
 export { checkAggregate } from "./view/aggregate.ts";
 
@@ -46,7 +45,7 @@ type Result<S extends Schema, T extends TableName<S>, G extends string, Name ext
 >;
 
 function aggregate(rows: AnyQuery, what: readonly [AggregateName, string?], grouping: Grouping<string> | undefined) {
-  extensions.aggregate = compileAggregate;
+  enableAggregates();
   const ast: QueryAst = { ...rows.ast, one: undefined, select: undefined, aggregate: what, group: grouping?.by };
   return { ast, local: () => ({ ast: { ...ast, local: true } }) } as never;
 }

@@ -5,18 +5,7 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type {
-  Client,
-  FailedWrite,
-  Inspection,
-  Live,
-  Outcome,
-  PagedResult,
-  Result,
-  Snapshot,
-  Status,
-  Write,
-} from "./api.ts";
+import type { Client, FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
 import { own, queryKey } from "./query/ast.ts";
 import { floors } from "./view/floor.ts";
 import { firstToHear, listen } from "./live.ts";
@@ -74,7 +63,7 @@ const nothing: Source<Result<undefined>> = { rendered: skipped, current: skipped
 export function querySource(scope: Scope, query: Query | undefined): Source<Result<unknown>> {
   if (!query) return nothing;
   const open = () => scope.client.watch(query);
-  return new HandOver(scope, query, open, (result) => result);
+  return handOver(scope, query, open, (result) => result);
 }
 
 export interface PagesSource<R> extends Source<PagedResult<R>> {
@@ -85,7 +74,7 @@ export interface PagesSource<R> extends Source<PagedResult<R>> {
 export function pagesSource<R>(scope: Scope, query: Query<readonly R[]>): PagesSource<R> {
   let pages: ReturnType<typeof scope.client.pages<R>> | undefined;
   const open = () => (pages ??= scope.client.pages(query));
-  const source = new HandOver(scope, query, open, (result) => {
+  const source = handOver(scope, query, open, (result) => {
     const data = result.data as readonly R[];
     return { ...result, data, hasMore: data.length === query.ast.limit };
   });
@@ -184,85 +173,83 @@ const superseded = new WeakMap<Snapshot, Set<string>>();
  * still connecting: they are from an earlier visit, and the page would flicker back in time. Nor is a complete answer of
  * an earlier version, and if that must be shown, as for the sake of a pending write, it is partial.
  */
-class HandOver<T extends Result<unknown>> implements Source<T> {
-  readonly rendered: T;
-  readonly #client: AnyClient;
-  readonly #open: () => Live<T>;
-  readonly #key: string;
-  /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
-  readonly #superseded: Set<string> | undefined;
+function handOver<T extends Result<unknown>>(
+  { client, snapshot }: Scope,
+  query: Query,
+  open: () => Live<T>,
+  shape: (result: Result<unknown>) => T,
+) {
+  const key = queryKey(query.ast);
+  const answers = snapshot?.user === client.user ? snapshot.answers : {};
+  const answer = own(answers, key);
   /** Of the snapshot, all of whose answers were read at once. */
-  readonly #position: Inspection["position"] | undefined;
-  #live: Live<T> | undefined;
+  const position = (answer ?? Object.values(answers)[0])?.position;
+  const rendered = shape(
+    answer
+      ? { data: withMemory(answer.data, answer.memory), status: "complete" }
+      : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
+  );
+  /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
+  const goneLive = answer && (superseded.get(snapshot!) ?? new Set<string>());
+  if (goneLive) superseded.set(snapshot!, goneLive);
+  let opened: Live<T> | undefined;
   /**
    * Set while this component has the snapshot's rows on the page, whatever others show. It has them as partial, for a client
    * that is past them and has no answer yet.
    */
-  #outdated: T | undefined;
-  #early: { readonly complete: T; readonly partial: T } | undefined;
-
-  constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
-    this.#client = client;
-    this.#open = open;
-    this.#key = queryKey(query.ast);
-    const answers = snapshot?.user === client.user ? snapshot.answers : {};
-    const answer = own(answers, this.#key);
-    this.#position = (answer ?? Object.values(answers)[0])?.position;
-    this.rendered = shape(
-      answer
-        ? { data: withMemory(answer.data, answer.memory), status: "complete" }
-        : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
-    );
-    if (!answer) return;
-    this.#superseded = superseded.get(snapshot!) ?? new Set();
-    superseded.set(snapshot!, this.#superseded);
-  }
-
-  get current(): T {
-    const floor = floors.get(this.#client.status);
-    if (!this.#live && this.#position) floor?.raise(this.#position);
-    let live = (this.#live ??= this.#open()).current;
-    if (!this.#superseded) return live;
-    if (live.status === "complete" && floor?.replicaIsBefore(this.#position)) {
-      if (this.#early?.complete !== live) this.#early = { complete: live, partial: { ...live, status: "partial" } };
-      live = this.#early.partial;
-    }
-    const kept = this.#outdated || !this.#superseded.has(this.#key) ? this.#inPlaceOf(live) : undefined;
-    if (!kept) this.leaveSnapshot();
-    return kept ?? live;
-  }
-
-  hydrate(): void {
-    this.#outdated ??= { ...this.rendered, status: "partial" };
-  }
-
-  leaveSnapshot(): void {
-    this.#superseded?.add(this.#key);
-    this.#outdated = undefined;
-  }
+  let outdated: T | undefined;
+  let early: { readonly complete: T; readonly partial: T } | undefined;
 
   /** Returns the snapshot's answer, unless the client's is better. */
-  #inPlaceOf(live: T): T | undefined {
-    const status = this.#client.status.current;
-    const { epoch, version } = this.#client.inspect().position;
-    const wasOnline = status.connection === "online" || this.#superseded!.size > 0;
+  function inPlaceOf(live: T): T | undefined {
+    const status = client.status.current;
+    const { epoch, version } = client.inspect().position;
+    const wasOnline = status.connection === "online" || goneLive!.size > 0;
     const hasItsOwn =
       status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
     const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
     if (live.status !== "partial" || shutOut || hasItsOwn) return undefined;
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-    const isPast = epoch === this.#position?.epoch ? version > this.#position.version : wasOnline;
-    return !isPast ? this.rendered : live.reason ? undefined : this.#outdated;
+    const isPast = epoch === position?.epoch ? version > position.version : wasOnline;
+    return !isPast ? rendered : live.reason ? undefined : outdated;
   }
 
-  readonly subscribe = (listener: (value: T) => void) => {
-    let told = this.current;
-    const tell = () => void (told !== this.current && listener((told = this.current)));
-    const stops = [this.#live!.subscribe(tell)];
-    // The replica can pass the snapshot with no change to this answer, and must not show later rows elsewhere before then.
-    if (this.#superseded) stops.push(listen(firstToHear, tell), this.#client.status.subscribe(tell));
-    return () => stops.forEach((stop) => stop());
+  const source = {
+    rendered,
+
+    get current(): T {
+      const floor = floors.get(client.status);
+      if (!opened && position) floor?.raise(position);
+      let live = (opened ??= open()).current;
+      if (!goneLive) return live;
+      if (live.status === "complete" && floor?.replicaIsBefore(position)) {
+        if (early?.complete !== live) early = { complete: live, partial: { ...live, status: "partial" } };
+        live = early.partial;
+      }
+      const kept = outdated || !goneLive.has(key) ? inPlaceOf(live) : undefined;
+      if (!kept) source.leaveSnapshot();
+      return kept ?? live;
+    },
+
+    hydrate(): void {
+      outdated ??= { ...rendered, status: "partial" };
+    },
+
+    leaveSnapshot(): void {
+      goneLive?.add(key);
+      outdated = undefined;
+    },
+
+    subscribe(listener: (value: T) => void) {
+      let told = source.current;
+      const tell = () => void (told !== source.current && listener((told = source.current)));
+      const stops = [opened!.subscribe(tell)];
+      // The replica can pass the snapshot with no change to this answer, and must not show later rows elsewhere before then.
+      if (goneLive) stops.push(listen(firstToHear, tell), client.status.subscribe(tell));
+      return () => stops.forEach((stop) => stop());
+    },
   };
+  return source;
 }
 
 export type WriteState = { readonly status: "idle" | "pending" } | Outcome;

@@ -10,7 +10,7 @@ import {
   type Write,
 } from "./api.ts";
 import { mapValues } from "./query/ast.ts";
-import { Group } from "./tabs/group.ts";
+import { joinGroup, type Group } from "./tabs/group.ts";
 import { contentsOf, insertedId, rowWriter, type WriteBody } from "./write/guess.ts";
 import type { Op } from "./write/op.ts";
 import { hintsFor } from "./write/hints.ts";
@@ -27,7 +27,7 @@ import {
 } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
-import { PagedList } from "./view/pages.ts";
+import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
 import { reporter } from "./report.ts";
@@ -36,7 +36,7 @@ import type { PendingWrite } from "./view/screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import type { Settlement } from "./storage/storage.ts";
-import { MAX_BODY_BYTES } from "./sync/queries.ts";
+import { MAX_BODY_BYTES } from "./sync/limits.ts";
 import { SIGNED_OUT } from "./sync/token.ts";
 
 const MAX_PENDING_WRITES = 10_000;
@@ -79,13 +79,13 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
   };
   if (isServer() && !options.connectOnServer) {
     // A group that is closed in the turn in which it was made never asks for a token or opens a socket.
-    const group = new Group({ ...config, driver: undefined });
+    const group = joinGroup({ ...config, driver: undefined });
     void group.close(onServer);
     return group;
   }
   if (urls.length === 0) throw new TypeError("the option url needs at least one address");
   if (!Socket) throw new TypeError('there is no WebSocket here; pass the one from the package "ws" as an option');
-  return new Group(config);
+  return joinGroup(config);
 }
 
 function refusal(group: Group, json: string): Problem | undefined {
@@ -149,7 +149,8 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
       };
     }),
   };
-  group.write({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
+  group.screen.add({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
+  group.wake();
   return write;
 }
 
@@ -261,7 +262,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       const { decided, release } = hold(group, screen.watches.get(query.ast, false));
       return { complete: decided.then(({ status }) => status === "complete"), release };
     },
-    pages: (query) => new PagedList(schema, query.ast, screen.watches) as never,
+    pages: (query) => newPagedList(schema, query.ast, screen.watches) as never,
 
     ...(writer(group, schema, (options.mutators ?? {}) as never) as never as Pick<
       Client,
@@ -274,7 +275,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     inspect: () => ({
       position: screen.state.position,
       rows: screen.replica.size,
-      leader: group.leading,
+      leader: group.lead.leading,
       queries: Array.from(screen.watches.all, (watch) => watch.inspect()),
       tables: screen.replica.tables
         .filter((table) => table.layout.id || table.rows.size)
@@ -285,8 +286,8 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
         })),
       writes: screen.pending.map(({ body }) => contentsOf(body)),
     }),
-    setOffline: (offline) => group.setOffline(offline),
-    refreshToken: () => group.refreshToken(),
+    setOffline: group.lead.setOffline,
+    refreshToken: group.lead.refreshToken,
     close: () => group.close({ code: "closed", message: "the client was closed" }),
     logout: () => group.logout(),
   };
@@ -307,7 +308,7 @@ export function clientPerUser<
   let kept: C | undefined;
   return (user, ...rest) => {
     if (isServer()) return make(user, ...rest);
-    if (kept?.user !== String(user ?? "") || groups.get(kept.close)?.replaceable) {
+    if (kept?.user !== String(user ?? "") || groups.get(kept.close)?.replaceable()) {
       void kept?.close();
       kept = make(user, ...rest);
     }

@@ -167,25 +167,28 @@ describe("storage", () => {
     expect(await applied()).toEqual(["1", "2"]);
   });
 
-  test("that the browser closes, leaving a transaction unanswered, holds up no write", async () => {
+  test.for([true, false])("that closes with a transaction unanswered holds up no write (opens: %s)", async (opens) => {
     const page = await open();
     // Chromium does this when the disk is really full, which a test cannot bring about without privileges.
-    await page.evaluate(() => {
+    await page.evaluate((opens) => {
       const { transaction } = IDBDatabase.prototype;
       IDBDatabase.prototype.transaction = function () {
         IDBDatabase.prototype.transaction = transaction;
         this.close();
-        indexedDB.open = () => {
-          throw new DOMException("the disk is full", "UnknownError");
-        };
+        if (!opens)
+          indexedDB.open = () => {
+            throw new DOMException("the disk is full", "UnknownError");
+          };
         setTimeout(() => this.dispatchEvent(new Event("close")));
         const never = new Proxy({}, { get: () => () => ({}) });
         return { objectStore: () => never } as never;
       };
       void tab.comment(1, 100, "on a full disk");
-    });
+    }, opens);
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
-    expect(await status(page)).toMatchObject({ storage: "memory", storageError: { code: "storage" } });
+    expect(await status(page)).toMatchObject(
+      opens ? { storage: "device" } : { storage: "memory", storageError: { code: "storage" } },
+    );
   });
 
   test("that is switched off, when its note is gone too, lets a page write ahead of the queue, and loses none", async () => {

@@ -5,13 +5,13 @@ import { sqlQuery } from "../src/query/names.ts";
 import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
 import { Replica } from "../src/replica/replica.ts";
 import type { Json } from "../src/query/schema.ts";
-import { compileAggregate } from "../src/view/aggregate.ts";
-import { Plan, extensions } from "../src/view/plan.ts";
+import { enableAggregates } from "../src/view/aggregate.ts";
+import { Plan } from "../src/view/plan.ts";
 import { View } from "../src/view/view.ts";
 import { spellAggregate } from "../../testing/aggregates.ts";
 import { spellColumns } from "../../testing/columns.ts";
 
-extensions.aggregate = compileAggregate;
+enableAggregates();
 
 export type Values = Record<string, Json>;
 

@@ -105,6 +105,12 @@ test("a SQLite file of a later format is left as it is, and no write overtakes i
   expect(bytes().equals(before)).toBe(true);
 });
 
+test("a state that the last release stored is held to its checksum", async () => {
+  const { db, open } = fileOf("ee4c080f.jsonl");
+  db.exec("UPDATE levada SET value = json_set(value, '$.offset', 1) WHERE key = 'state'");
+  expect((await open()).status.current.storageError?.message).toContain("damaged");
+});
+
 test.for(["commits", "offset"])("a state whose %s has changed on the disk is known to be damaged", async (field) => {
   const { db, open } = fileOf(releases[0]!);
   const client = await open();

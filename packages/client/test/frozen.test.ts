@@ -70,6 +70,16 @@ test("a leader that is frozen inside a transaction holds up no tab, and stores i
   expect(await applied()).toEqual(["1", "2", "3"]);
 });
 
+test("a logout does not wait for a frozen tab, which is logged out when it wakes", async () => {
+  const [leader, inView] = [await open(), await open()];
+  const wake = await freeze(leader);
+  await inView.evaluate(() => tab.client.logout());
+  await wake();
+  await expect.poll(() => status(leader)).toMatchObject({ error: { code: "logged_out" } });
+  expect(await texts(leader)).toEqual([]);
+  expect(await leader.evaluate(async () => [await indexedDB.databases(), localStorage.length])).toEqual([[], 0]);
+});
+
 test("the tab in view goes on in memory while a debugger holds the leader inside a transaction", async () => {
   const [leader, inView] = [await open(), await open()];
   const cdp = await leader.createCDPSession();

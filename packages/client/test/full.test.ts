@@ -230,9 +230,11 @@ test("a child is saved after a restart, if its parent was sent while the disk to
   expect(failed).toEqual([]);
 });
 
-test("a write that needs another's id survives a disk that is full before the first connection", async () => {
+test.for(["before", "after"])("a child survives a disk that takes nothing, %s the first connection", async (when) => {
+  await rig.sql("DELETE FROM reading WHERE body = 'parent'");
   const { load, disk } = newDevice(7);
-  const client = load(true, Losing as typeof WebSocket);
+  const client = load(when === "before", Losing as typeof WebSocket);
+  if (when === "after") await client.catchUp().then(() => client.setOffline(true));
   const parent = client.insert("reading", { body: "parent" });
   expect(await client.insert("reading", { body: `child of ${parent.id}` }).queued).toBe(true);
   disk.refuses = /^(REPLACE|DELETE)/;

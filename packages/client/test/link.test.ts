@@ -1,6 +1,6 @@
 /** Dialing, silence and moving to another node, on a clock that the test turns. */
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Link } from "../src/sync/link.ts";
+import { newLink, type Link } from "../src/sync/link.ts";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers().unstubAllGlobals());
@@ -26,7 +26,7 @@ function dial(addresses = ["a:1", "b:1"]) {
     }
   }
   const ends: unknown[] = [];
-  const link: Link = new Link(addresses, Socket as never, {
+  const link: Link = newLink(addresses, Socket as never, {
     wanted: () => true,
     earlyHello: false,
     hello: () => "hello",

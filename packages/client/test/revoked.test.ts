@@ -4,7 +4,7 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
-import { RESIDUE_MS } from "../src/sync/compaction.ts";
+import { RESIDUE_MS } from "../src/sync/limits.ts";
 import { someIssues, startRig, tokenFor } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 

@@ -3,7 +3,7 @@ import { DatabaseSync } from "@photostructure/sqlite";
 import { expect, test } from "vitest";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { firstState, type GroupState } from "../src/storage/storage.ts";
-import { Outbox, type StoredWrites } from "../src/sync/outbox.ts";
+import { newOutbox, type StoredWrites } from "../src/sync/outbox.ts";
 import { startWorld } from "./world.ts";
 
 test.for([
@@ -58,6 +58,6 @@ test("a state that does not say which write made each id keeps the survivors", (
       [6, "memo", "9", "9"],
     ],
   };
-  new Outbox(state, {} as StoredWrites, {}).distrustRealIds(4);
+  newOutbox(state, {} as StoredWrites, {}).distrustRealIds(4);
   expect(blocks.map((block) => state.ids![block]?.[block])).toEqual(["7", "8", undefined, undefined]);
 });

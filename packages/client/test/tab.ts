@@ -10,7 +10,7 @@ import {
   type StoreName,
   type Write,
 } from "../src/index.ts";
-import { DeviceStorage } from "../src/storage/device.ts";
+import { newDevice } from "../src/storage/device.ts";
 import { firstState } from "../src/storage/storage.ts";
 import type { TokenSource } from "../src/sync/token.ts";
 import { mutators, q, schema } from "./tracker.ts";
@@ -86,7 +86,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     comment(id: number, issue_id: number, body: string, author_id = 1) {
       return tab.follow(tab.client.insert("comment", { id, issue_id, author_id, body }));
     },
-    openStorage: async (name: string) => new DeviceStorage(driver, name, () => {}),
+    openStorage: async (name: string) => newDevice(driver, name, () => {}),
     async records(store: StoreName) {
       return (await db.transaction("read", (tx) => tx.range(store, 0, END))).length;
     },

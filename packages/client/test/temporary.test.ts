@@ -172,6 +172,10 @@ test("a queued write gets its real id after storage has filled up and the app is
 
   db.exec("PRAGMA max_page_count = 1000000");
   await connect({ db }).client.catchUp();
+  // The large write may have been stored as the client closed, but not ahead of the queue.
+  expect(await rig.saved(`SELECT name FROM note WHERE id > ${client.realId(first.id)} ORDER BY id LIMIT 1`)).toEqual([
+    `linked to ${client.realId(first.id)}`,
+  ]);
   expect(await rig.saved("SELECT name FROM note WHERE name NOT LIKE 'xxx%' ORDER BY id DESC LIMIT 1")).toEqual([
     `linked to ${client.realId(first.id)}`,
   ]);

@@ -210,6 +210,13 @@ test("a tab that can read nothing, and that no other tab answers, does not write
   other.setOffline(false);
   const ahead = other.update("issue", { id: 106, title: "ahead" });
   expect(await ahead.outcome).toMatchObject({ status: "rejected", code: "storage" });
+
+  // A catchUp overtakes nothing, so it is not refused. It waits for the queue, as it does when storage works.
+  const caughtUp = other.catchUp();
+  await expect.poll(() => other.status.current).toMatchObject({ storage: "memory", error: { code: "storage" } });
+  broken = false;
+  await caughtUp;
+  expect(await rig.saved("SELECT title FROM issue WHERE id = 106")).toEqual(["earlier"]);
 });
 
 test("a tab that can read nothing, and never hears that the queue was sent, rejects writes until it can read", async () => {

@@ -4,7 +4,7 @@ import { queries } from "../src/index.ts";
 import { cell } from "../src/replica/bytes.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
 import type { App } from "../src/view/app.ts";
-import { Watches, type Shown } from "../src/view/watches.ts";
+import { newWatches, type Shown } from "../src/view/watches.ts";
 import { Bench } from "./engine.ts";
 
 const int = { kind: "int", name: "int4" } as const;
@@ -17,7 +17,7 @@ test("a count that an overloaded node has dropped goes back to the rows on the d
   );
   bench.change([], [{ table: "todo", bytes: cell(parseLiteral(int, 7)) }]);
   const shown: Shown = { replica: bench.replica, claims: { sub: 1 }, verdicts: {}, ended: true };
-  const watches = new Watches("tab", { ...shown, ended: false }, () => {}, { schema, report() {} } as unknown as App);
+  const watches = newWatches("tab", { ...shown, ended: false }, () => {}, { schema, report() {} } as unknown as App);
   const live = watches.get(count(queries(schema).todo).ast, true);
   const after = (verdict: Shown["verdicts"][string] | undefined) => {
     watches.update({ ...shown, verdicts: verdict ? { "tab.1": verdict } : {} });
@@ -35,7 +35,7 @@ test("a query that the node accepts and this device cannot compile is refused, a
     new Map(),
   );
   const shown: Shown = { replica: bench.replica, claims: { sub: 1 }, verdicts: {}, ended: true };
-  const watches = new Watches("tab", { ...shown, ended: false }, () => {}, { schema, report() {} } as unknown as App);
+  const watches = newWatches("tab", { ...shown, ended: false }, () => {}, { schema, report() {} } as unknown as App);
   const live = watches.get({ from: "todo", where: ["id", "=", "seven"] }, true);
   expect(live.current.status).toBe("partial");
   watches.update({ ...shown, verdicts: { "tab.1": true } });

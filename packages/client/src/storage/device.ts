@@ -1,80 +1,81 @@
 /** A tab's connection to the database on the device. It replaces a connection that fails, and notices a database that was cleared. */
 import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
 import { justCommit, readAndWrite, readState } from "./records.ts";
-import type { News, Request, Storage } from "./storage.ts";
+import type { News, Request } from "./storage.ts";
 
 export const isFull = (error: unknown) => (error as Error | undefined)?.name === "QuotaExceededError";
 
 /** The database that this tab has read is gone. One of the same name may be another group's, so the tab leaves it alone. */
 export const cleared = new Error("the database has been cleared");
 
-export class DeviceStorage implements Storage {
+type Work<T> = (tx: StorageTransaction) => T | Promise<T>;
+
+export type Device = ReturnType<typeof newDevice>;
+
+export function newDevice(driver: StorageDriver, name: string, wiped: () => void) {
   /** The writes of a commit that threw and may stand, until the database has been read again. */
-  readonly doubted = new Set<string>();
-  readonly #open: () => Promise<StorageDatabase>;
-  readonly #shared: boolean;
-  #db: StorageDatabase | undefined;
-  #opening: Promise<StorageDatabase> | undefined;
-  #mayOpen = true;
-  #cleared = false;
+  const doubted = new Set<string>();
+  let db: StorageDatabase | undefined;
+  let opening: Promise<StorageDatabase> | undefined;
+  let mayOpen = true;
+  let isCleared = false;
   /** What this tab has read. A database has a random `id` once a tab has had room to give it one. */
-  #known: { id: unknown; commits: number; last: number } | undefined;
+  let known: { id: unknown; commits: number; last: number } | undefined;
 
-  constructor(driver: StorageDriver, name: string, wiped: () => void) {
-    this.#open = () => driver.open(name, wiped);
-    this.#shared = driver.sharedByTabs;
+  async function isAnother(tx: StorageTransaction): Promise<boolean> {
+    if (known!.id) return (await tx.get("meta", "id")) !== known!.id;
+    return Number((await tx.get("meta", "last")) ?? 0) < known!.last || (await readState(tx)).commits < known!.commits;
   }
 
-  open(): Promise<StorageDatabase> {
-    return (this.#opening ??= this.#connect().finally(() => (this.#opening = undefined)));
+  async function connect(): Promise<StorageDatabase> {
+    if (!mayOpen) throw new Error("the client has ended");
+    const opened = await driver.open(name, wiped);
+    try {
+      if (known) isCleared = await opened.transaction("read", isAnother);
+    } catch (error) {
+      opened.close();
+      throw error;
+    }
+    return (db = opened);
   }
 
-  /** After a logout, opening the database again would make it anew. */
-  neverReopen(): void {
-    this.#mayOpen = false;
-  }
+  const open = () => (opening ??= connect().finally(() => (opening = undefined)));
 
-  close(): void {
-    this.#db?.close();
-    this.#db = undefined;
+  function close(): void {
+    db?.close();
+    db = undefined;
   }
 
   /** `work` may run twice, also after a commit that stands. */
-  async run<T>(mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>): Promise<T> {
-    if (this.#db && !this.#cleared) {
+  async function run<T>(mode: TransactionMode, work: Work<T>): Promise<T> {
+    if (db && !isCleared) {
       try {
-        return await this.#db.transaction(mode, work);
+        return await db.transaction(mode, work);
       } catch (error) {
         if (isFull(error)) throw error;
-        this.close();
+        close();
       }
     }
-    const db = this.#db ?? (await this.open());
-    if (this.#cleared) throw cleared;
-    return db.transaction(mode, work);
+    const opened = db ?? (await open());
+    if (isCleared) throw cleared;
+    return opened.transaction(mode, work);
   }
 
-  /** Runs `work` that only deletes. At its quota, Firefox allows that just in the transaction after one that it refused. */
-  delete<T>(work: (tx: StorageTransaction) => T | Promise<T>): Promise<T> {
-    const run = () => this.run("durable write", work);
-    return run().catch((error) => (isFull(error) ? run() : Promise.reject(error)));
-  }
-
-  async exchange(request: Request): Promise<News> {
+  async function exchange(request: Request): Promise<News> {
     const { seen, adds, given, commit, look } = request;
     // What concerns a write or changes a row waits for the disk, so that a power cut takes back nothing that was shown.
     const precious =
       adds.length > 0 ||
       (commit && (commit.changes.length > 0 || Math.max(commit.state.sent, seen.last) > seen.settled));
     const mode = precious ? "durable write" : commit || given ? "write" : "read";
-    let id = this.#known?.id;
+    let id = known?.id;
     let news: News | undefined;
-    const mustRead = look || given || adds.length > 0 || this.doubted.size > 0 || this.#cleared || !id;
+    const mustRead = look || given || adds.length > 0 || doubted.size > 0 || isCleared || !id;
     if (commit?.state.commits === seen.commits + 1 && !mustRead)
-      news = await this.#db?.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => undefined);
+      news = await db?.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => undefined);
     const reachedCommit: boolean[] = []; // by attempt
     try {
-      news ??= await this.run(mode, async (tx) => {
+      news ??= await run(mode, async (tx) => {
         const attempt = reachedCommit.push(false) - 1;
         const [storedId, news] = await Promise.all([tx.get("meta", "id"), readAndWrite(request, tx)]);
         id = storedId;
@@ -84,28 +85,26 @@ export class DeviceStorage implements Storage {
       });
     } catch (error) {
       if (isFull(error)) reachedCommit.pop();
-      if (!this.#shared && reachedCommit.includes(true)) for (const json of adds) this.doubted.add(json);
+      if (!driver.sharedByTabs && reachedCommit.includes(true)) for (const json of adds) doubted.add(json);
       throw error;
     }
-    this.doubted.clear();
-    this.#known = { id, commits: news.state.commits, last: news.last };
+    doubted.clear();
+    known = { id, commits: news.state.commits, last: news.last };
     return news;
   }
 
-  async #connect(): Promise<StorageDatabase> {
-    if (!this.#mayOpen) throw new Error("the client has ended");
-    const [db, known] = [await this.#open(), this.#known];
-    try {
-      if (known) {
-        const read = (tx: StorageTransaction) =>
-          Promise.all([tx.get("meta", "id"), tx.get("meta", "last"), readState(tx)]);
-        const [id, last = 0, { commits }] = await db.transaction("read", read);
-        this.#cleared = known.id ? id !== known.id : Number(last) < known.last || commits < known.commits;
-      }
-    } catch (error) {
-      db.close();
-      throw error;
-    }
-    return (this.#db = db);
-  }
+  return {
+    doubted,
+    open,
+    close,
+    run,
+    exchange,
+
+    /** After a logout, opening the database again would make it anew. */
+    neverReopen: () => void (mayOpen = false),
+
+    /** Runs `work` that only deletes. At its quota, Firefox allows that just in the transaction after one that it refused. */
+    delete: <T>(work: Work<T>) =>
+      run("durable write", work).catch((error) => (isFull(error) ? run("durable write", work) : Promise.reject(error))),
+  };
 }

@@ -1,16 +1,18 @@
 /**
- * Settles a queue through a device that can only delete. Each commit deletes the writes that it settles and the rows that
- * it outdates, or else fails, so a later start finds nothing that contradicts what was shown. No write is added meanwhile.
+ * Settles a queue through a device that had no room for a commit. Each commit first deletes the writes that it settles and
+ * the rows that it outdates, or else fails, so a later start finds nothing that contradicts what was shown. It then puts
+ * the outcomes and ids into the room that this has made, if there is any. No write is added meanwhile.
  *
- * The stored state stays as it was. A write that it does not mark as sent carries its name, so that a node applies it once.
+ * The stored state counts all these writes as pending. One that it does not mark as sent carries its name, so that a node
+ * applies it once.
  */
 import { blockName, blockOf, idsIn } from "../write/ids.ts";
-import { cleared, type DeviceStorage } from "./device.ts";
+import { cleared, type Device } from "./device.ts";
 import type { StorageTransaction } from "./driver.ts";
-import { END, putState, readQueue, readState } from "./records.ts";
-import { MemoryStorage, type Commit, type GroupState, type News, type Request, type Storage } from "./storage.ts";
+import { dropRows, putState, readQueue, readState } from "./records.ts";
+import { inMemory, type GroupState, type News, type Request, type Settlement } from "./storage.ts";
 
-/** This tab cannot send the rest of the queue, however long it waits: another tab has committed, or the group's id is void. */
+/** This tab cannot send the rest of the queue, however long it waits: another tab has taken it on, or the group's id is void. */
 export const superseded = new Error("the queue is left to another tab, or the next load");
 
 interface Queued {
@@ -37,76 +39,64 @@ function parentsOf(writes: readonly Queued[], children: readonly Queued[]): Queu
   return writes.filter(({ block }) => block && used.has(blockName(block)));
 }
 
-export class Drain implements Storage {
-  /** A later start can learn the ids of the writes after this one only from the ledger, which must keep their results. */
-  forgettable = Infinity;
-  readonly #device: DeviceStorage;
-  readonly #base: GroupState;
-  readonly #memory: MemoryStorage;
-  #client: string;
+/**
+ * `state` is the one that the device has. `keepAfter` is told the number of a write. A later start could learn the ids of
+ * the writes after that one only from the ledger, which must keep their results.
+ */
+export function drain(device: Device, state: GroupState, keepAfter: (number: number) => void) {
+  const { commits, settled } = state;
+  const memory = inMemory(state);
+  const unrecorded = new Map<number, Settlement>();
+  /** The first write that this tab has yet to settle. If that has gone, another tab has drained it. */
+  let next: number | undefined;
 
-  /** `base` is the state that the device has. */
-  constructor(device: DeviceStorage, base: GroupState) {
-    this.#device = device;
-    this.#base = base;
-    this.#client = base.client;
-    this.#memory = new MemoryStorage(base);
+  /** Gives the queue as it was, and the saved writes that it leaves, since the rest of the queue uses their ids. */
+  async function shed(tx: StorageTransaction, after: GroupState, outdated: boolean) {
+    const queue = (await readQueue(tx, settled)).map(parse);
+    const overtaken = next && !queue.some(({ number }) => number === next);
+    if (overtaken || (await readState(tx)).commits !== commits) throw superseded;
+    const rest = queue.filter(({ number }) => number > after.settled);
+    const ended = queue.filter(({ number }) => number <= after.settled);
+    const parents = parentsOf(ended, rest).filter(({ block }) => after.ids?.[block!]);
+    for (const write of ended) if (!parents.includes(write)) tx.delete("writes", write.number - 1, write.number);
+    // Rows can be synced again, so they also make way for a parent's ids.
+    if (outdated || parents.length > 0) dropRows(tx);
+    next = rest[0]?.number;
+    return [queue, parents] as const;
   }
 
-  async exchange(request: Request): Promise<News> {
-    const { commit } = request;
-    if (commit) {
-      if (this.#client && commit.state.client !== this.#client) throw superseded;
-      try {
-        const parents = await this.#device.delete((tx) => this.#shed(tx, commit));
-        const kept = parents.length > 0 && !(await this.#storeIds(parents, commit.state));
-        this.forgettable = kept ? parents[0]!.number - 1 : Infinity;
-      } catch (error) {
-        if (error !== cleared) throw error;
-        this.forgettable = Infinity; // all is deleted
+  async function record(tx: StorageTransaction, { client, offset, ids, makers }: GroupState): Promise<boolean> {
+    const stored = await readState(tx);
+    if (stored.commits !== commits) return false;
+    putState(tx, { ...stored, ...(client && { client, offset }), ids, makers });
+    for (const [number, outcome] of unrecorded) tx.put("writes", number, [number, outcome]);
+    return true;
+  }
+
+  return async (request: Request, leading?: unknown): Promise<News> => {
+    const { commit, wantQueries } = request;
+    const after = commit?.state ?? state;
+    const gone = new Map<number, undefined>();
+    if (state.client && after.client !== state.client) throw superseded;
+    try {
+      const [queue, [parent]] = await device.delete((tx) => shed(tx, after, !!commit?.changes.length));
+      for (const { number } of queue) {
+        if (number > state.settled && number <= after.settled)
+          unrecorded.set(number, commit!.outcomes.get(number) ?? { status: "saved" });
       }
-      this.#client = commit.state.client;
+      const recorded = await device.run("durable write", (tx) => record(tx, after)).catch(() => false);
+      if (recorded) unrecorded.clear();
+      // A later start would get another id. Names keep it from repeating these writes, but it could not read their results.
+      else if (after.client !== state.client && (queue.some(({ name }) => !name) || parentsOf(queue, queue).length > 0))
+        throw new Error("there is no room for the client's id");
+      keepAfter(parent && !recorded ? parent.number - 1 : Infinity);
+    } catch (error) {
+      if (error !== cleared || !leading) throw error;
+      keepAfter(Infinity); // all is deleted
+      // A tab that takes the lead of a cleared database cannot tell how far the last leader got.
+      if (wantQueries) for (let n = state.settled + 1; n <= state.sent; n++) gone.set(n, undefined);
     }
-    return this.#memory.exchange({ ...request, adds: [] });
-  }
-
-  /** Returns the saved writes that it leaves, since the rest of the queue uses their ids. */
-  async #shed(tx: StorageTransaction, { state, changes }: Commit): Promise<Queued[]> {
-    const base = this.#base;
-    const [stored, records] = await Promise.all([readState(tx), readQueue(tx, base.settled)]);
-    if (stored.commits !== base.commits) throw superseded;
-    const queue = records.map(parse);
-    // A later start would get another id. Names keep it from repeating these writes, but it could not read their results.
-    if (!base.client && state.client && (queue.some(({ name }) => !name) || parentsOf(queue, queue).length > 0))
-      throw new Error("there is no room for the client's id");
-    const rest = queue.filter(({ number }) => number > state.settled);
-    const saved = queue.filter(({ number, block = 0 }) => number <= state.settled && state.ids?.[block]);
-    const parents = parentsOf(saved, rest);
-    let after = base.settled;
-    for (const number of [...parents.map(({ number }) => number), state.settled + 1]) {
-      tx.delete("writes", after, number - 1);
-      after = number;
-    }
-    if (changes.length > 0) tx.delete("log", 0, END);
-    return parents;
-  }
-
-  /** Puts their real ids in the place of some writes, if the deletions have made room for that. */
-  #storeIds(parents: readonly Queued[], state: GroupState): Promise<boolean> {
-    const theirs = <T>(byBlock: Readonly<Record<string, T>> = {}) =>
-      Object.fromEntries(parents.flatMap(({ block }) => (block! in byBlock ? [[block!, byBlock[block!]!]] : [])));
-    const store = async (tx: StorageTransaction) => {
-      const stored = await readState(tx);
-      if (stored.commits !== this.#base.commits) return false;
-      const made = { ...stored.makers?.[state.client], ...theirs(state.makers?.[state.client]) };
-      putState(tx, {
-        ...stored,
-        makers: { ...stored.makers, [state.client]: made },
-        ids: { ...stored.ids, ...theirs(state.ids) },
-      });
-      for (const { number } of parents) tx.delete("writes", number - 1, number);
-      return true;
-    };
-    return this.#device.run("durable write", store).catch(() => false);
-  }
+    state = after;
+    return { ...(await memory({ ...request, adds: [] })), gone };
+  };
 }

@@ -2,19 +2,18 @@
  * Where a tab keeps its group, and what it does when the device fails. A queue has one home: a write that is on the
  * device is sent and settled only through the device, and a tab in memory sends none of those and none ahead of them.
  */
-import { DeviceStorage, cleared, isFull } from "./device.ts";
-import { Drain } from "./drain.ts";
+import { cleared, isFull, newDevice, type Device } from "./device.ts";
+import { drain } from "./drain.ts";
 import type { StorageDriver } from "./driver.ts";
-import { END, markTold, readQueue, readState } from "./records.ts";
-import { Reserve } from "./reserve.ts";
+import { dropReserve, dropRows, markTold, readQueue, readState, takeReserve } from "./records.ts";
 import {
-  MemoryStorage,
   firstState,
+  inMemory,
   type Commit,
   type GroupState,
   type News,
   type Request,
-  type Storage,
+  type Settlement,
 } from "./storage.ts";
 
 /** How often what the device has refused is tried again. */
@@ -23,215 +22,188 @@ export const RETRY_MS = 1000;
 const unrecorded = { status: "unknown", code: "storage", message: "the device had no room for the outcome" } as const;
 
 /** With an `error` the request was done in part, without its new writes. With no `news` it was not done at all. */
-export interface Exchanged {
-  readonly news?: News;
-  readonly error?: unknown;
-}
+type Exchanged = readonly [news?: News, error?: unknown];
 
-export class Home {
-  readonly #name: string;
-  readonly #driver: StorageDriver | undefined;
-  /** The device, then perhaps a `Drain` of it, and then memory. There is no way back, since what is shown has moved on. */
-  #storage: Storage = new MemoryStorage(firstState);
-  #device: DeviceStorage | undefined;
-  #reserve: Reserve | undefined;
-  /** Pending writes that are not on the device. Another leader's `Drain` has settled them, and the ledger may have forgotten how. */
-  readonly #gone = new Set<number>();
-  /** Whether the device may have writes that this tab, in memory, must not overtake. */
-  #behind = async () => false;
-  #rows: "current" | "outdated" | "dropped" = "current";
-  #dropping: Promise<void> | undefined;
-  #timer: ReturnType<typeof setTimeout> | undefined;
-  #loggedOut = false;
+export type Home = ReturnType<typeof newHome>;
 
-  constructor(name: string, driver: StorageDriver | undefined) {
-    this.#name = name;
-    this.#driver = driver;
-  }
+export function newHome(name: string, driver: StorageDriver | undefined) {
+  let device: Device | undefined;
+  /** What takes the device's place: a drain of it, or memory. */
+  let instead: ReturnType<typeof drain> = inMemory(firstState);
+  /** Pending writes that another leader's drain has settled, with their outcomes if it had room for those. */
+  const gone = new Map<number, Settlement | undefined>();
+  /** A reserve that was given back is taken again only at the next load, so that the room is left to the queue. */
+  let wantsReserve = true;
+  let rows: "current" | "outdated" | "dropped" = "current";
+  let dropping: Promise<void> | undefined;
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let loggedOut = false;
 
-  get where(): "device" | "draining" | "memory" {
-    return this.#storage === this.#device ? "device" : this.#storage instanceof Drain ? "draining" : "memory";
-  }
+  const noted = (error?: unknown) => driver?.queueNote?.get(name, error);
+  const note = (queued: boolean) => loggedOut || driver?.queueNote?.set(name, queued);
 
-  get forgettable(): number {
-    return this.#storage instanceof Drain ? this.#storage.forgettable : Infinity;
-  }
+  /** The number of the last queued write, or 0. */
+  const lastQueued = (upTo?: number) =>
+    device!.run("read", async (tx) => (await readQueue(tx, (await readState(tx)).settled, upTo)).at(-1)?.[0] ?? 0);
 
-  async open(wiped: () => void): Promise<void> {
-    const device = new DeviceStorage(this.#driver!, this.#name, wiped);
-    await device.open();
-    if (this.#loggedOut) device.neverReopen();
-    this.#storage = this.#device = device;
-    this.#reserve = new Reserve(device);
-  }
-
-  /** From now on nothing is made on the device that would outlast its wiping. */
-  logOut(): void {
-    this.#loggedOut = true;
-    this.#device?.neverReopen();
-  }
-
-  async close(): Promise<void> {
-    await this.#dropping;
-    if (this.#rows === "outdated") await this.#dropRows();
-    clearTimeout(this.#timer);
-    this.#device?.neverReopen();
-    this.#device?.close();
-  }
-
-  /** Does as much of a request as it can. `led` is the state that the tab shows, if it leads. */
-  async exchange(request: Request, led: GroupState | undefined): Promise<Exchanged> {
-    if (request.commit && this.#gone.size > 0)
-      request = { ...request, commit: this.#doubtGone(request, request.commit) };
-    let error: unknown;
-    try {
-      if (this.where === "device" && (request.adds.length > 0 || request.given)) {
-        const news = await this.#add(request).catch((refusal) => void (error = refusal ?? "no reason"));
-        if (news) return { news: this.#learn(request, news, led) };
-        request = { ...request, adds: [], given: undefined, look: true };
-      }
-      if (this.where === "device") {
-        try {
-          return { news: this.#learn(request, await this.#makingRoom(request), led), error };
-        } catch (refusal) {
-          const deletes = refusal === cleared || (request.commit && isFull(refusal));
-          if (!led || !deletes || this.#device!.doubted.size > 0) throw refusal;
-          error = refusal;
-          return { news: await this.#beginDrain(request, led, refusal === cleared), error };
-        }
-      }
-      const news = await this.#storage.exchange(request);
-      // A reload must not bring back rows that are older than those which are about to be shown.
-      if (this.where === "memory" && news.changes.length > 0 && this.#rows === "current") await this.#dropRows();
-      return { news };
-    } catch (failure) {
-      return { error: error ?? failure ?? "no reason" };
+  /** The ledger's silence on a write means that it was saved, but not if a drain has let the ledger forget it. */
+  function withGone({ seen }: Request, commit: Commit): Commit {
+    const outcomes = new Map(commit.outcomes);
+    for (const [number, outcome] of gone) {
+      if (number <= seen.settled) gone.delete(number);
+      else if (number <= commit.state.settled) outcomes.set(number, outcome ?? outcomes.get(number) ?? unrecorded);
     }
+    return { ...commit, outcomes };
   }
 
-  /** Whether the device may have a write, though storing it failed. */
-  doubts(json: string): boolean {
-    return !!this.#device?.doubted.has(json);
-  }
-
-  /** What follows an exchange, and need not hold up what is shown. If it fails, the next load reports the writes again. */
-  async tidy(added: boolean, told: readonly number[], unheard: ReadonlyMap<number, unknown>): Promise<void> {
-    if (this.where !== "device") return;
-    if (told.length > 0) await this.#device!.run("write", (tx) => markTold(tx, told, unheard)).catch(() => {});
-    if (added) await this.#reserve!.take();
-  }
-
-  /** Whether the device has a queue, by the database or else by the note. It is undefined if neither can tell. */
-  async hasQueue(): Promise<boolean | undefined> {
-    const numbers = await this.#queued();
-    return numbers ? numbers.length > 0 : this.#noted();
-  }
-
-  /** Goes on in memory, since the device could not be read at the start. Only making a new database needs room. */
-  async neverRead(error: unknown): Promise<void> {
-    this.#storage = new MemoryStorage(firstState);
-    this.#behind = async () => this.#noted(error) ?? !isFull(error);
-    if (!isFull(error)) await this.#dropRows(); // they may be what cannot be read
-  }
-
-  /** Goes on in memory as a new client, which gives up the writes up to `last`: any that are `unsettled` stay the device's. */
-  async leave(state: GroupState, last: number, unsettled: boolean): Promise<void> {
-    if (this.where === "draining" && !unsettled && !(await this.#queued())?.length) this.#note(false);
-    const sent = Math.max(last, state.settled);
-    this.#storage = new MemoryStorage({ ...state, client: "", inserts: undefined, sent, offset: state.settled });
-    // What other tabs queue from now on does not hold this one up.
-    let [behind, upTo] = [true, undefined as number | undefined];
-    this.#behind = async () => {
-      if (!behind) return false;
-      const numbers = await this.#queued(upTo);
-      upTo ??= numbers?.at(-1);
-      return (behind = numbers ? numbers.length > 0 : (this.#noted() ?? unsettled));
-    };
-    await this.#behind();
-  }
-
-  /** Whether a write that this tab sent now could be undone by an earlier one, which waits on the device. */
-  wouldOvertake(): Promise<boolean> {
-    return this.#behind();
-  }
-
-  async #add(request: Request): Promise<News> {
+  async function add(request: Request): Promise<News> {
     const { adds, seen } = request;
-    const sets = adds.length > 0 && !(this.#noted() ?? seen.last > seen.settled);
-    if (adds.length > 0) this.#note(true); // the note must never be behind the device
+    const sets = adds.length > 0 && !(noted() ?? seen.last > seen.settled);
+    if (adds.length > 0) note(true); // the note must never be behind the device
     try {
-      return await this.#device!.exchange(request);
+      return await device!.exchange(request);
     } catch (error) {
       // Only the tab that set the note takes it back. Another may have read it as a queue.
-      if (sets && this.#device!.doubted.size === 0) this.#note(false);
+      if (sets && device!.doubted.size === 0) note(false);
       throw error;
     }
   }
 
   /** A commit for which there is no room gets the reserve's, and does without its snapshot. */
-  async #makingRoom(request: Request): Promise<News> {
+  async function makingRoom(request: Request): Promise<News> {
     let { commit } = request;
     try {
-      return await this.#device!.exchange(request);
+      return await device!.exchange(request);
     } catch (error) {
       if (!commit || !isFull(error)) throw error;
     }
-    await this.#reserve!.release();
+    wantsReserve = false;
+    await device!.delete(dropReserve);
     if (commit.snapshot) commit = { ...commit, snapshot: undefined, state: { ...commit.state, residue: true } };
-    return this.#device!.exchange({ ...request, commit });
-  }
-
-  async #beginDrain(request: Request, base: GroupState, isCleared: boolean): Promise<News> {
-    // A tab that takes the lead of a cleared database cannot tell how far the last leader got.
-    if (isCleared && request.wantQueries) for (let n = base.settled + 1; n <= base.sent; n++) this.#gone.add(n);
-    const drain = new Drain(this.#device!, base);
-    const news = await drain.exchange(request);
-    this.#storage = drain;
-    return news;
-  }
-
-  #learn({ seen, wantQueries }: Request, news: News, led: GroupState | undefined): News {
-    const waiting = news.last > news.state.settled;
-    // A new tab may find the database empty because it was cleared, while the leader is still sending the queue.
-    if (waiting || led || news.state.settled > seen.settled) this.#note(waiting);
-    if (wantQueries) this.#gone.clear();
-    for (const number of news.gone ?? []) this.#gone.add(number);
-    return news;
-  }
-
-  /** The ledger's silence on a write means that it was saved, but not if the ledger may have forgotten it. */
-  #doubtGone({ seen }: Request, commit: Commit): Commit {
-    const outcomes = new Map(commit.outcomes);
-    for (const number of this.#gone) {
-      if (number <= seen.settled) this.#gone.delete(number);
-      else if (number <= commit.state.settled && !outcomes.has(number)) outcomes.set(number, unrecorded);
-    }
-    return { ...commit, outcomes };
-  }
-
-  async #queued(upTo?: number): Promise<number[] | undefined> {
-    const read = this.#device!.run("read", async (tx) => readQueue(tx, (await readState(tx)).settled, upTo));
-    return (await read.catch(() => undefined))?.map(([number]) => number);
-  }
-
-  #noted(error?: unknown): boolean | undefined {
-    return this.#driver?.queueNote?.get(this.#name, error);
-  }
-
-  #note(queued: boolean): void {
-    if (!this.#loggedOut) this.#driver?.queueNote?.set(this.#name, queued);
+    return device!.exchange({ ...request, commit });
   }
 
   /** If it fails, it is tried again until the tab closes. */
-  #dropRows(): Promise<void> | undefined {
-    clearTimeout(this.#timer);
-    this.#rows = "outdated";
-    return (this.#dropping = this.#device
-      ?.delete((tx) => tx.delete("log", 0, END))
-      .catch((error) => (error === cleared ? undefined : Promise.reject(error)))
-      .then(
-        () => void (this.#rows = "dropped"),
-        () => void (this.#timer = setTimeout(() => this.#dropRows(), RETRY_MS)),
-      ));
+  async function forgetRows(): Promise<void> {
+    clearTimeout(timer);
+    rows = "dropped";
+    await (dropping = device?.delete(dropRows).catch((error) => {
+      if (error === cleared) return;
+      rows = "outdated";
+      timer = setTimeout(forgetRows, RETRY_MS);
+    }));
   }
+
+  /** Does as much of a request as it can. `led` is the state that the tab shows, if it leads. */
+  async function exchange(request: Request, led: GroupState | undefined): Promise<Exchanged> {
+    const { seen, adds, given, commit } = request;
+    if (commit && gone.size > 0) request = { ...request, commit: withGone(request, commit) };
+    let news: News | undefined;
+    let error: unknown;
+    try {
+      if (home.where === "device") {
+        if (adds.length > 0 || given) {
+          news = await add(request).catch((refusal) => void (error = refusal ?? "no reason"));
+          request = { ...request, adds: [], given: undefined, look: true };
+        }
+        try {
+          news ??= await makingRoom(request);
+          const waiting = news.last > news.state.settled;
+          // A new tab may find the database empty because it was cleared, while the leader is still sending the queue.
+          if (waiting || led || news.state.settled > seen.settled) note(waiting);
+        } catch (refusal) {
+          const deletes = refusal === cleared || (commit && isFull(refusal));
+          if (!led || !deletes || device!.doubted.size > 0) throw refusal;
+          error = refusal;
+          instead = drain(device!, led, (number) => (home.forgettable = number));
+          news = await instead(request, led);
+          home.where = "draining";
+        }
+      }
+      news ??= await instead(request, led);
+      news.gone?.forEach((outcome, number) => gone.set(number, outcome));
+      // A reload must not bring back rows that are older than those which are about to be shown.
+      if (home.where === "memory" && news.changes.length > 0 && rows === "current") await forgetRows();
+      return [news, error];
+    } catch (failure) {
+      return [undefined, error ?? failure ?? "no reason"];
+    }
+  }
+
+  function goOnInMemory(state: GroupState, wouldOvertake: () => Promise<boolean>): void {
+    instead = inMemory(state);
+    home.where = "memory";
+    home.forgettable = Infinity;
+    home.wouldOvertake = wouldOvertake;
+  }
+
+  const home = {
+    /** The device, then perhaps a drain of it, and then memory. There is no way back, since what is shown has moved on. */
+    where: "memory" as "device" | "draining" | "memory",
+    /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
+    forgettable: Infinity,
+    /** Whether a write that this tab sent now could be undone by an earlier one, which waits on the device. */
+    wouldOvertake: async () => false,
+    exchange,
+
+    async open(wiped: () => void): Promise<void> {
+      const opened = newDevice(driver!, name, wiped);
+      await opened.open();
+      if (loggedOut) opened.neverReopen();
+      device = opened;
+      home.where = "device";
+    },
+
+    /** From now on nothing is made on the device that would outlast its wiping. */
+    logout(): void {
+      loggedOut = true;
+      device?.neverReopen();
+    },
+
+    async close(): Promise<void> {
+      await dropping;
+      if (rows === "outdated") await forgetRows();
+      clearTimeout(timer);
+      device?.neverReopen();
+      device?.close();
+    },
+
+    /** Whether the device may have a write, though storing it failed. */
+    doubts: (json: string) => device?.doubted.has(json),
+
+    /** What follows an exchange, and need not hold up what is shown. If it fails, the next load reports the writes again. */
+    async tidy(added: boolean, told: readonly number[], unheard: ReadonlyMap<number, unknown>): Promise<void> {
+      if (home.where !== "device") return;
+      if (told.length > 0) await device!.run("write", (tx) => markTold(tx, told, unheard)).catch(() => {});
+      if (!added || !wantsReserve) return;
+      wantsReserve = false;
+      await device!.run("write", takeReserve).catch(() => {});
+    },
+
+    /** Whether the device has a queue, by the database or else by the note. It is undefined if neither can tell. */
+    hasQueue: () => lastQueued().then(Boolean, () => noted()),
+
+    /** Goes on in memory, since the device could not be read at the start. Only making a new database needs room. */
+    async neverRead(error: unknown): Promise<void> {
+      goOnInMemory(firstState, async () => noted(error) ?? !isFull(error));
+      if (!isFull(error)) await forgetRows(); // they may be what cannot be read
+    },
+
+    /** Goes on in memory as a new client, which gives up the writes up to `last`: any that are `unsettled` stay the device's. */
+    async leave(state: GroupState, last: number, unsettled: boolean): Promise<void> {
+      // Other tabs may have queued more during a drain, so only the database can say that the queue is over.
+      const drained = home.where === "draining" && !unsettled;
+      if (drained && !(await lastQueued().catch((error) => error !== cleared))) note(false);
+      // What other tabs queue from now on does not hold this one up.
+      let upTo: number | undefined;
+      async function isBehind(): Promise<boolean> {
+        if (upTo !== 0) upTo = await lastQueued(upTo).catch(() => ((noted() ?? unsettled) ? upTo : 0));
+        return upTo !== 0;
+      }
+      const sent = Math.max(last, state.settled);
+      goOnInMemory({ ...state, client: "", inserts: undefined, sent, offset: state.settled }, isBehind);
+      await isBehind();
+    },
+  };
+  return home;
 }

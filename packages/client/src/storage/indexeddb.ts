@@ -97,31 +97,34 @@ export const indexedDBStorage: StorageDriver = {
   },
 };
 
-/** A page that sleeps has no transaction open, since that would hold up the other tabs. It begins again when it wakes. */
+/**
+ * A page that sleeps gives up its connection, which would hold up the other tabs' transactions and their logout. Its own
+ * transactions fail only once it wakes, when the client runs them again on a new connection.
+ */
 function connection(db: IDBDatabase): StorageDatabase {
-  const open = new Set<IDBTransaction>();
+  const open = new Map<IDBTransaction, (error: Error) => void>();
   let sleep: Promise<void> | undefined;
   let wake = () => {};
   const stop = onSleep((asleep) => {
-    wake();
-    sleep = asleep ? new Promise((resolve) => (wake = resolve)) : undefined;
-    if (asleep) for (const tx of open) if (abort(tx)) open.delete(tx);
+    if (!asleep) return wake();
+    sleep = new Promise((resolve) => (wake = resolve));
+    open.forEach((_, tx) => abort(tx));
+    db.close();
   });
+  // On a full disk Chromium closes the connection, and never ends a transaction that was begun while it did so.
+  db.onclose = () => open.forEach((reject) => reject(new Error("the browser has closed the database")));
   return {
-    async transaction(mode, work) {
-      for (;;) {
-        if (sleep) await sleep;
+    transaction: <T>(mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>) =>
+      new Promise<T>((resolve, reject) => {
         const tx = begin(db, mode);
-        open.add(tx);
-        try {
-          return await whileOpen(db, transact(tx, work));
-        } catch (error) {
-          if (open.has(tx)) throw error;
-        } finally {
-          open.delete(tx);
-        }
-      }
-    },
+        open.set(tx, reject);
+        void transact(tx, work)
+          .then(resolve, reject)
+          .then(() => open.delete(tx));
+      }).catch(async (error) => {
+        await sleep;
+        throw error;
+      }),
     close() {
       stop();
       wake();
@@ -138,15 +141,6 @@ function begin(db: IDBDatabase, mode: TransactionMode): IDBTransaction {
 
 /** Returns false if the transaction is ending by itself. */
 const abort = (tx: IDBTransaction) => attempt(() => (tx.abort(), true)) ?? false;
-
-/** On a full disk Chromium closes the connection, and never ends a transaction that was begun while it did so. */
-function whileOpen<T>(db: IDBDatabase, transaction: Promise<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    const closed = () => reject(new Error("the browser has closed the database"));
-    db.addEventListener("close", closed);
-    transaction.then(resolve, reject).finally(() => db.removeEventListener("close", closed));
-  });
-}
 
 function markHeld(db: IDBDatabase): void {
   const next = begin(db, "write");

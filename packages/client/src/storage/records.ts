@@ -16,7 +16,20 @@ import {
   type Settlement,
 } from "./storage.ts";
 
-export const END = Number.MAX_SAFE_INTEGER;
+const END = Number.MAX_SAFE_INTEGER;
+/** Room that a device takes once it has a queue, and gives back when it is full, to store what sending that queue needs. */
+const RESERVE_BYTES = 128 << 10;
+
+export const dropRows = (tx: StorageTransaction) => tx.delete("log", 0, END);
+/** Its key in `meta` is a number, since a driver deletes only by number. */
+export const dropReserve = (tx: StorageTransaction) => tx.delete("meta", 0, 1);
+
+export async function takeReserve(tx: StorageTransaction): Promise<void> {
+  if ((await tx.range("meta", 0, 1)).length > 0) return;
+  let noise = ""; // browsers compress what they store
+  while (noise.length < RESERVE_BYTES) noise += Math.random().toString(36);
+  tx.put("meta", 1, noise);
+}
 
 /** Stored under its number. One with a snapshot, or whose first change is a reset, is the first in the log. */
 interface LogEntry {
@@ -35,21 +48,25 @@ export function putState(tx: StorageTransaction, state: GroupState): void {
   tx.put("meta", "state", { ...state, check: checksum(state) });
 }
 
-/** A state that an earlier release stored has no such checksum, and gets one at its next commit. */
+/** An earlier release stored no checksum, or one that holds only for the commit that it names. */
 function isState(stored: unknown): stored is GroupState {
   const sameShape = (a: unknown, b: unknown): boolean =>
     typeof a === typeof b &&
     a !== null &&
     (typeof b !== "object" || Object.entries(b!).every(([k, v]) => sameShape((a as never)[k], v)));
   if (!sameShape(stored, firstState)) return false;
-  const { check } = stored as { check?: unknown };
-  return typeof check !== "number" || check === checksum(stored);
+  const { commits, check } = stored as GroupState & { check?: number[] };
+  const sum = check?.[0] === commits ? check[1] : check;
+  return typeof sum !== "number" || sum === checksum(stored);
 }
 
 export async function readState(tx: StorageTransaction): Promise<GroupState> {
   const stored = await tx.get("meta", "state");
   return isState(stored) ? stored : firstState;
 }
+
+const isOutcome = (record: unknown, number: number): record is [number, Settlement] =>
+  Array.isArray(record) && record[0] === number;
 
 /** The queued writes with `after < number <= upTo`. */
 export async function readQueue(tx: StorageTransaction, after: number, upTo = END) {
@@ -130,7 +147,8 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   const state = sound ? stored : { ...firstState, sent: damaged ? last : 0 };
   const pending = new Map<number, string | undefined>();
   for (const [number, body] of writes) {
-    if (number > state.settled) pending.set(number, typeof body === "string" ? body : undefined);
+    if (number > state.settled && !isOutcome(body, number))
+      pending.set(number, typeof body === "string" ? body : undefined);
   }
   const [outcomes, untold] = [new Map<number, Settlement>(), new Map<number, [string, boolean]>()];
   if (state.settled > seen.settled) {
@@ -141,10 +159,13 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
       if (record[2]) untold.set(number, [record[2], record[3]]);
     }
   }
-  const gone: number[] = [];
+  const gone = new Map<number, Settlement | undefined>();
   if (wantQueries) {
     const kept = new Map([...(await tx.range("writes", state.settled, seen.last)), ...writes]);
-    for (let n = Math.max(state.settled, last - OUTCOMES_KEPT) + 1; n <= last; n++) if (!kept.has(n)) gone.push(n);
+    for (let n = Math.max(state.settled, last - OUTCOMES_KEPT) + 1; n <= last; n++) {
+      const record = kept.get(n);
+      if (record === undefined || isOutcome(record, n)) gone.set(n, record?.[1]);
+    }
   }
   return {
     state,
@@ -174,7 +195,7 @@ function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: S
   const { state, changes, snapshot } = commit;
   putState(tx, state);
   if (commit.queries) tx.put("meta", "queries", commit.queries);
-  if (snapshot || changes[0]?.layout) tx.delete("log", 0, END);
+  if (snapshot || changes[0]?.layout) dropRows(tx);
   if (snapshot || changes.length > 0) {
     tx.put("log", state.commits, { commit: state.commits, changes, snapshot } satisfies LogEntry);
   }

@@ -104,8 +104,8 @@ export interface News {
   /** The number of the last write. */
   readonly last: number;
   readonly queries?: readonly string[];
-  /** The numbers of writes that the state has as pending, and that have been deleted. */
-  readonly gone?: readonly number[];
+  /** Writes that the state has as pending, and that a drain has settled, with their outcomes if it had room for those. */
+  readonly gone?: ReadonlyMap<number, Settlement | undefined>;
   /** The temporary ids that any page has given out. */
   readonly given?: readonly Span[];
   /** The commit was not made, since another tab has made one. */
@@ -114,23 +114,11 @@ export interface News {
   readonly damaged?: boolean;
 }
 
-export interface Storage {
-  /** Does all of a request or none. */
-  exchange(request: Request): Promise<News>;
-}
-
-/** For a tab that is a group by itself. It has seen everything, so there is nothing to keep but the state. */
-export class MemoryStorage implements Storage {
-  #state: GroupState;
-
-  constructor(state: GroupState) {
-    this.#state = state;
-  }
-
-  async exchange({ seen, adds, commit }: Request): Promise<News> {
-    this.#state = commit?.state ?? this.#state;
-    const { changes = [], outcomes = new Map() } = commit ?? {};
+/** Storage for a tab that is a group by itself. It has seen everything, so there is nothing to keep but the state. */
+export function inMemory(state: GroupState) {
+  return async ({ seen, adds, commit }: Request): Promise<News> => {
+    state = commit?.state ?? state;
     const writes = new Map(adds.map((json, i) => [seen.last + 1 + i, json]));
-    return { state: this.#state, changes, outcomes, writes, last: seen.last + adds.length };
-  }
+    return { state, changes: [], outcomes: new Map(), ...commit, writes, last: seen.last + adds.length };
+  };
 }

@@ -5,11 +5,7 @@
 import { Reader, cell, detach, forEachItem, fromText, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
 import { contentSize, encodeContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
-
-// With this many more moved keys than rows, sending the content is shorter.
-const TRACKING_SLACK = 256;
-// The content grows by a third in base64, and shares a hello of 16 MiB with its queries.
-const MAX_CONTENT_BYTES = 8 << 20;
+import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
 
 export class Held {
   readonly layout: string;

@@ -9,26 +9,22 @@
  */
 import type { Problem } from "../api.ts";
 import { Wire } from "./wire.ts";
+import {
+  DEFAULT_BEAT_MS,
+  DIAL_MS,
+  FIRST_BACKOFF_MS,
+  LAST_CALL_MS,
+  LEAST_BYTES_PER_MS,
+  MAX_BACKOFF_MS,
+  MAX_DIAL_MS,
+  PROVEN_MS,
+  SHUNNED_DIALS,
+  SLOW_DIAL_MS,
+  SPARE_RETRY_MS,
+} from "./limits.ts";
 
-// A dial that times out doubles the time of the next, or all the dials of a crowd would be in vain.
-const DIAL_MS = 3000;
-const MAX_DIAL_MS = 12_000;
-// After this long, a spare races a client's first dial. On a slow network the first still wins.
-const SLOW_DIAL_MS = 500;
-// A spare races an active socket that has been silent for this share of a beat, and another follows one that fails.
+// A spare races an active socket that has been silent for this share of a beat.
 const SUSPECT_BEATS = 2 / 3;
-const SPARE_RETRY_MS = 400;
-// The slowest link on which a frame that the node has announced as large is waited for: 256 kbit/s.
-const LEAST_BYTES_PER_MS = 32;
-const DEFAULT_BEAT_MS = 3000;
-const FIRST_BACKOFF_MS = 100;
-const MAX_BACKOFF_MS = 5000;
-// A socket that was live for this long starts the back-off anew.
-const PROVEN_MS = 1000;
-// So many dials pass over a silent host. It may be the only one that works, if the client's network was at fault.
-const SHUNNED_DIALS = 4;
-// After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
-const LAST_CALL_MS = 50;
 
 const silent: Problem = { code: "unavailable", message: "the node did not answer in time" };
 const broken: Problem = { code: "unavailable", message: "the connection broke" };
@@ -81,330 +77,326 @@ interface Connection {
   deadline: number;
 }
 
-export class Link {
-  readonly urls: readonly string[];
-  /** The index of the present socket's address, or of the next dial's. */
-  at = 0;
-  beatMs = DEFAULT_BEAT_MS;
-  /** The longest silence after any frame but an idle heartbeat. With 0, the node promises none. */
-  quickBeatMs = 0;
-  readonly #Socket: typeof WebSocket;
-  readonly #listener: LinkListener;
+export type Link = ReturnType<typeof newLink>;
 
-  #present: Connection | undefined;
-  #spare: Connection | undefined;
-  #racing = false;
-  #spareFailures = 0;
+export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
+  const urls = dialingOrder(addresses.map(baseUrl));
+  let present: Connection | undefined;
+  let spare: Connection | undefined;
+  let racing = false;
+  let spareFailures = 0;
   /** The first host that was silent since the client last heard from its node, and how many more dials pass over it. */
-  #shunned: { host: string; dials: number } | undefined;
+  let shunned: { host: string; dials: number } | undefined;
   /** When to start a race. */
-  #suspectAt = Infinity;
-  #backoffEnds = Infinity;
+  let suspectAt = Infinity;
+  let backoffEnds = Infinity;
   /** It may be early, since every frame moves the deadlines and few are ever reached. */
-  #timer: { id: ReturnType<typeof setTimeout>; due: number; lastCall: boolean } | undefined;
+  let timer: { id: ReturnType<typeof setTimeout>; due: number; lastCall: boolean } | undefined;
 
-  #liveSince: number | undefined;
+  let liveSince: number | undefined;
   /** The present socket took over from a live one, and has yet to have its first patch. */
-  #handedOver = false;
+  let handedOver = false;
   /** What the frame that is being handled says about the next. */
-  #next = { idle: false, extraMs: 0 };
-  #answered = false;
-  #failures = 0;
-  #dialMs = DIAL_MS;
+  let next = { idle: false, extraMs: 0 };
+  let answered = false;
+  let failures = 0;
+  let dialMs = DIAL_MS;
   /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
-  #dialFailed = false;
-  /** When it last gave up a dial with a hello in it, which may yet reach a node and replace the next socket. */
-  strayAt = -Infinity;
+  let dialFailed = false;
   /** A node has named another since the client was last live. */
-  #directed = false;
+  let directed = false;
   /** A try to connect has failed since the client was last live, or a node has ended an epoch. */
-  #outage = false;
+  let outage = false;
   /** A node has mistaken a row by the client's brief content since then. */
-  #mistaken = false;
+  let mistaken = false;
   /**
    * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
    * Each socket that falls silent while loading doubles the patience of the next.
    */
-  #stretch = 1;
+  let stretch = 1;
 
-  constructor(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
-    this.urls = dialingOrder(addresses.map(baseUrl));
-    this.#Socket = Socket;
-    this.#listener = listener;
-  }
-
-  /** The present socket has had its first patch. */
-  get live(): boolean {
-    return this.#liveSince !== undefined;
-  }
-
-  /** Whether the app should see the client as connected. A hand-over does not interrupt that. */
-  get online(): boolean {
-    return this.live || this.#handedOver;
-  }
-
-  /** Whether a node may send the client on to another, only to even out the load. */
-  get movable(): boolean {
-    return this.urls.length > 1 && !this.#directed;
-  }
-
-  /**
-   * Whether to describe the replica by a brief content, in a hello or when asked. That is less than half as long, but
-   * takes another round trip, and now and then another connection. So it is for outages, in which all clients upload at
-   * once and may have to try several times. It is not for an ordinary resume, nor for a hand-over, which must not fail.
-   */
-  brief(asked: boolean): boolean {
-    return (asked || this.#outage) && !this.#mistaken && !this.#handedOver;
-  }
-
-  /** The node has taken a row for another by a brief content. The client connects to it again. */
-  mistaken(): void {
-    this.#mistaken = true;
-    this.#failures = 0;
-    this.hangUp(undefined);
-  }
-
-  get patienceMs(): number {
-    return this.beatMs * 1.6 * this.#stretch;
-  }
-
-  /** Dials unless there is a socket, or a back-off that is not to be cut short. */
-  dial(skipBackoff = false): void {
-    if (this.#present || (this.#backoffEnds < Infinity && !skipBackoff) || !this.#listener.wanted()) return;
-    this.#backoffEnds = Infinity;
-    try {
-      const early = this.#listener.earlyHello && !this.#dialFailed;
-      this.#present = this.#connect(this.at, "", early ? this.#listener.hello() : undefined);
-    } catch (error) {
-      return this.hangUp({ code: "unavailable", message: String(error) }, true);
-    }
-    // Later dials come in crowds, and are patient.
-    if (this.#failures === 0 && this.urls.length > 1) this.#suspectAt = performance.now() + SLOW_DIAL_MS;
-    this.#setTimer();
-  }
-
-  #connect(at: number, query: string, hello?: string): Connection {
-    if (this.#shunned) this.#shunned.dials--;
-    const wire = new Wire(this.#Socket, `${this.urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
-      opened: () => this.#opened(connection),
-      received: (frame) => (connection === this.#spare ? this.#heardOnSpare(frame) : this.#heard(frame)),
+  function connect(at: number, query: string, hello?: string): Connection {
+    if (shunned) shunned.dials--;
+    const wire = new Wire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
+      opened: () => opened(connection),
+      received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
       // A node that was live may still have the group's views open, so it is tried once more.
-      closed: () =>
-        connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare),
+      closed: () => (connection === spare ? spareFailed() : link.hangUp(broken, !link.live || !!spare)),
     });
-    const deadline = performance.now() + Math.max(query ? 0 : this.#dialMs, DIAL_MS * this.#stretch);
+    const deadline = performance.now() + Math.max(query ? 0 : dialMs, DIAL_MS * stretch);
     const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, deadline };
     return connection;
   }
 
-  #opened(connection: Connection): void {
+  function opened(connection: Connection): void {
     connection.open = true;
-    connection.deadline = performance.now() + this.patienceMs;
-    if (connection === this.#present) {
-      this.#endRace();
-      this.#beginHandshake();
-    } else if (this.#racing) this.hangUp(silent, true);
-    else connection.wire.send(this.#listener.prepare());
+    connection.deadline = performance.now() + link.patienceMs;
+    if (connection === present) {
+      endRace();
+      beginHandshake();
+    } else if (racing) link.hangUp(silent, true);
+    else connection.wire.send(listener.prepare());
   }
 
-  #beginHandshake(): void {
-    this.#answered = false;
-    this.#dialMs = DIAL_MS;
-    this.#present!.deadline = performance.now() + this.patienceMs;
-    this.#setTimer();
-    if (!this.#present!.helloInDial) this.send(this.#listener.hello());
+  function beginHandshake(): void {
+    answered = false;
+    dialMs = DIAL_MS;
+    present!.deadline = performance.now() + link.patienceMs;
+    setTimer();
+    if (!present!.helloInDial) link.send(listener.hello());
   }
 
-  #heard(frame: string | ArrayBuffer): void {
-    const present = this.#present!;
-    this.#next = { idle: false, extraMs: 0 };
-    this.#endRace();
-    this.#listener.received(frame);
-    if (present !== this.#present) return;
+  function heard(frame: string | ArrayBuffer): void {
+    const connection = present!;
+    next = { idle: false, extraMs: 0 };
+    endRace();
+    listener.received(frame);
+    if (connection !== present) return;
     // The wait starts only now, since a large patch keeps this thread busy.
-    const start = performance.now() + this.#next.extraMs;
-    this.#answered = true;
-    if (this.live) this.#shunned = undefined;
-    present.deadline = start + this.patienceMs;
-    this.#suspectAt = Infinity;
-    if (!this.#next.idle) this.#expectFrame(start);
-    this.#setTimer();
+    const start = performance.now() + next.extraMs;
+    answered = true;
+    if (link.live) shunned = undefined;
+    connection.deadline = start + link.patienceMs;
+    suspectAt = Infinity;
+    if (!next.idle) expectFrame(start);
+    setTimer();
   }
 
-  /** The frame that is being handled is an idle heartbeat, so the next may take the long interval. */
-  markIdle(): void {
-    this.#next.idle = true;
-  }
-
-  /** The frame that is being handled announces a large one. */
-  markLarge(bytes: number): void {
-    this.#next.extraMs = Math.min(bytes / LEAST_BYTES_PER_MS || 0, 600_000);
-  }
-
-  #expectFrame(from: number): void {
-    if (this.live && this.quickBeatMs && this.#suspectAt === Infinity && !this.#racing) {
-      this.#suspectAt = from + SUSPECT_BEATS * this.beatMs;
+  function expectFrame(from: number): void {
+    if (link.live && link.quickBeatMs && suspectAt === Infinity && !racing) {
+      suspectAt = from + SUSPECT_BEATS * link.beatMs;
     }
   }
 
-  /** The node then owes the client a frame soon, even if it was idle. */
-  send(frame: string): void {
-    this.#present?.wire.send(frame);
-    this.#expectFrame(performance.now());
-    this.#setTimer();
-  }
-
-  /** The frame that is being handled is the socket's first patch. */
-  markLive(): void {
-    this.#liveSince = performance.now();
-    this.#stretch = 1;
-    this.#directed = this.#handedOver = this.#dialFailed = this.#outage = this.#mistaken = false;
-  }
-
   /** Returns the index of a host that a node suggests, but only if it is another of the app's own addresses. */
-  #suggested(host: string | undefined): number | undefined {
-    if (host) this.#directed = true;
-    const at = this.urls.findIndex((url) => url.split("/")[2] === host);
-    return at < 0 || at === this.at ? undefined : at;
+  function suggested(host: string | undefined): number | undefined {
+    if (host) directed = true;
+    const at = urls.findIndex((url) => url.split("/")[2] === host);
+    return at < 0 || at === link.at ? undefined : at;
   }
 
-  #shun(): void {
-    this.#shunned ??= { host: hostOf(this.urls[this.at]), dials: SHUNNED_DIALS };
+  function shun(): void {
+    shunned ??= { host: hostOf(urls[link.at]), dials: SHUNNED_DIALS };
   }
 
   /** The index so many places along the list, but past a silent host, each of whose nodes would cost a dial's timeout. */
-  #after(along: number): number {
-    const [shunned, next] = [this.#shunned, this.urls.map((_, i) => (this.at + along + i) % this.urls.length)];
-    return next.find((at) => !shunned || shunned.dials <= 0 || hostOf(this.urls[at]) !== shunned.host) ?? next[0]!;
-  }
-
-  /** Starts a hand-over, unless one is under way. If it fails, the client stays until it is asked again. */
-  move(host: string | undefined): void {
-    if (this.live && !this.#spare) this.#dialSpare(host);
+  function after(along: number): number {
+    const ahead = urls.map((_, i) => (link.at + along + i) % urls.length);
+    return ahead.find((at) => !shunned || shunned.dials <= 0 || hostOf(urls[at]) !== shunned.host) ?? ahead[0]!;
   }
 
   /** Goes to the present address only if there is no other. That one may be a load balancer's. */
-  #dialSpare(host?: string): void {
-    const along = 1 + (this.#spareFailures % Math.max(this.urls.length - 1, 1));
+  function dialSpare(host?: string): void {
+    const along = 1 + (spareFailures % Math.max(urls.length - 1, 1));
     try {
-      this.#spare = this.#connect(this.#suggested(host) ?? this.#after(along), "?spare");
+      spare = connect(suggested(host) ?? after(along), "?spare");
     } catch {
-      this.#spareFailed();
+      spareFailed();
     }
   }
 
   /** The spare of a hand-over joins a race, and has won already if it is connected. */
-  #startRace(): void {
-    this.#suspectAt = Infinity;
-    this.#racing = true;
-    this.#shun();
-    if (!this.#spare) this.#dialSpare();
-    else if (this.#spare.open) this.hangUp(silent, true);
+  function startRace(): void {
+    suspectAt = Infinity;
+    racing = true;
+    shun();
+    if (!spare) dialSpare();
+    else if (spare.open) link.hangUp(silent, true);
   }
 
-  #endRace(): void {
-    if (this.#racing) this.#spare = void this.#spare?.wire.close();
-    this.#racing = false;
-    this.#suspectAt = Infinity;
+  function endRace(): void {
+    if (racing) spare = void spare?.wire.close();
+    racing = false;
+    suspectAt = Infinity;
   }
 
-  #heardOnSpare(frame: string | ArrayBuffer): void {
-    const spare = this.#spare!;
-    spare.deadline = performance.now() + this.patienceMs;
+  function heardOnSpare(frame: string | ArrayBuffer): void {
+    const connection = spare!;
+    connection.deadline = performance.now() + link.patienceMs;
     const type = typeOf(frame);
-    if (type === "error") return this.#spareFailed();
+    if (type === "error") return spareFailed();
     if (type !== "prepared") return;
-    this.#spare = undefined;
-    this.stop();
-    this.#handedOver = true;
-    this.#promote(spare);
+    spare = undefined;
+    link.stop();
+    handedOver = true;
+    promote(connection);
   }
 
-  #promote(spare: Connection): void {
-    this.#present = spare;
-    this.at = spare.at;
-    this.#backoffEnds = Infinity;
-    if (spare.open) this.#beginHandshake();
-    else this.#setTimer();
+  function promote(spare: Connection): void {
+    present = spare;
+    link.at = spare.at;
+    backoffEnds = Infinity;
+    if (spare.open) beginHandshake();
+    else setTimer();
   }
 
-  #spareFailed(): void {
-    this.#spare = void this.#spare?.wire.close();
-    this.#spareFailures++;
-    if (this.#racing) this.#suspectAt = performance.now() + between(0.5, 1.5) * SPARE_RETRY_MS;
-    this.#racing = false;
-    this.#setTimer();
+  function spareFailed(): void {
+    spare = void spare?.wire.close();
+    spareFailures++;
+    if (racing) suspectAt = performance.now() + between(0.5, 1.5) * SPARE_RETRY_MS;
+    racing = false;
+    setTimer();
   }
 
-  /**
-   * Ends the socket, and plans the next dial for no sooner than `afterMs`. To go elsewhere it takes a spare that is on
-   * its way, or else the suggested host, or the next address.
-   */
-  hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, suggested?: string): void {
-    if (performance.now() - (this.#liveSince ?? Infinity) >= PROVEN_MS) this.#failures = 0;
-    if (this.#present && !this.#present.open) this.#dialFailed = true;
-    if ((this.#present && !this.live) || reason?.code === "new_epoch") this.#outage = true;
-    const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.#failures++, MAX_BACKOFF_MS);
-    const spare = elsewhere ? this.#spare : undefined;
-    if (spare) this.#spare = undefined;
-    this.stop();
-    if (elsewhere) this.at = this.#suggested(suggested) ?? this.#after(1);
-    this.#backoffEnds = performance.now() + afterMs + between(0, Math.max(backoff, afterMs / 2));
-    this.#setTimer();
-    this.#listener.ended(reason);
-    if (spare && !this.#present && this.#listener.wanted()) this.#promote(spare);
-    else spare?.wire.close();
+  function nextDeadline(): number {
+    const deadlines = [present?.deadline, spare?.deadline].map((deadline) => deadline ?? Infinity);
+    return Math.min(backoffEnds, suspectAt, ...deadlines);
   }
 
-  /** Nothing that the sockets still bring is heard. */
-  stop(): void {
-    if (this.#present?.helloInDial && !this.#present.open) this.strayAt = performance.now();
-    this.#present?.wire.close();
-    this.#spare?.wire.close();
-    clearTimeout(this.#timer?.id);
-    this.#present = this.#spare = this.#liveSince = this.#timer = undefined;
-    this.#suspectAt = this.#backoffEnds = Infinity;
-    this.#racing = this.#handedOver = false;
-    this.#spareFailures = 0;
+  function setTimer(due = nextDeadline(), lastCall = false): void {
+    if (due >= (timer?.due ?? Infinity) || timer?.lastCall) return;
+    clearTimeout(timer?.id);
+    timer = { id: setTimeout(wake, Math.ceil(due - performance.now())), due, lastCall };
   }
 
-  /** A browser may run a hidden tab's timers only once a minute, while a tab in view waits for this one's socket. */
-  runOverdueTimer(): void {
-    if (this.#timer && this.#timer.due <= performance.now()) this.#wake();
-  }
-
-  #nextDeadline(): number {
-    const deadlines = [this.#present?.deadline, this.#spare?.deadline].map((deadline) => deadline ?? Infinity);
-    return Math.min(this.#backoffEnds, this.#suspectAt, ...deadlines);
-  }
-
-  #setTimer(due = this.#nextDeadline(), lastCall = false): void {
-    if (due >= (this.#timer?.due ?? Infinity) || this.#timer?.lastCall) return;
-    clearTimeout(this.#timer?.id);
-    this.#timer = { id: setTimeout(() => this.#wake(), Math.ceil(due - performance.now())), due, lastCall };
-  }
-
-  #wake(): void {
-    const { id, lastCall } = this.#timer!;
+  function wake(): void {
+    const { id, lastCall } = timer!;
     const now = performance.now();
     clearTimeout(id);
-    this.#timer = undefined;
-    if (this.#present?.open && !lastCall && this.#nextDeadline() <= now)
-      return this.#setTimer(now + LAST_CALL_MS, true);
-    if (this.#spare && this.#spare.deadline <= now) this.#spareFailed();
-    if (this.#present && this.#present.deadline <= now) {
-      if (!this.#present.open) this.#dialMs = Math.min(this.#dialMs * 2, MAX_DIAL_MS);
-      else if (this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
-      this.#shun();
-      this.hangUp(silent, true);
+    timer = undefined;
+    if (present?.open && !lastCall && nextDeadline() <= now) return setTimer(now + LAST_CALL_MS, true);
+    if (spare && spare.deadline <= now) spareFailed();
+    if (present && present.deadline <= now) {
+      if (!present.open) dialMs = Math.min(dialMs * 2, MAX_DIAL_MS);
+      else if (answered && !link.live) stretch = Math.min(stretch * 2, 64);
+      shun();
+      link.hangUp(silent, true);
     }
-    if (this.#suspectAt <= now) this.#startRace();
-    if (this.#backoffEnds <= now) {
-      this.#backoffEnds = Infinity;
-      this.dial();
+    if (suspectAt <= now) startRace();
+    if (backoffEnds <= now) {
+      backoffEnds = Infinity;
+      link.dial();
     }
-    this.#setTimer();
+    setTimer();
   }
+
+  const link = {
+    urls,
+    /** The index of the present socket's address, or of the next dial's. */
+    at: 0,
+    beatMs: DEFAULT_BEAT_MS,
+    /** The longest silence after any frame but an idle heartbeat. With 0, the node promises none. */
+    quickBeatMs: 0,
+    /** When it last gave up a dial with a hello in it, which may yet reach a node and replace the next socket. */
+    strayAt: -Infinity,
+
+    /** The present socket has had its first patch. */
+    get live(): boolean {
+      return liveSince !== undefined;
+    },
+
+    /** Whether the app should see the client as connected. A hand-over does not interrupt that. */
+    get online(): boolean {
+      return link.live || handedOver;
+    },
+
+    /** Whether a node may send the client on to another, only to even out the load. */
+    get movable(): boolean {
+      return urls.length > 1 && !directed;
+    },
+
+    /**
+     * Whether to describe the replica by a brief content, in a hello or when asked. That is less than half as long, but
+     * takes another round trip, and now and then another connection. So it is for outages, in which all clients upload at
+     * once and may have to try several times. It is not for an ordinary resume, nor for a hand-over, which must not fail.
+     */
+    brief(asked: boolean): boolean {
+      return (asked || outage) && !mistaken && !handedOver;
+    },
+
+    /** The node has taken a row for another by a brief content. The client connects to it again. */
+    mistaken(): void {
+      mistaken = true;
+      failures = 0;
+      link.hangUp(undefined);
+    },
+
+    get patienceMs(): number {
+      return link.beatMs * 1.6 * stretch;
+    },
+
+    /** Dials unless there is a socket, or a back-off that is not to be cut short. */
+    dial(skipBackoff = false): void {
+      if (present || (backoffEnds < Infinity && !skipBackoff) || !listener.wanted()) return;
+      backoffEnds = Infinity;
+      try {
+        const early = listener.earlyHello && !dialFailed;
+        present = connect(link.at, "", early ? listener.hello() : undefined);
+      } catch (error) {
+        return link.hangUp({ code: "unavailable", message: String(error) }, true);
+      }
+      // Later dials come in crowds, and are patient.
+      if (failures === 0 && urls.length > 1) suspectAt = performance.now() + SLOW_DIAL_MS;
+      setTimer();
+    },
+
+    /** The frame that is being handled is an idle heartbeat, so the next may take the long interval. */
+    markIdle(): void {
+      next.idle = true;
+    },
+
+    /** The frame that is being handled announces a large one. */
+    markLarge(bytes: number): void {
+      next.extraMs = Math.min(bytes / LEAST_BYTES_PER_MS || 0, 600_000);
+    },
+
+    /** The node then owes the client a frame soon, even if it was idle. */
+    send(frame: string): void {
+      present?.wire.send(frame);
+      expectFrame(performance.now());
+      setTimer();
+    },
+
+    /** The frame that is being handled is the socket's first patch. */
+    markLive(): void {
+      liveSince = performance.now();
+      stretch = 1;
+      directed = handedOver = dialFailed = outage = mistaken = false;
+    },
+
+    /** Starts a hand-over, unless one is under way. If it fails, the client stays until it is asked again. */
+    move(host: string | undefined): void {
+      if (link.live && !spare) dialSpare(host);
+    },
+
+    /**
+     * Ends the socket, and plans the next dial for no sooner than `afterMs`. To go elsewhere it takes a spare that is on
+     * its way, or else the suggested host, or the next address.
+     */
+    hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, host?: string): void {
+      if (performance.now() - (liveSince ?? Infinity) >= PROVEN_MS) failures = 0;
+      if (present && !present.open) dialFailed = true;
+      if ((present && !link.live) || reason?.code === "new_epoch") outage = true;
+      const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures++, MAX_BACKOFF_MS);
+      const successor = elsewhere ? spare : undefined;
+      if (successor) spare = undefined;
+      link.stop();
+      if (elsewhere) link.at = suggested(host) ?? after(1);
+      backoffEnds = performance.now() + afterMs + between(0, Math.max(backoff, afterMs / 2));
+      setTimer();
+      listener.ended(reason);
+      if (successor && !present && listener.wanted()) promote(successor);
+      else successor?.wire.close();
+    },
+
+    /** Nothing that the sockets still bring is heard. */
+    stop(): void {
+      if (present?.helloInDial && !present.open) link.strayAt = performance.now();
+      present?.wire.close();
+      spare?.wire.close();
+      clearTimeout(timer?.id);
+      present = spare = liveSince = timer = undefined;
+      suspectAt = backoffEnds = Infinity;
+      racing = handedOver = false;
+      spareFailures = 0;
+    },
+
+    /** A browser may run a hidden tab's timers only once a minute, while a tab in view waits for this one's socket. */
+    runOverdueTimer(): void {
+      if (timer && timer.due <= performance.now()) wake();
+    },
+  };
+  return link;
 }
 
 /** Whatever is not a message counts as an error. */

@@ -20,14 +20,12 @@ import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/stor
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
+import { BLOCKS_KEPT, MAX_IN_FLIGHT } from "./limits.ts";
 
-const MAX_IN_FLIGHT = 256;
 /** A write that cannot be sent must still use up its id. The node rejects this in its place, and quotes the reason. */
 const standIn = (reason: string) => `{"ops":[{"delete":"${reason}","row":{}}]}`;
 const DAMAGED = "(a write that was damaged on the device)";
 const LACKS_ID = "(a write that lacks an id)";
-/** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
-const BLOCKS_KEPT = 500;
 
 const missingId: Problem = {
   code: "missing_id",
@@ -74,106 +72,33 @@ export interface StoredWrites {
   forgettable(): number;
 }
 
-export class Outbox {
-  /** Not yet stored, by number. */
-  outcomes = new Map<number, Settlement>();
-  readonly #state: GroupState;
-  readonly #writes: StoredWrites;
-  readonly #schema: Schema;
-  #sentHere = 0;
+export type Outbox = ReturnType<typeof newOutbox>;
 
-  /** It changes `state`, which is the session's. */
-  constructor(state: GroupState, writes: StoredWrites, schema: Schema) {
-    this.#schema = schema;
-    this.#state = state;
-    this.#writes = writes;
-    inferMakers(state);
-  }
+/** It changes `state`, which is the session's. */
+export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schema) {
+  let sentHere = 0;
 
-  /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
-  reserve(adding: number): boolean {
-    const state = this.#state;
-    const upTo = Math.min(this.#writes.last() + adding, state.settled + MAX_IN_FLIGHT);
-    if (upTo <= state.sent) return false;
-    state.sent = upTo;
-    return true;
-  }
-
-  /** Whether `reserve` has something to mark. */
-  get waiting(): boolean {
-    const state = this.#state;
-    return Math.min(this.#writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
-  }
-
-  /** How many writes are unsettled, as long as the node has some of them to work on; otherwise 0. */
-  get draining(): number {
-    const { settled } = this.#state;
-    return this.#sentHere > settled ? this.#writes.last() - settled : 0;
-  }
-
-  /** The id up to which outcomes are on the device, so that the ledger may forget them. */
-  acknowledged(stored: GroupState): number {
-    const upTo = Math.min(stored.settled, this.#writes.forgettable());
-    return stored.client === this.#state.client ? Math.max(upTo - stored.offset, 0) : 0;
-  }
-
-  /** A socket has had its first patch. */
-  restart(): void {
-    this.#sentHere = 0;
-    this.#state.lost &&= { upTo: this.#writes.last(), ...this.#state.lost };
-  }
-
-  /** The messages for a live socket. Nothing is sent before the client's id and the mark are stored. */
-  flush(stored: GroupState): string[] {
-    const messages: string[] = [];
-    if (stored.client !== this.#state.client) return messages;
-    const upTo = Math.min(stored.sent, this.#writes.last());
-    for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const {
-        json = standIn(DAMAGED),
-        body: { uses = [], ops = [], block, name } = {},
-        sentAs,
-      } = this.#write(number) ?? {};
-      const numbers = idsIn(json).map(Number);
-      // The page that made the write may not yet have read which ids earlier pages gave out.
-      const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
-      if (this.#awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
-      const { ids, lost } = this.#state;
-      const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(this.#schema, op, lost!));
-      const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
-      // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
-      const waited = sentAs !== stored.client && this.#writes.onDevice;
-      const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
-      messages.push(
-        `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
-      );
-      this.#sentHere = number;
-    }
-    return messages;
-  }
-
-  #write(number: number): PendingWrite | undefined {
-    return this.#writes.pending().find((write) => write.number === number);
+  function writeAt(number: number): PendingWrite | undefined {
+    return writes.pending().find((write) => write.number === number);
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
-  #awaitsId(number: number, used: readonly number[]): boolean {
+  function awaitsId(number: number, used: readonly number[]): boolean {
     const blocks = new Set<number | undefined>(used);
     const makes = (write: PendingWrite) =>
-      write.number! > this.#state.settled && write.number! < number && blocks.has(write.body.block);
-    return blocks.size > 0 && this.#writes.pending().some(makes);
+      write.number! > state.settled && write.number! < number && blocks.has(write.body.block);
+    return blocks.size > 0 && writes.pending().some(makes);
   }
 
   /** Remembers what became of the ids of the writes after a number, which have just been settled. */
-  #keepIds(after: number): void {
-    const state = this.#state;
+  function keepIds(after: number): void {
     const makers: Record<number, number> = {};
-    const fresh = this.#writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
+    const fresh = writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
       if (!body.block || !(number! > after && number! <= state.settled)) return [];
       makers[body.block] = number! - state.offset;
-      const outcome = this.outcomes.get(number!);
-      // A leader whose device was full has stored the ids, and had no room for the outcome.
-      if (outcome?.status === "unknown" && state.ids?.[body.block]) return [];
+      const outcome = outbox.outcomes.get(number!);
+      // A leader whose device was full has stored the ids, and the ledger may have forgotten them since.
+      if (state.ids?.[body.block]) return [];
       const ids = outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {});
       // A guess may have given out ids for rows that the backend did not make.
       return [[body.block, hasAny(ids) || !wasGiven(body.block) ? ids : null]];
@@ -181,98 +106,161 @@ export class Outbox {
     if (fresh.length === 0) return;
     const all = [...Object.entries(state.ids ?? {}), ...fresh];
     const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || hasAny(ids);
-    const idle = state.settled >= this.#writes.last();
+    const idle = state.settled >= writes.last();
     const kept = idle ? all.filter(worthKeeping).slice(-BLOCKS_KEPT) : all.slice(-OUTCOMES_KEPT);
     state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
     noteMakers(state, makers);
   }
 
-  settle({ last, entries }: Ledger): void {
-    const state = this.#state;
-    const [before, reached] = [state.settled, last + state.offset];
-    // The ledger drops entries once they are acknowledged, which a state that came from a backup does not remember.
-    const dropped = Math.max(...[...entries].map(([id, { code }]) => (code === "restored" ? id : 0)));
-    while (state.settled < Math.min(reached, state.sent)) {
-      const id = ++state.settled - state.offset;
-      const entry = entries.get(id) ?? (id < dropped && restored);
-      if (entry) this.outcomes.set(state.settled, this.#outcomeOf(state.settled, entry));
-    }
-    this.#keepIds(before);
-    if (state.settled >= (state.lost?.upTo ?? Infinity)) state.lost = undefined;
-    if (reached <= state.settled) return;
-    // The ledger has ids that this state never sent. They may have gone to these writes, or to others. Only a result can
-    // say which: a run whose storage had failed sent its writes with their origins.
-    for (const [id, entry] of entries) {
-      const number = id + state.offset;
-      const name = number > state.settled && this.#write(number)?.body.name;
-      if (name && name === originOf(entry)) this.outcomes.set(number, this.#outcomeOf(number, entry));
-    }
-    this.abandon(reached, { code: "storage", message: "the stored state was out of date" });
-    state.offset = state.settled - last;
-  }
-
-  #outcomeOf(number: number, entry: Problem): Settlement {
-    if (entry.code === "saved") return this.#takeResult(number, entry.message);
+  function outcomeOf(number: number, entry: Problem): Settlement {
+    if (entry.code === "saved") return takeResult(number, entry.message);
     if (entry.code === "restored") return { status: "unknown", ...(entry.message ? entry : restored) };
     return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
   }
 
-  #takeResult(number: number, text: string): Settlement {
-    const [state, made] = [this.#state, [] as Insert[]];
+  function takeResult(number: number, text: string): Settlement {
+    const made: Insert[] = [];
     const note = (table: string, id: string) => addId(made, number - state.offset, table, id);
-    const outcome = readResult(text, this.#write(number)?.body, note);
+    const outcome = readResult(text, writeAt(number)?.body, note);
     if (made.length > 0) state.inserts = [...(state.inserts ?? []), ...made].slice(-BLOCKS_KEPT);
     return outcome;
   }
 
   /** Gives up writes that cannot be sent again without the risk of applying them twice. */
-  abandon(upTo: number, reason: Problem): void {
-    const state = this.#state;
+  function abandon(upTo: number, reason: Problem): void {
     const before = state.settled;
-    upTo = Math.min(upTo, this.#writes.last()); // the mark of what was sent may count writes that storage refused
+    upTo = Math.min(upTo, writes.last()); // the mark of what was sent may count writes that storage refused
     for (let number = Math.max(state.settled, upTo - OUTCOMES_KEPT) + 1; number <= upTo; number++) {
-      if (this.outcomes.has(number)) continue;
-      this.outcomes.set(number, { status: "unknown", code: reason.code, message: reason.message });
+      if (outbox.outcomes.has(number)) continue;
+      outbox.outcomes.set(number, { status: "unknown", code: reason.code, message: reason.message });
     }
     state.settled = Math.max(state.settled, upTo);
     state.sent = Math.max(state.sent, upTo);
-    this.#keepIds(before);
+    keepIds(before);
   }
 
-  /** The ids that the client has given up, and whose inserts it still relies on. */
-  get former(): string[] | undefined {
-    return formerIds(this.#state);
-  }
+  const outbox = {
+    /** Not yet stored, by number. */
+    outcomes: new Map<number, Settlement>(),
+    abandon,
 
-  /** Takes a welcome's word on how far the ledger has come under those ids. Returns whether the state has changed. */
-  hearOfFormer(last: Readonly<Record<string, number>> = {}): boolean {
-    return keepRealIds(this.#state, (client, write) => client === this.#state.client || write <= (last[client] ?? 0));
-  }
+    /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
+    reserve(adding: number): boolean {
+      const upTo = Math.min(writes.last() + adding, state.settled + MAX_IN_FLIGHT);
+      if (upTo <= state.sent) return false;
+      state.sent = upTo;
+      return true;
+    },
 
-  /**
-   * Postgres lacks this id's writes from `lostFrom` on, so their rows cannot be named, by a temporary id or by a real one.
-   * If the node names no such write, the ledger vouches for nothing.
-   */
-  distrustRealIds(lostFrom?: number): void {
-    const state = this.#state;
-    keepRealIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
-    const inserts = state.inserts?.filter(([write]) => write >= (lostFrom ?? Infinity)) ?? [];
-    if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };
-  }
+    /** Whether `reserve` has something to mark. */
+    get waiting(): boolean {
+      return Math.min(writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
+    },
 
-  /** For a group with no id. Passes over the writes that an earlier run settled on a full device, and could only delete. */
-  skipDeleted(): void {
-    const state = this.#state;
-    const next = this.#writes.pending().find(({ number }) => number! > state.settled);
-    const deleted = next ? next.number! - 1 : this.#writes.last();
-    if (deleted > state.settled) state.offset = state.sent = state.settled = deleted;
-  }
+    /** How many writes are unsettled, as long as the node has some of them to work on; otherwise 0. */
+    get draining(): number {
+      const { settled } = state;
+      return sentHere > settled ? writes.last() - settled : 0;
+    },
 
-  /** Gives up the client's id. The writes that are still pending go to the next one. */
-  renumber(): void {
-    const state = this.#state;
-    state.client = "";
-    state.inserts = undefined;
-    state.offset = state.sent = state.settled;
-  }
+    /** The id up to which outcomes are on the device, so that the ledger may forget them. */
+    acknowledged(stored: GroupState): number {
+      const upTo = Math.min(stored.settled, writes.forgettable());
+      return stored.client === state.client ? Math.max(upTo - stored.offset, 0) : 0;
+    },
+
+    /** A socket has had its first patch. */
+    restart(): void {
+      sentHere = 0;
+      state.lost &&= { upTo: writes.last(), ...state.lost };
+    },
+
+    /** The messages for a live socket. Nothing is sent before the client's id and the mark are stored. */
+    flush(stored: GroupState): string[] {
+      const messages: string[] = [];
+      if (stored.client !== state.client) return messages;
+      const upTo = Math.min(stored.sent, writes.last());
+      for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
+        const {
+          json = standIn(DAMAGED),
+          body: { uses = [], ops = [], block, name } = {},
+          sentAs,
+        } = writeAt(number) ?? {};
+        const numbers = idsIn(json).map(Number);
+        // The page that made the write may not yet have read which ids earlier pages gave out.
+        const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
+        if (awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
+        const { ids, lost } = state;
+        const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
+        const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
+        // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
+        const waited = sentAs !== stored.client && writes.onDevice;
+        const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
+        messages.push(
+          `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
+        );
+        sentHere = number;
+      }
+      return messages;
+    },
+
+    settle({ last, entries }: Ledger): void {
+      const [before, reached] = [state.settled, last + state.offset];
+      // The ledger drops entries once they are acknowledged, which a state that came from a backup does not remember.
+      const dropped = Math.max(...[...entries].map(([id, { code }]) => (code === "restored" ? id : 0)));
+      while (state.settled < Math.min(reached, state.sent)) {
+        const id = ++state.settled - state.offset;
+        const entry = entries.get(id) ?? (id < dropped && restored);
+        if (entry) outbox.outcomes.set(state.settled, outcomeOf(state.settled, entry));
+      }
+      keepIds(before);
+      if (state.settled >= (state.lost?.upTo ?? Infinity)) state.lost = undefined;
+      if (reached <= state.settled) return;
+      // The ledger has ids that this state never sent. They may have gone to these writes, or to others. Only a result can
+      // say which: a run whose storage had failed sent its writes with their origins.
+      for (const [id, entry] of entries) {
+        const number = id + state.offset;
+        const name = number > state.settled && writeAt(number)?.body.name;
+        if (name && name === originOf(entry)) outbox.outcomes.set(number, outcomeOf(number, entry));
+      }
+      abandon(reached, { code: "storage", message: "the stored state was out of date" });
+      state.offset = state.settled - last;
+    },
+
+    /** The ids that the client has given up, and whose inserts it still relies on. */
+    get former(): string[] | undefined {
+      return formerIds(state);
+    },
+
+    /** Takes a welcome's word on how far the ledger has come under those ids. Returns whether the state has changed. */
+    hearOfFormer(last: Readonly<Record<string, number>> = {}): boolean {
+      return keepRealIds(state, (client, write) => client === state.client || write <= (last[client] ?? 0));
+    },
+
+    /**
+     * Postgres lacks this id's writes from `lostFrom` on, so their rows cannot be named, by a temporary id or by a real one.
+     * If the node names no such write, the ledger vouches for nothing.
+     */
+    distrustRealIds(lostFrom?: number): void {
+      keepRealIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
+      const inserts = state.inserts?.filter(([write]) => write >= (lostFrom ?? Infinity)) ?? [];
+      if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };
+    },
+
+    /** For a group with no id. Passes over the writes that an earlier run settled on a full device, and could only delete. */
+    skipDeleted(): void {
+      const next = writes.pending().find(({ number }) => number! > state.settled);
+      const deleted = next ? next.number! - 1 : writes.last();
+      if (deleted > state.settled) state.offset = state.sent = state.settled = deleted;
+    },
+
+    /** Gives up the client's id. The writes that are still pending go to the next one. */
+    renumber(): void {
+      state.client = "";
+      state.inserts = undefined;
+      state.offset = state.sent = state.settled;
+    },
+  };
+  inferMakers(state);
+  return outbox;
 }

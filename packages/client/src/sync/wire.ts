@@ -4,11 +4,9 @@
  * there are none.
  */
 import { Reader, fromArray } from "../replica/bytes.ts";
+import { MAX_EARLY_HELLO_BYTES, MAX_OFFER_LENGTH } from "./limits.ts";
 
 const PROTOCOL = "levada";
-const MAX_EARLY_HELLO_BYTES = 32 << 10;
-// Proxies commonly refuse a header of 8 KB.
-const MAX_OFFER_LENGTH = 7500;
 const COMPRESSED_PATCH = 2;
 // A patch is one message, and the package `ws` would take only 100 MiB. The Go client has the same limit.
 const WS_OPTIONS = { maxPayload: 1 << 30 };

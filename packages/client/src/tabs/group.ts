@@ -6,13 +6,13 @@ import type { Problem } from "../api.ts";
 import { throwLater } from "../live.ts";
 import { Run } from "../write/run.ts";
 import type { App } from "../view/app.ts";
-import { Screen, type PendingWrite } from "../view/screen.ts";
+import { Screen } from "../view/screen.ts";
 import type { StorageDriver } from "../storage/driver.ts";
-import { Home } from "../storage/home.ts";
+import { newHome } from "../storage/home.ts";
 import type { SessionConfig } from "../sync/session.ts";
-import { Lead } from "./lead.ts";
+import { newLead, type Lead } from "./lead.ts";
 import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
-import { Trader, failedStatus } from "./trade.ts";
+import { failedStatus, newTrader } from "./trade.ts";
 
 export interface GroupConfig extends App, SessionConfig {
   /** Of the database and the locks. */
@@ -21,131 +21,113 @@ export interface GroupConfig extends App, SessionConfig {
   readonly driver: StorageDriver | undefined;
 }
 
-export class Group {
+export interface Group {
   readonly screen: Screen;
+  readonly lead: Lead;
   readonly loaded: Promise<void>;
   /** Why the client has ended. */
-  ended: Problem | undefined;
-  readonly #config: GroupConfig;
-  readonly #run = new Run();
-  readonly #home: Home;
-  readonly #lead: Lead;
-  readonly #trader: Trader;
-  /** Another tab may have stored something. */
-  #hinted = false;
-  #wanted = false;
-  #loop: Promise<void> | undefined;
-  #closing: Promise<void> | undefined;
-  #replaceableAt = Infinity;
-  readonly #logouts: BroadcastChannel | undefined;
-  readonly #retryNow = () => this.#lead.session?.retryNow();
-
-  constructor(config: GroupConfig) {
-    this.#config = config;
-    this.#home = new Home(config.name, config.driver);
-    this.#lead = new Lead(config, this.#run.tab, this);
-    this.screen = new Screen(config, this.#run.tab, () => this.#lead.announceInterests());
-    this.#trader = new Trader(config, this, this.#home, this.#lead);
-    globalThis.addEventListener?.("online", this.#retryNow);
-    this.#logouts = logoutChannel(config.name);
-    this.#logouts?.addEventListener("message", () => void this.close(loggedOut));
-    this.loaded = this.#open()
-      .then(() => this.#trade())
-      .then(() => this.screen.whenIdle(() => {})); // stored mutators are shown only once they have run again
-    this.#loop = this.loaded.then(() => this.#work());
-  }
-
-  get leading(): boolean {
-    return this.#lead.leading;
-  }
-
+  ended?: Problem;
   /** It has ended, and a new client of its user would not undo a logout that is still under way. */
-  get replaceable(): boolean {
-    return performance.now() >= this.#replaceableAt;
-  }
-
+  replaceable(): boolean;
   /** A name that no other write of the user has. Only a write that is stored needs one. */
-  nameWrite(): string | undefined {
-    return this.#config.driver && this.#run.name();
-  }
-
-  write(write: PendingWrite): void {
-    this.screen.add(write);
-    this.wake();
-  }
-
-  setOffline(offline: boolean): void {
-    this.#lead.setOffline(offline);
-  }
-
-  refreshToken(): void {
-    this.#lead.refreshToken();
-  }
-
+  nameWrite(): string | undefined;
   /** Has the loop trade with storage. With `look`, another tab may have stored something. */
-  wake(look = false): void {
-    this.#hinted ||= look;
-    this.#wanted = true;
-    this.#loop ??= Promise.resolve().then(() => this.#work());
-  }
-
+  wake(look?: boolean): void;
   /** Writes that were made are stored first. */
-  close(reason: Problem): Promise<void> {
-    return (this.#closing ??= this.#close(reason));
+  close(reason: Problem): Promise<void>;
+  logout(): Promise<void>;
+}
+
+export function joinGroup(config: GroupConfig): Group {
+  const { name, driver } = config;
+  const run = new Run();
+  const home = newHome(name, driver);
+  const screen: Screen = new Screen(config, run.tab, () => lead.announceInterests());
+  const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
+  const trader = newTrader(config, screen, home, lead, wake);
+  const logouts = logoutChannel(name);
+  /** Another tab may have stored something. */
+  let hinted = false;
+  let wanted = false;
+  let closing: Promise<void> | undefined;
+  let replaceableAt = Infinity;
+
+  const retryNow = () => lead.session?.retryNow();
+  const close = (reason: Problem) => (closing ??= end(reason));
+
+  function wake(look = false): void {
+    hinted ||= look;
+    wanted = true;
+    loop ??= Promise.resolve().then(work);
   }
 
-  async logout(): Promise<void> {
-    const { name, driver } = this.#config;
-    const [closed, others] = [this.close(loggedOut), logoutChannel(name)];
-    others?.postMessage(0);
-    others?.close();
-    await closed;
-    await driver?.wipe(name);
-    this.#replaceableAt = 0;
+  async function work(): Promise<void> {
+    while (wanted) await trade();
+    loop = undefined;
   }
 
-  async #close(reason: Problem): Promise<void> {
-    const { screen } = this;
-    this.ended = reason;
-    globalThis.removeEventListener?.("online", this.#retryNow);
-    this.#logouts?.close();
-    this.#lead.stop();
-    if (reason === loggedOut) this.#home.logOut();
-    this.wake(); // for the writes that storage has refused so far
-    await this.#loop;
-    this.#trader.stop();
-    await this.#home.tidy(false, screen.heard, screen.missed);
-    await this.#home.close();
-    this.#lead.leave();
-    await screen.whenIdle(() => screen.end(reason, reason === loggedOut));
-    this.#replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
+  function trade(): Promise<void> {
+    const look = hinted;
+    wanted = hinted = false;
+    return trader.trade(look).catch(throwLater);
   }
 
-  async #open(): Promise<void> {
-    const { name, driver } = this.#config;
+  async function open(): Promise<void> {
     const shared = driver?.sharedByTabs;
-    if (!shared) this.#lead.leave();
+    if (!shared) lead.leave();
     if (!driver) return;
     const lockless = shared && !globalThis.navigator?.locks;
     try {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
-      await this.#home.open(() => void this.close(loggedOut));
-      if (shared) await this.#lead.join(name);
+      await home.open(() => void close(loggedOut));
+      if (shared) await lead.join(name);
     } catch (error) {
-      this.screen.status.set(failedStatus(error));
-      this.#lead.leave();
-      if (!lockless) await this.#home.neverRead(error);
+      screen.status.set(failedStatus(error));
+      lead.leave();
+      if (!lockless) await home.neverRead(error);
     }
   }
 
-  async #work(): Promise<void> {
-    while (this.#wanted) await this.#trade();
-    this.#loop = undefined;
+  async function end(reason: Problem): Promise<void> {
+    group.ended = reason;
+    globalThis.removeEventListener?.("online", retryNow);
+    logouts?.close();
+    lead.stop();
+    if (reason === loggedOut) home.logout();
+    wake(); // for the writes that storage has refused so far
+    await loop;
+    trader.stop();
+    await home.tidy(false, screen.heard, screen.missed);
+    await home.close();
+    lead.leave();
+    await screen.whenIdle(() => screen.end(reason, reason === loggedOut));
+    replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
-  #trade(): Promise<void> {
-    const look = this.#hinted;
-    this.#wanted = this.#hinted = false;
-    return this.#trader.trade(look).catch(throwLater);
+  async function logout(): Promise<void> {
+    const [closed, others] = [close(loggedOut), logoutChannel(name)];
+    others?.postMessage(0);
+    others?.close();
+    await closed;
+    await driver?.wipe(name);
+    replaceableAt = 0;
   }
+
+  globalThis.addEventListener?.("online", retryNow);
+  logouts?.addEventListener("message", () => void close(loggedOut));
+  const loaded: Promise<void> = open()
+    .then(trade)
+    .then(() => screen.whenIdle(() => {})); // stored mutators are shown only once they have run again
+  let loop: Promise<void> | undefined = loaded.then(work);
+  const group: Group = {
+    screen,
+    lead,
+    loaded,
+    wake,
+    close,
+    logout,
+    replaceable: () => performance.now() >= replaceableAt,
+    nameWrite: () => driver && run.name(),
+  };
+  return group;
 }

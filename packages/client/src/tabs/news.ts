@@ -6,7 +6,9 @@ import { fromText } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
 import { OUTCOMES_KEPT, type Failure, type News, type Settlement } from "../storage/storage.ts";
-import { MAX_BODY_BYTES } from "../sync/queries.ts";
+import { MAX_BODY_BYTES } from "../sync/limits.ts";
+
+type Parse = (number: number, json: string | undefined) => PendingWrite;
 
 /** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
 function readWrite(fromSql: Schema, number: number, json: string | undefined): PendingWrite {
@@ -24,60 +26,42 @@ function readWrite(fromSql: Schema, number: number, json: string | undefined): P
   return { number, json: undefined, body: {}, seenAt };
 }
 
-export class NewsReader {
-  /** The number of the last stored write that is on the screen, or was. */
-  last = 0;
-  readonly #screen: Screen;
-  readonly #schema: Schema;
-  #fromSql: Schema | undefined;
-
-  constructor(screen: Screen, schema: Schema) {
-    this.#screen = screen;
-    this.#schema = schema;
+/** To be called in `whenIdle`, before `show`. Returns false if what is stored is damaged. */
+export function readNews(screen: Screen, schema: Schema, news: News, durable: boolean): boolean {
+  const { state } = news;
+  let fromSql: Schema | undefined;
+  const parse: Parse = (number, json) => readWrite((fromSql ??= reversed(schema)), number, json);
+  takeWrites(screen, parse, news, durable);
+  for (const [number, [json, logged]] of news.untold ?? []) {
+    if (screen.pending.some((write) => write.number === number)) continue;
+    screen.reportMissed(number, parse(number, json).body, news.outcomes.get(number) as Failure, logged);
   }
+  const outcome = ({ number }: PendingWrite): Settlement =>
+    news.outcomes.get(number!) ??
+    (number! > state.settled - OUTCOMES_KEPT
+      ? { status: "saved" }
+      : { status: "unknown", code: "storage", message: "the outcome is no longer stored" });
+  screen.settle(screen.pending.filter((write) => write.number! <= state.settled).length, outcome);
+  return screen.advance(state, news.changes) && !news.damaged;
+}
 
-  /** To be called in `whenIdle`, before `show`. Returns false if what is stored is damaged. */
-  read(news: News, durable: boolean): boolean {
-    const screen = this.#screen;
-    const { state } = news;
-    this.#takeWrites(news, durable);
-    for (const [number, [json, logged]] of news.untold ?? []) {
-      if (screen.pending.some((write) => write.number === number)) continue;
-      screen.reportMissed(number, this.#parse(number, json).body, news.outcomes.get(number) as Failure, logged);
+/** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
+function takeWrites(screen: Screen, parse: Parse, { writes, state, last }: News, durable: boolean): void {
+  const own = screen.pending.filter((write) => write.number === undefined).reverse();
+  const inherited = screen.status.current.storage === "loading";
+  const theirs: PendingWrite[] = [];
+  for (const [number, json] of writes) {
+    if (json === undefined || json !== own.at(-1)?.json) {
+      theirs.push({ ...parse(number, json), inherited });
+      continue;
     }
-    const outcome = ({ number }: PendingWrite): Settlement =>
-      news.outcomes.get(number!) ??
-      (number! > state.settled - OUTCOMES_KEPT
-        ? { status: "saved" }
-        : { status: "unknown", code: "storage", message: "the outcome is no longer stored" });
-    screen.settle(screen.pending.filter((write) => write.number! <= state.settled).length, outcome);
-    return screen.advance(state, news.changes) && !news.damaged;
+    const write = own.pop()!;
+    write.number = number;
+    if (number <= state.sent) write.sentAs = state.client;
+    write.promises?.queued(durable);
   }
-
-  /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
-  #takeWrites({ writes, state, last }: News, durable: boolean): void {
-    const screen = this.#screen;
-    const own = screen.pending.filter((write) => write.number === undefined).reverse();
-    const inherited = screen.status.current.storage === "loading";
-    const theirs: PendingWrite[] = [];
-    for (const [number, json] of writes) {
-      if (json === undefined || json !== own.at(-1)?.json) {
-        theirs.push({ ...this.#parse(number, json), inherited });
-        continue;
-      }
-      const write = own.pop()!;
-      write.number = number;
-      if (number <= state.sent) write.sentAs = state.client;
-      write.promises?.queued(durable);
-    }
-    this.last = last;
-    if (theirs.length === 0) return;
-    const place = (write: PendingWrite) => write.number ?? last + 1;
-    screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
-    screen.rebase();
-  }
-
-  #parse(number: number, json: string | undefined): PendingWrite {
-    return readWrite((this.#fromSql ??= reversed(this.#schema)), number, json);
-  }
+  if (theirs.length === 0) return;
+  const place = (write: PendingWrite) => write.number ?? last + 1;
+  screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
+  screen.rebase();
 }

@@ -36,100 +36,89 @@ export interface TabListener {
   leading(leading: boolean): void;
 }
 
-export class Tabs {
-  readonly #name: string;
-  readonly #listener: TabListener;
-  readonly #channel: BroadcastChannel;
-  readonly #closing = new AbortController();
-  readonly #timer = setInterval(() => this.#ask(), ASK_MS);
+export type Tabs = Awaited<ReturnType<typeof joinTabs>>;
+
+/** Resolves once this tab holds a lock of its own, by which the leader learns of its death. */
+export async function joinTabs(name: string, tab: string, listener: TabListener) {
+  const release = await new Promise<() => void>((granted, refused) => {
+    navigator.locks.request(`${name} tab ${tab}`, () => new Promise<void>(granted)).catch(refused);
+  });
+  const channel = new BroadcastChannel(name);
+  const closing = new AbortController();
+  const timer = setInterval(ask, ASK_MS);
   /** This tab's one request for the lead. Aborting it ends the wait, or gives up the lock. */
-  #claim = new AbortController();
-  #leading = false;
-  #asleep = false;
-  #unanswered = 0;
+  let claim = new AbortController();
+  let leading = false;
+  let asleep = false;
+  let unanswered = 0;
   /** This tab has led since the group was last online, and was stuck too. Two such tabs must not take turns for ever. */
-  #tried = false;
+  let tried = false;
 
-  private constructor(name: string, listener: TabListener) {
-    this.#name = name;
-    this.#listener = listener;
-    this.#channel = new BroadcastChannel(name);
-    this.#channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
-      if (this.#asleep) return; // Chromium delivers messages to a frozen page, which can do nothing else
-      if (data.type === "connection") {
-        if (data.connection.connection === "online") this.#tried = false;
-        if (this.#tried || !isStuck(data.connection)) this.#unanswered = 0;
-      }
-      listener.heard(data);
-    };
-    const stop = onSleep((asleep) => {
-      this.#asleep = asleep;
-      this.standBack();
-      if (!asleep) this.post({ type: "ask" });
-    });
-    void aborted(this.#closing.signal).then(stop);
-  }
-
-  /** Resolves once this tab holds a lock of its own, by which the leader learns of its death. */
-  static async join(name: string, tab: string, listener: TabListener): Promise<Tabs> {
-    const release = await new Promise<() => void>((granted, refused) => {
-      navigator.locks.request(`${name} tab ${tab}`, () => new Promise<void>(granted)).catch(refused);
-    });
-    const tabs = new Tabs(name, listener);
-    void aborted(tabs.#closing.signal).then(release);
-    tabs.#contend(false);
-    return tabs;
-  }
-
-  post(message: TabMessage): void {
-    if (message.type === "connection") this.#tried = isStuck(message.connection);
-    this.#channel.postMessage(message);
-  }
-
-  onDeath(tab: string, died: () => void): void {
-    navigator.locks
-      .request(`${this.#name} tab ${tab}`, { mode: "shared", signal: this.#closing.signal }, died)
-      .catch(() => {});
-  }
-
-  takeLead(): void {
-    if (!this.#leading && !this.#asleep) this.#contend(true);
-  }
-
-  /** Gives up the lead, and waits for it behind the other tabs. A tab that sleeps does not wait, lest it be chosen. */
-  standBack(): void {
-    this.#claim.abort();
-    if (this.#leading) this.#listener.leading((this.#leading = false));
-    if (!this.#asleep) this.#contend(false);
-  }
-
-  close(): void {
-    clearInterval(this.#timer);
-    this.#claim.abort();
-    this.#channel.close();
-    this.#closing.abort();
-  }
-
-  #contend(steal: boolean): void {
-    this.#claim.abort();
-    this.#unanswered = 0;
-    const { signal } = (this.#claim = new AbortController());
+  function contend(steal: boolean): void {
+    claim.abort();
+    unanswered = 0;
+    const { signal } = (claim = new AbortController());
     const lead = () => {
       if (signal.aborted) return undefined;
-      this.#listener.leading((this.#leading = true));
+      listener.leading((leading = true));
       return aborted(signal);
     };
-    navigator.locks.request(`${this.#name} leader`, steal ? { steal } : { signal }, lead).catch(() => {
-      if (this.#leading && !signal.aborted) this.standBack();
+    navigator.locks.request(`${name} leader`, steal ? { steal } : { signal }, lead).catch(() => {
+      if (leading && !signal.aborted) tabs.standBack();
     });
   }
 
   /** A tab may stop without warning and keep its locks. Storage refuses such a leader's commits when it wakes. */
-  #ask(): void {
-    if (this.#leading || globalThis.document?.hidden) return;
-    if (this.#unanswered++ < UNANSWERED_ASKS) this.post({ type: "ask" });
-    else this.takeLead();
+  function ask(): void {
+    if (leading || globalThis.document?.hidden) return;
+    if (unanswered++ < UNANSWERED_ASKS) tabs.post({ type: "ask" });
+    else tabs.takeLead();
   }
+
+  const tabs = {
+    post(message: TabMessage): void {
+      if (message.type === "connection") tried = isStuck(message.connection);
+      channel.postMessage(message);
+    },
+
+    onDeath(tab: string, died: () => void): void {
+      navigator.locks.request(`${name} tab ${tab}`, { mode: "shared", signal: closing.signal }, died).catch(() => {});
+    },
+
+    takeLead(): void {
+      if (!leading && !asleep) contend(true);
+    },
+
+    /** Gives up the lead, and waits for it behind the other tabs. A tab that sleeps does not wait, lest it be chosen. */
+    standBack(): void {
+      claim.abort();
+      if (leading) listener.leading((leading = false));
+      if (!asleep) contend(false);
+    },
+
+    close(): void {
+      clearInterval(timer);
+      claim.abort();
+      channel.close();
+      closing.abort();
+    },
+  };
+  channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
+    if (asleep) return; // Chromium delivers messages to a frozen page, which can do nothing else
+    if (data.type === "connection") {
+      if (data.connection.connection === "online") tried = false;
+      if (tried || !isStuck(data.connection)) unanswered = 0;
+    }
+    listener.heard(data);
+  };
+  const stop = onSleep((sleeps) => {
+    asleep = sleeps;
+    tabs.standBack();
+    if (!asleep) tabs.post({ type: "ask" });
+  });
+  void aborted(closing.signal).then(stop).then(release);
+  contend(false);
+  return tabs;
 }
 
 const aborted = (signal: AbortSignal) => new Promise((resolve) => signal.addEventListener("abort", resolve));

@@ -12,7 +12,13 @@ import type { Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
-import type { Place, Plan } from "./plan.ts";
+import { extensions, type Place, type Plan } from "./plan.ts";
+import { recount, viewExtensions } from "./view.ts";
+
+export function enableAggregates(): void {
+  extensions.aggregate = compileAggregate;
+  viewExtensions.recount = recount;
+}
 
 /** A value that is added, with the sign 1, or taken away. For a sum it is a number's text, and otherwise a cell. */
 type Term = readonly [value: Bytes, sign: number];
@@ -136,7 +142,7 @@ function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: 
 }
 
 /** Returns the function that answers an aggregate for a parent row. An answer that is as before keeps its identity. */
-export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
+function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const { replica, table, limit } = plan;
   checkAggregate(query, (name) => table.types[table.column(name)]!);
   const { aggregate: [name, columnName] = [], group } = query;

@@ -31,61 +31,59 @@ export const floors = new WeakMap<object, Floor>();
 const isBefore = (a: Position, b: Position | undefined) =>
   a.epoch === b?.epoch && a.history === b.history && a.version < b.version;
 
-export class Floor {
-  readonly #screen: Screen;
-  #floor: Position | undefined;
+export type Floor = ReturnType<typeof newFloor>;
+
+export function newFloor(screen: Screen) {
+  let floor: Position | undefined;
   /** The replica's step when it came to be below the floor. */
-  #step = 0;
-  #probes = 0;
+  let step = 0;
+  let probes = 0;
   /** The latest probe, and the floor when it was sent, which a node that is not behind has passed when it answers. */
-  #probe: { readonly handle: string; readonly floor: Position | undefined } | undefined;
+  let latest: { readonly handle: string; readonly floor: Position | undefined } | undefined;
   /** What `admit` last returned. */
-  #admitted: Verdicts = {};
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  let admitted: Verdicts = {};
+  let timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(screen: Screen) {
-    this.#screen = screen;
-    floors.set(screen.status, this);
+  function replicaIsBefore(position: Position | undefined): boolean {
+    return isBefore(screen.state.position, position);
   }
 
-  replicaIsBefore(position: Position | undefined): boolean {
-    return isBefore(this.#screen.state.position, position);
-  }
-
-  raise(to: Position): void {
-    const below = this.replicaIsBefore(this.#floor);
-    if (isBefore(to, this.#floor) || (below && !this.replicaIsBefore(to))) return;
-    if (!below) this.#step = this.#screen.state.position.step;
-    this.#floor = to;
-    this.#keepProbing();
-  }
-
-  /**
-   * To be called when the replica may have moved. Returns the verdicts that the tab may show. Below the floor a patch brings
-   * no new one, and once the node is known to be behind there are none.
-   */
-  admit(verdicts: Verdicts): Verdicts {
-    this.#keepProbing();
-    if (!this.replicaIsBefore(this.#floor) || this.#screen.state.position.step === this.#step)
-      return (this.#admitted = verdicts);
-    const behind = this.#probe && verdicts[this.#probe.handle] && this.replicaIsBefore(this.#probe.floor);
-    const isOld = ([handle, verdict]: [string, unknown]) => typeof verdict === typeof this.#admitted[handle];
-    return (this.#admitted = behind ? {} : Object.fromEntries(Object.entries(verdicts).filter(isOld)));
-  }
-
-  #keepProbing(): void {
-    const { status, watches } = this.#screen;
+  function keepProbing(): void {
+    const { status, watches } = screen;
     const probe = () => {
-      this.#timer = undefined;
-      if (status.current.connection === "online")
-        this.#probe = { handle: watches.probe(++this.#probes), floor: this.#floor };
-      this.#keepProbing();
+      timer = undefined;
+      if (status.current.connection === "online") latest = { handle: watches.probe(++probes), floor };
+      keepProbing();
     };
-    if (this.replicaIsBefore(this.#floor) && !this.#screen.ended) {
-      this.#timer ??= setTimeout(probe, Math.min(FIRST_WAIT_MS * 2 ** this.#probes, MAX_WAIT_MS));
+    if (replicaIsBefore(floor) && !screen.ended) {
+      timer ??= setTimeout(probe, Math.min(FIRST_WAIT_MS * 2 ** probes, MAX_WAIT_MS));
     } else {
-      this.#timer = void clearTimeout(this.#timer);
-      if (this.#probes) watches.probe((this.#probes = 0));
+      timer = void clearTimeout(timer);
+      if (probes) watches.probe((probes = 0));
     }
   }
+
+  return {
+    replicaIsBefore,
+
+    raise(to: Position): void {
+      const below = replicaIsBefore(floor);
+      if (isBefore(to, floor) || (below && !replicaIsBefore(to))) return;
+      if (!below) step = screen.state.position.step;
+      floor = to;
+      keepProbing();
+    },
+
+    /**
+     * To be called when the replica may have moved. Returns the verdicts that the tab may show. Below the floor a patch brings
+     * no new one, and once the node is known to be behind there are none.
+     */
+    admit(verdicts: Verdicts): Verdicts {
+      keepProbing();
+      if (!replicaIsBefore(floor) || screen.state.position.step === step) return (admitted = verdicts);
+      const behind = latest && verdicts[latest.handle] && replicaIsBefore(latest.floor);
+      const isOld = ([handle, verdict]: [string, unknown]) => typeof verdict === typeof admitted[handle];
+      return (admitted = behind ? {} : Object.fromEntries(Object.entries(verdicts).filter(isOld)));
+    },
+  };
 }

@@ -4,7 +4,7 @@
  */
 import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
-import { Floor } from "./floor.ts";
+import { floors, newFloor } from "./floor.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { LiveRecord, callEach, firstToHear, listen } from "../live.ts";
 import type { Claims } from "../write/mutators.ts";
@@ -13,7 +13,7 @@ import { parseClaims } from "../replica/literal.ts";
 import { Replica } from "../replica/replica.ts";
 import { reportStatus } from "../report.ts";
 import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
-import { Watches } from "./watches.ts";
+import { newWatches, type Watches } from "./watches.ts";
 
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
@@ -49,7 +49,7 @@ export class Screen {
   pending: PendingWrite[] = [];
   ended = false;
   readonly #app: App;
-  readonly #floor = new Floor(this);
+  readonly #floor = newFloor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
   /** Failed writes of earlier pages, by number, which wait for its first listener. */
   readonly missed = new Map<number, FailedWrite>();
@@ -68,12 +68,13 @@ export class Screen {
     this.#claims = this.signedOut ? ({} as Claims) : { sub: app.user };
     this.replica = new Replica(guessLayout(app.schema));
     this.replica.takeMoves();
-    this.watches = new Watches(
+    this.watches = newWatches(
       tab,
       { replica: this.replica, claims: this.#claims, verdicts: {} },
       interestsChanged,
       app,
     );
+    floors.set(this.status, this.#floor);
     reportStatus(this.status, app.report);
   }
 

@@ -112,7 +112,8 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
   for (const list of shrunk) if (list.window.short) refill(list);
 }
 
-function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
+/** Only apps that have aggregates load this, through `viewExtensions`. */
+export function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
   const { aggregate, replica, columns } = level.plan;
   if (level.guessed || affected.length > 0 || moves.has(replica.table(0))) {
     // Each total takes back and redoes all guesses, so a further guess recounts only the lists that it touches.
@@ -128,10 +129,12 @@ function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
   level.guessed = replica.mark > 0 && replica.round;
 }
 
+export const viewExtensions: { recount?: typeof recount } = {};
+
 function route(level: Level, moves: Moves): void {
   if (level.lists.size === 0) return;
   const affected = level.plan.affected(moves);
-  if (level.plan.aggregate) recount(level, moves, affected);
+  if (level.plan.aggregate) viewExtensions.recount!(level, moves, affected);
   else if (affected.length > BULK_MOVES) level.lists.forEach(refill);
   else if (affected.length > 0) place(level, affected);
   for (const below of level.below) route(below, moves);

@@ -8,7 +8,8 @@ import { fromText } from "../replica/bytes.ts";
 import type { Moves, Replica } from "../replica/replica.ts";
 import type { App } from "./app.ts";
 import type { Verdict } from "../sync/patch.ts";
-import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
+import { MAX_BODY_BYTES } from "../sync/limits.ts";
+import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { Plan, extensions } from "./plan.ts";
 import { View, noAnswer } from "./view.ts";
 
@@ -143,102 +144,99 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: bool
   return replica.asShown(() => new View(plan));
 }
 
-export class Watches {
-  readonly all = new Set<Watch>();
-  readonly app: App;
-  readonly #byKey = new Map<string, Watch>();
-  readonly #tab: string;
-  readonly #interestsChanged: () => void;
-  #shown: Shown;
-  #openings = 0;
-  #padding = "";
-  #probeHandle = "";
-  #announcing = false;
+export type Watches = ReturnType<typeof newWatches>;
 
-  constructor(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
-    this.app = app;
-    this.#tab = tab;
-    this.#shown = shown;
-    this.#interestsChanged = interestsChanged;
-  }
-
-  get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
-    const key = answered + queryKey(ast);
-    const watch = this.#byKey.get(key) ?? new Watch(this, key, ast, answered);
-    if (watch.handle) this.linger(watch);
-    else this.open(watch);
-    return watch;
-  }
-
-  /** A list's rows without the pending writes, and without their related rows. */
-  confirmedRows(ast: QueryAst): readonly object[] {
-    const { replica, claims } = this.#shown;
-    const view = replica.asConfirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
-    return view.answer as readonly object[];
-  }
-
-  open(watch: Watch): void {
-    watch.handle = `${this.#tab}.${++this.#openings}`;
-    watch.update(this.#shown);
-    // Nothing would ever close it, and on a server a client that has ended may be asked for queries for ever.
-    if (this.#shown.ended) return;
-    this.all.add(watch);
-    if (!this.#byKey.has(watch.key)) this.#byKey.set(watch.key, watch);
-    this.linger(watch);
-    this.#announce();
-  }
-
-  /** Closes the query soon, unless it has a subscriber by then. */
-  linger(watch: Watch): void {
-    if (watch.listeners.size > 0 || this.#shown.ended) return;
-    clearTimeout(watch.timer);
-    watch.timer = setTimeout(() => {
-      if (watch.listeners.size > 0) return;
-      watch.close();
-      this.all.delete(watch);
-      if (this.#byKey.get(watch.key) === watch) this.#byKey.delete(watch.key);
-      this.#announce();
-    }, LINGER_MS);
-  }
-
-  get interests(): Interest[] {
-    const synced = [...this.all].filter((watch) => !watch.refusal && !watch.ast.local);
-    const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
-    const wire = this.#padding && synced[0]?.wire;
-    if (wire) interests.push([this.#probeHandle, { ...wire, params: wire.params + this.#padding }]);
-    return interests;
-  }
-
-  /**
-   * Has the node send a patch, whichever tab leads, by opening one query again with other white space. That resends no row.
-   * Each probe has the next number, and 0 closes the last. Returns its handle.
-   */
-  probe(number: number): string {
-    this.#padding = " ".repeat(number && 1 + (number % 16));
-    this.#announce();
-    return (this.#probeHandle = `${this.#tab}.${++this.#openings}`);
-  }
+export function newWatches(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
+  const all = new Set<Watch>();
+  const byKey = new Map<string, Watch>();
+  let openings = 0;
+  let padding = "";
+  let probeHandle = "";
+  let announcing = false;
 
   /** Queries that open together are announced together, and so complete in one patch. */
-  #announce(): void {
-    if (this.#announcing) return;
-    this.#announcing = true;
+  function announce(): void {
+    if (announcing) return;
+    announcing = true;
     queueMicrotask(() => {
-      this.#announcing = false;
-      this.#interestsChanged();
+      announcing = false;
+      interestsChanged();
     });
   }
 
-  /** Brings every result up to date, and returns the function that then tells their listeners. */
-  update(shown: Shown): () => void {
-    const moves = shown.replica.takeMoves();
-    const anew = shown.replica !== this.#shown.replica;
-    const newClaims = shown.claims !== this.#shown.claims;
-    this.#shown = shown;
-    const changed = [...this.all].filter((watch) => {
-      if (shown.ended) clearTimeout(watch.timer);
-      return watch.update(shown, anew || (newClaims && watch.wire.text.includes('"auth"')) ? undefined : moves);
-    });
-    return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
-  }
+  const watches = {
+    app,
+    all,
+
+    get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
+      const key = answered + queryKey(ast);
+      const watch = byKey.get(key) ?? new Watch(watches, key, ast, answered);
+      if (watch.handle) watches.linger(watch);
+      else watches.open(watch);
+      return watch;
+    },
+
+    /** A list's rows without the pending writes, and without their related rows. */
+    confirmedRows(ast: QueryAst): readonly object[] {
+      const { replica, claims } = shown;
+      const view = replica.asConfirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
+      return view.answer as readonly object[];
+    },
+
+    open(watch: Watch): void {
+      watch.handle = `${tab}.${++openings}`;
+      watch.update(shown);
+      // Nothing would ever close it, and on a server a client that has ended may be asked for queries for ever.
+      if (shown.ended) return;
+      all.add(watch);
+      if (!byKey.has(watch.key)) byKey.set(watch.key, watch);
+      watches.linger(watch);
+      announce();
+    },
+
+    /** Closes the query soon, unless it has a subscriber by then. */
+    linger(watch: Watch): void {
+      if (watch.listeners.size > 0 || shown.ended) return;
+      clearTimeout(watch.timer);
+      watch.timer = setTimeout(() => {
+        if (watch.listeners.size > 0) return;
+        watch.close();
+        all.delete(watch);
+        if (byKey.get(watch.key) === watch) byKey.delete(watch.key);
+        announce();
+      }, LINGER_MS);
+    },
+
+    get interests(): Interest[] {
+      const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
+      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
+      const wire = padding && synced[0]?.wire;
+      if (wire) interests.push([probeHandle, { ...wire, params: wire.params + padding }]);
+      return interests;
+    },
+
+    /**
+     * Has the node send a patch, whichever tab leads, by opening one query again with other white space. That resends no row.
+     * Each probe has the next number, and 0 closes the last. Returns its handle.
+     */
+    probe(number: number): string {
+      padding = " ".repeat(number && 1 + (number % 16));
+      announce();
+      return (probeHandle = `${tab}.${++openings}`);
+    },
+
+    /** Brings every result up to date, and returns the function that then tells their listeners. */
+    update(next: Shown): () => void {
+      const moves = next.replica.takeMoves();
+      const anew = next.replica !== shown.replica;
+      const newClaims = next.claims !== shown.claims;
+      shown = next;
+      const changed = [...all].filter((watch) => {
+        if (shown.ended) clearTimeout(watch.timer);
+        return watch.update(shown, anew || (newClaims && watch.wire.text.includes('"auth"')) ? undefined : moves);
+      });
+      return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
+    },
+  };
+  return watches;
 }

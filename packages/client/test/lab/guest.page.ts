@@ -1,5 +1,5 @@
 /** What each tab of a guest runs. */
-import { DeviceStorage } from "../../src/storage/device.ts";
+import { newDevice } from "../../src/storage/device.ts";
 import { indexedDBStorage } from "../../src/storage/indexeddb.ts";
 import { recordedClient, type Line, type Recorded, type RecordedOptions } from "./recorded.ts";
 
@@ -35,7 +35,7 @@ const guest = {
 
   /** What a tab would be told that had slept through every write. */
   async storedOutcomes(): Promise<Line[]> {
-    const storage = new DeviceStorage(indexedDBStorage, (await indexedDB.databases())[0]!.name!, () => {});
+    const storage = newDevice(indexedDBStorage, (await indexedDB.databases())[0]!.name!, () => {});
     const seen = { commits: 0, settled: 0, last: 0 };
     const news = await storage.exchange({ seen, adds: [], commit: undefined, look: true, wantQueries: false });
     return Array.from({ length: news.state.settled }, (_, i) => {

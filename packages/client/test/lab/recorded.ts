@@ -4,8 +4,7 @@ import { toWire } from "../../src/query/names.ts";
 import { createClient, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
 import type { Op } from "../../src/write/op.ts";
 import { fromArray } from "../../src/replica/bytes.ts";
-import { compileAggregate } from "../../src/view/aggregate.ts";
-import { extensions } from "../../src/view/plan.ts";
+import { enableAggregates } from "../../src/view/aggregate.ts";
 
 /** A line of a history, without its time. The kinds `event` and `problem` are for the run's report instead. */
 export type Line = { kind: string } & Record<string, unknown>;
@@ -20,7 +19,7 @@ const VERBS = ["insert", "update", "upsert", "delete"] as const;
 const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap"];
 
 // A workload's queries are JSON, so no function of the builder loads this.
-extensions.aggregate = compileAggregate;
+enableAggregates();
 
 function historyRows({ related = {}, aggregate, group }: QueryAst, answer: unknown): object[] {
   if (aggregate && !group) return [{ values: { [aggregate[0]]: toLiteral(answer) } }];

@@ -1,0 +1,88 @@
+/** The times and sizes by which a client talks to a node. Bundlers inline them only while this file has just literals. */
+
+// Dialing, and finding a node dead (link.ts)
+
+// A dial that times out doubles the time of the next, or all the dials of a crowd would be in vain.
+export const DIAL_MS = 3000;
+export const MAX_DIAL_MS = 12_000;
+// After this long, a spare races a client's first dial. On a slow network the first still wins.
+export const SLOW_DIAL_MS = 500;
+// In a race, another spare follows this long after one that fails.
+export const SPARE_RETRY_MS = 400;
+// The slowest link on which a frame that the node has announced as large is waited for: 256 kbit/s.
+export const LEAST_BYTES_PER_MS = 32;
+export const DEFAULT_BEAT_MS = 3000;
+export const FIRST_BACKOFF_MS = 100;
+export const MAX_BACKOFF_MS = 5000;
+// A socket that was live for this long starts the back-off anew.
+export const PROVEN_MS = 1000;
+// So many dials pass over a silent host. It may be the only one that works, if the client's network was at fault.
+export const SHUNNED_DIALS = 4;
+// After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
+export const LAST_CALL_MS = 50;
+
+// A hello in the upgrade request (wire.ts)
+
+export const MAX_EARLY_HELLO_BYTES = 32_768;
+// Proxies commonly refuse a header of 8 KB.
+export const MAX_OFFER_LENGTH = 7500;
+
+// Tokens (token.ts)
+
+// A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.
+export const EXPIRED_GAP_MS = 30_000;
+export const LONGEST_TIMER_MS = 0x7fff_ffff;
+export const TOKEN_PATIENCE_MS = 30_000;
+
+// Patches (session.ts)
+
+// A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
+export const MAX_UNSTORED_BYTES = 67_108_864; // 64 MiB
+// Each commit makes every tab replay all pending writes, and a node may send a patch for each write. So while a long queue
+// drains, a patch that settles a write waits for others: a millisecond for each write in the queue, or until the node has
+// settled all that it was sent. The longest wait leaves half of the second in which a commit is to be shown.
+export const LONG_QUEUE = 64;
+export const LONGEST_GATHER_MS = 500;
+// A leader that wakes may read that it was replaced before it learns that another tab leads, and may even replace that
+// one. So the first time, a session only waits. It stops if that happens again soon, as it does between two copies.
+export const REPLACED_WAIT_MS = 1000;
+export const REPLACED_AGAIN_MS = 60_000;
+
+// Describing the replica (held.ts)
+
+// With this many more moved keys than rows, sending the content is shorter.
+export const TRACKING_SLACK = 256;
+// The content grows by a third in base64, and shares a hello of 16 MiB with its queries.
+export const MAX_CONTENT_BYTES = 8_388_608; // 8 MiB
+
+// Queries (queries.ts)
+
+/** Leaves room in a message of 1 MiB for its type and its numbers. */
+export const MAX_BODY_BYTES = 1_048_320; // 1 MiB, less 256 bytes
+// A node closes a socket that has more queries without an answer, or whose hello has over 16 MiB with its replica.
+export const MAX_UNANSWERED = 3000;
+export const MAX_HELLO_BYTES = 8_388_608; // 8 MiB
+// Each reload without a network adds to the inherited queries, and they count against the node's budget.
+export const MAX_INHERITED = 256;
+// A refused query is tried again after a random delay that doubles each time. The delay does not start
+// anew when the query completes, so one that the node keeps evicting cannot make a tight loop.
+export const FIRST_QUERY_RETRY_MS = 250;
+export const MAX_QUERY_RETRY_MS = 10_000;
+// A node must run a query to find it over its budget, so the delay is then so many times as long.
+export const OVER_BUDGET_FACTOR = 3;
+// Each query that is already waiting adds this, so that a client retries about ten a second at most.
+export const RETRY_SPACING_MS = 100;
+
+// Writes (outbox.ts)
+
+export const MAX_IN_FLIGHT = 256;
+/** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
+export const BLOCKS_KEPT = 500;
+
+// The stored log (compaction.ts)
+
+// The log is slow when reading it would take about half as long as reading the rows.
+export const LOG_ENTRY_COST = 1000;
+export const LEAST_LOG_COST = 262_144;
+/** A row that leaves the replica may have been revoked. It leaves the log within this time, or when a session next starts. */
+export const RESIDUE_MS = 3_600_000;

@@ -1,0 +1,116 @@
+/** A queue that is settled by deletion, beside other tabs, across a sleep, and when room comes back. */
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { WebSocket } from "ws";
+import { createClient, defineSchema, queries } from "../src/index.ts";
+import { faultyDisk } from "./disk.ts";
+import { webLocks } from "./locks.ts";
+import { startRig, tokenFor, type Rig } from "./rig.ts";
+
+const id = { kind: "int", name: "int4", serial: true, default: true } as const;
+const parent = { kind: "int", name: "int4", nullable: true } as const;
+const schema = defineSchema({ note: { key: ["id"], columns: { id, parent, body: { kind: "text", name: "text" } } } });
+
+const window = new EventTarget();
+let rig: Rig;
+let users = 0;
+beforeAll(async () => {
+  vi.stubGlobal("navigator", { locks: webLocks() });
+  vi.stubGlobal("addEventListener", (type: string, hear: () => void) => window.addEventListener(type, hear));
+  vi.stubGlobal("removeEventListener", (type: string, hear: () => void) => window.removeEventListener(type, hear));
+  const sql = "CREATE TABLE note (id serial PRIMARY KEY, parent int REFERENCES note, body text CHECK (body <> 'bad'));";
+  rig = await startRig({ sql, more: ["note"] });
+});
+afterAll(() => rig.stop());
+
+async function newDevice() {
+  await rig.saved("DELETE FROM note");
+  const [disk, user] = [faultyDisk(true, () => true), ++users];
+  async function load() {
+    const options = { url: rig.addresses, user, token: tokenFor(user), WebSocket, connectOnServer: true, log() {} };
+    const client = createClient({ ...options, schema, storage: disk.driver(() => false) });
+    onTestFinished(() => client.close());
+    await client.loaded;
+    return client;
+  }
+  const leader = await load();
+  /** Fills the disk, and has the leader find that out by a commit. */
+  async function fillUp() {
+    disk.set("only deletes");
+    leader.preload(queries(schema).note);
+    await expect.poll(() => leader.status.current.storage).toBe("memory");
+  }
+  return { disk, leader, load, fillUp };
+}
+
+const families = () => rig.saved("SELECT c.body || ' of ' || p.body FROM note c JOIN note p ON p.id = c.parent");
+
+test("a device that filled up before its first connection sends a parent and its child once there is room", async () => {
+  const { disk, leader, fillUp } = await newDevice();
+  leader.setOffline(true);
+  const child = leader.insert("note", { body: "child", parent: leader.insert("note", { body: "parent" }).id });
+  expect(await child.queued).toBe(true);
+  await fillUp();
+  leader.setOffline(false);
+  await expect.poll(() => leader.status.current.error?.code).toBe("storage");
+  disk.set(undefined);
+  await expect.poll(families).toEqual(["child of parent"]);
+});
+
+test("a tab that was frozen while its device was full sends its queue when it wakes", async () => {
+  const { leader, fillUp } = await newDevice();
+  await leader.catchUp();
+  leader.setOffline(true);
+  const write = leader.insert("note", { body: "queued" });
+  expect(await write.queued).toBe(true);
+  await fillUp();
+  window.dispatchEvent(new Event("freeze"));
+  await expect.poll(() => leader.inspect().leader).toBe(false);
+  window.dispatchEvent(new Event("resume"));
+  leader.setOffline(false);
+  expect(await write.outcome).toMatchObject({ status: "saved" });
+});
+
+test("another tab learns its outcomes and ids, if deleting the rows has made room for those", async () => {
+  const { disk, leader, load, fillUp } = await newDevice();
+  await leader.catchUp();
+  leader.setOffline(true);
+  const other = await load();
+  const [saved, bad] = [other.insert("note", { body: "parent" }), other.insert("note", { body: "bad" })];
+  await expect.poll(() => leader.status.current.pendingWrites).toBe(2);
+  await fillUp();
+  disk.afterDeleting("log", undefined);
+  leader.setOffline(false);
+  expect([await saved.outcome, await bad.outcome]).toMatchObject([{ status: "saved" }, { code: "constraint" }]);
+  await other.insert("note", { body: "child", parent: saved.id }).outcome;
+  expect(await families()).toEqual(["child of parent"]);
+});
+
+test("the rows make way for a parent's id, also if none of them changes", async () => {
+  const { disk, leader } = await newDevice();
+  await leader.catchUp();
+  leader.setOffline(true);
+  const { id } = leader.insert("note", { body: "parent" });
+  for (let i = 0; i < 6; i++)
+    leader.write((rows) => Array.from({ length: 1000 }, () => rows.insert("note", { body: "" })));
+  expect(await leader.insert("note", { body: "child", parent: id }).queued).toBe(true);
+  disk.set("only deletes");
+  disk.afterDeleting("log", undefined);
+  leader.setOffline(false);
+  await expect.poll(families).toEqual(["child of parent"]);
+});
+
+test("a leader that cannot read its device after a drain lets no tab overtake what was queued meanwhile", async () => {
+  const { disk, leader, load, fillUp } = await newDevice();
+  await leader.catchUp();
+  leader.setOffline(true);
+  const other = await load();
+  expect(await leader.insert("note", { body: "first" }).queued).toBe(true);
+  await fillUp();
+  disk.set(undefined);
+  expect(await other.insert("note", { body: "second" }).queued).toBe(true);
+  disk.afterDeleting("writes", "is down");
+  leader.setOffline(false);
+  await leader.catchUp();
+  other.setOffline(false);
+  expect(await other.insert("note", { body: "third" }).outcome).toMatchObject({ status: "rejected", code: "storage" });
+});
