@@ -197,16 +197,17 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 // takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.
 func (s *Server) takesSpares() bool {
 	state := s.cfg.Engine.State()
-	return !state.Overloaded && s.whyNotReady(state) == "" && !s.punctuality.late(uptime())
+	return !state.Overloaded && s.sessions.hasRoom() && s.whyNotReady(state) == "" && !s.punctuality.late(uptime())
 }
 
-// whyNotReady returns "" if the node should be sent clients.
+// whyNotReady returns "" if the node should be sent clients. A full node stays ready and refuses arrivals itself, since some
+// load balancers close every connection to a node that is not ready.
 func (s *Server) whyNotReady(state State) string {
 	switch {
 	case !state.Ready || s.cfg.Secret() == nil:
 		return "it has no current copy"
-	case !s.sessions.hasRoom():
-		return "it is draining, or has as many clients as it may"
+	case s.sessions.isDraining():
+		return "it is draining"
 	}
 	return s.Unfit()
 }

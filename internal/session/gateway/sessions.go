@@ -122,6 +122,12 @@ func (t *sessionTable) hasRoom() bool {
 	return !t.draining && len(t.sessions) < t.limit
 }
 
+func (t *sessionTable) isDraining() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.draining
+}
+
 // startDraining returns every session that there will ever be.
 func (t *sessionTable) startDraining() []*session {
 	t.mu.Lock()
