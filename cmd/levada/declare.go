@@ -3,12 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/dev/typescript"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 func declareCommand() *cobra.Command {
@@ -41,7 +41,7 @@ func declareCommand() *cobra.Command {
 }
 
 func declareInto(ctx context.Context, configFile string, modules []string, check bool) error {
-	text, err := os.ReadFile(configFile)
+	text, err := textfile.Read(configFile)
 	if err != nil {
 		return fmt.Errorf(`%w: give --config the file that has the app's "auth" and "tables"`, err)
 	}

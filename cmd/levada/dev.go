@@ -28,6 +28,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/sys/redact"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 const reloadGap = 500 * time.Millisecond
@@ -194,7 +195,7 @@ func dropSlot(db *upstream.DB) {
 
 // readSettings also makes any secret that is missing.
 func (d *dev) readSettings() (devSettings, error) {
-	text, err := os.ReadFile(project.ConfigFile)
+	text, err := textfile.Read(project.ConfigFile)
 	if err != nil {
 		return devSettings{}, err
 	}

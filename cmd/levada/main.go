@@ -41,6 +41,9 @@ func main() {
 			if err := readEnvironment(cmd.Flags()); err != nil {
 				return err
 			}
+			if err := cleanURLs(cmd.Flags()); err != nil {
+				return err
+			}
 			return setLogger(level, format)
 		},
 	}

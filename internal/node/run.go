@@ -20,6 +20,7 @@ import (
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/write"
 )
 
@@ -62,6 +63,13 @@ func (n *Node) Run(ctx context.Context) error {
 // follow starts the tailer only for the right database: a slot made in another would fill its disk.
 func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	o := n.options
+	if o.Records != "" {
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if err := record.CheckURL(brief, o.Records); err != nil {
+			return err
+		}
+	}
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
 	text, _ := os.ReadFile(note)              // a new folder has none
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
@@ -115,7 +115,7 @@ func (s semaphore) release() { <-s }
 
 // parseURL chooses the primary among several hosts.
 func parseURL(url string) (*pgx.ConnConfig, error) {
-	pooled, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
+	pooled, err := pgurl.Parse(url)
 	if err != nil {
 		return nil, err
 	}

@@ -8,4 +8,4 @@
 
 **Mended.** The digest now covers both secrets, as `TestTheDigestCoversSecretsFromTheEnvironment` shows. During the upgrade, old nodes and new ones differ in it.
 
-**Still open.** Nothing was built for the clients. One more try with a fresh token is not enough, since the backend and the nodes disagree for as long as the restart takes. Either a node must take two secrets, or both clients must try for ever, which changes what `stopped` means to apps. The guide says what an app can do. `packages/client/test/o110.known.ts` is expected to fail.
+Clients now keep trying with fresh tokens, and a node takes `auth.other_secrets`: see [970](../970-no-refusal-is-final.md) and `packages/client/test/refused-token.test.ts`.

@@ -1,20 +1,20 @@
 package project
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"maps"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
-
-	"github.com/joho/godotenv"
+	"syscall"
 
 	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 // SecretsFile is where Vite, Next.js and others keep the variables that belong to one developer's machine.
@@ -27,9 +27,13 @@ type Env map[string]string
 func ReadEnv() (Env, error) {
 	env := Env{}
 	for _, file := range []string{".env", SecretsFile} {
-		more, err := godotenv.Read(file)
-		if err != nil && !os.IsNotExist(err) {
-			return nil, fmt.Errorf("%s cannot be read as lines of NAME=VALUE", file) // the parser's message quotes secrets
+		text, err := textfile.Read(file)
+		if err != nil && !os.IsNotExist(err) && !errors.Is(err, syscall.EISDIR) { // .env may be a Python environment
+			return nil, err
+		}
+		more, err := parseEnv(file, string(text), env)
+		if err != nil {
+			return nil, err
 		}
 		maps.Copy(env, more)
 	}
@@ -46,35 +50,18 @@ func (e Env) Lookup(name string) (string, bool) {
 	return value, found
 }
 
-// prismaOptions are parameters that Prisma's URLs have, and that Postgres would refuse as unknown settings.
-var prismaOptions = []string{"schema", "connection_limit", "pool_timeout", "socket_timeout", "statement_cache_size", "pgbouncer"}
-
 // DatabaseURL returns the URL of the app's Postgres, or "". The names are those that ORMs and hosts use. The first two
 // name a direct connection where DATABASE_URL leads through a pooler, which cannot carry replication.
 func (e Env) DatabaseURL() string {
-	for _, name := range []string{"DIRECT_URL", "DATABASE_URL_UNPOOLED", "DATABASE_URL"} {
-		address, err := url.Parse(e[name])
-		if err != nil || address.RawQuery == "" {
-			if e[name] == "" {
-				continue
-			}
-			return e[name]
-		}
-		parameters := address.Query()
-		for _, option := range prismaOptions {
-			parameters.Del(option)
-		}
-		address.RawQuery = strings.ReplaceAll(parameters.Encode(), "+", "%20")
-		return address.String()
-	}
-	return ""
+	return cmp.Or(e["DIRECT_URL"], e["DATABASE_URL_UNPOOLED"], e["DATABASE_URL"])
 }
 
-var variable = regexp.MustCompile(`"\$\{(\w+)\}"`)
+// wholeVariable matches a JSON string that is nothing but a variable.
+var wholeVariable = regexp.MustCompile(`"` + config.Variable.String() + `"`)
 
 // Used returns, as NAME=VALUE, the variables that the text of a configuration names.
 func (e Env) Used(configText []byte) (entries []string) {
-	for _, match := range variable.FindAllSubmatch(configText, -1) {
+	for _, match := range config.Variable.FindAllSubmatch(configText, -1) {
 		entries = append(entries, string(match[1])+"="+e[string(match[1])])
 	}
 	return entries
@@ -88,7 +75,7 @@ func (e Env) MakeSecrets(configText []byte) (names []string, err error) {
 	}
 	_ = json.Unmarshal(configText, &file) // a malformed file has no secrets, and config.Parse says what is wrong
 	for _, secret := range [][]byte{file.Auth.Secret, file.Mutators.Secret} {
-		match := variable.FindSubmatch(secret)
+		match := wholeVariable.FindSubmatch(secret)
 		if match == nil || e[string(match[1])] != "" {
 			continue
 		}
@@ -111,7 +98,7 @@ func LoadConfig(configFile string) (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(configFile)
+	text, err := textfile.Read(configFile)
 	if err != nil {
 		return nil, err
 	}

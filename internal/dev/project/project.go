@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // Open reads only the "project" setting of a configuration, so that a mistake elsewhere in the file can still be mended
 // by running the modules. The paths that it returns lead from the working directory.
 func Open(configFile string) (config.Project, error) {
-	text, err := os.ReadFile(configFile)
+	text, err := textfile.Read(configFile)
 	if err != nil {
 		return config.Project{}, fmt.Errorf("%w: run levada init in your project's folder, or try levada demo", err)
 	}
@@ -73,7 +74,7 @@ func update(path string, text []byte) (changed bool, err error) {
 
 // appendLine makes the file, with these permissions, if there is none.
 func appendLine(path, line string, permissions os.FileMode) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil && !os.IsNotExist(err) {
 		return err
 	}

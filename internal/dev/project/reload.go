@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/typescript"
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 // A Reloader carries each edit along this chain:
@@ -185,7 +186,7 @@ func declare(ctx context.Context, p config.Project, read func(path string)) erro
 	if err != nil {
 		return err
 	}
-	text, err := os.ReadFile(ConfigFile) // only now, so that an edit made while the modules ran is kept
+	text, err := textfile.Read(ConfigFile) // only now, so that an edit made while the modules ran is kept
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/typescript"
 	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 // ScratchDatabase makes an empty database: on the Postgres server at a URL, or with "" on a private one. It never touches
@@ -71,7 +71,7 @@ func SandboxConfig(ctx context.Context, p config.Project, secret, mutatorsURL st
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(ConfigFile)
+	text, err := textfile.Read(ConfigFile)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 	"github.com/levada-sync/levada/internal/write/ledger"
 )
 
@@ -110,12 +112,10 @@ type Project struct {
 func Load(path string) (*Config, error) { return load(path, os.LookupEnv) }
 
 // LoadWithoutSecrets reads a file for its tables and rules. What the file takes from the environment is made up.
-func LoadWithoutSecrets(path string) (*Config, error) {
-	return load(path, func(string) (string, bool) { return "https://unset.invalid", true })
-}
+func LoadWithoutSecrets(path string) (*Config, error) { return load(path, nil) }
 
 func load(path string, lookupEnv func(string) (string, bool)) (*Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: give --config a file such as %s", err, example)
 	}
@@ -133,6 +133,8 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	mistakes := []error{
 		c.expand("auth.secret", &c.Auth.Secret, lookupEnv),
 		c.expand("auth.jwks_url", &c.Auth.JWKSURL, lookupEnv),
+		c.expand("auth.issuer", &c.Auth.Issuer, lookupEnv),
+		c.expand("auth.audience", &c.Auth.Audience, lookupEnv),
 		c.expand("mutators.url", &c.Mutators.URL, lookupEnv),
 		c.expand("mutators.secret", &c.Mutators.Secret, lookupEnv),
 	}
@@ -149,17 +151,23 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	return c, nil
 }
 
-// expand replaces a value of the form ${NAME}, so that the file can be committed without its secrets.
-func (c *Config) expand(path string, value *string, lookupEnv func(string) (string, bool)) error {
-	name, opened := strings.CutPrefix(*value, "${")
-	name, closed := strings.CutSuffix(name, "}")
-	if !opened || !closed {
-		return nil
+// Variable matches ${NAME}, by which a file can be committed without its secrets and hosts.
+var Variable = regexp.MustCompile(`\$\{([^{}"]*)\}`)
+
+// expand replaces each Variable in a value. Without lookupEnv, it makes up a value that has any.
+func (c *Config) expand(path string, value *string, lookupEnv func(string) (string, bool)) (err error) {
+	if lookupEnv == nil && Variable.MatchString(*value) {
+		*value = "https://unset.invalid"
 	}
-	if *value, _ = lookupEnv(name); *value == "" {
-		return c.file.mistake(path, "set the environment variable %s", name)
-	}
-	return nil
+	*value = Variable.ReplaceAllStringFunc(*value, func(reference string) string {
+		name := Variable.FindStringSubmatch(reference)[1]
+		found, _ := lookupEnv(name)
+		if found == "" {
+			err = c.file.mistake(path, "set the environment variable %s", name)
+		}
+		return found
+	})
+	return err
 }
 
 func (c *Config) checkAuth() error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/pg/relay"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
@@ -200,9 +201,8 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 }
 
 func explainConnect(err error) error {
-	const badAuthorization, unknownDatabase = "28", "3D000"
-	if state := sqlState(err); strings.HasPrefix(state, badAuthorization) || state == unknownDatabase {
-		return setupError(fmt.Sprintf("%v: correct the upstream URL, or pg_hba.conf", err))
+	if advice := pgurl.Advice(err, "upstream"); advice != "" {
+		return setupError(fmt.Sprintf("%v: %s", err, advice))
 	}
 	return err
 }

@@ -23,9 +23,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -151,29 +151,10 @@ const (
 	copyLock
 )
 
-// splitsPassword reports whether a part of a URL's password seems to have been taken for something that errors show, such as the
-// host or the database's name. The result of parsing the URL is nil if that failed.
-func splitsPassword(url string, parsed *pgxpool.Config) bool {
-	before, after, found := strings.Cut(url, "@")
-	if !found || !strings.Contains(before, "://") {
-		return false
-	}
-	slashFirst := strings.Count(before, "/") > 2
-	if parsed == nil {
-		return slashFirst || strings.Contains(after, "@")
-	}
-	host, database := parsed.ConnConfig.Host, parsed.ConnConfig.Database
-	_, rest, inName := strings.Cut(database, "@")
-	return inName && (slashFirst && !strings.Contains(before, "?") || strings.Contains(rest, "/")) ||
-		strings.Index(host, "@") > 0 && !strings.HasPrefix(host, "/")
-}
-
 // New checks its arguments and does not connect. Of several hosts in the URL, the primary is used.
 func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
-	pool, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
-	if splitsPassword(url, pool) {
-		return nil, fmt.Errorf(`%w: the URL has a "/" or an "@" too many; in a password or a name, write %%2F and %%40 for them`, ErrSetup)
-	} else if err != nil {
+	pool, err := pgurl.Parse(url)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	config := pool.ConnConfig

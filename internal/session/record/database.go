@@ -10,10 +10,11 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 func parseURL(url string) (*pgxpool.Config, error) {
-	settings, err := pgxpool.ParseConfig(url)
+	settings, err := pgurl.Parse(url)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of the record database: %w", err)
 	}
@@ -48,6 +49,15 @@ func Examine(ctx context.Context, url string) error {
 		return fmt.Errorf("%w: grant this role CREATE on the database, or use the owner of the schema levada", err)
 	}
 	return err
+}
+
+// CheckURL fails only if Postgres refuses what the URL says. A node does without records while their database is away.
+func CheckURL(ctx context.Context, url string) error {
+	err := execOnce(ctx, url, "SELECT")
+	if advice := pgurl.Advice(err, "records"); advice != "" {
+		return fmt.Errorf("--records: %w: %s", err, advice)
+	}
+	return nil
 }
 
 // Script returns the SQL that makes the table of records.
