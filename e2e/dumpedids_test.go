@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -13,14 +11,9 @@ import (
 
 func TestTemporaryIDsOutliveTheRestoreOfAWholeDump(t *testing.T) {
 	t.Parallel()
-	bin, _ := localpg.FindBinaries()
-	if _, err := exec.LookPath(filepath.Join(bin, "pg_dump")); err != nil {
-		t.Skip("this Postgres has no pg_dump")
-	}
-	w, dump := start(t, forum, devcluster.Options{}), filepath.Join(t.TempDir(), "dump")
-	run := func(program string, args ...string) error {
-		return exec.CommandContext(w.ctx(), filepath.Join(bin, program), append([]string{"-d", w.Postgres.URL("app")}, args...)...).Run()
-	}
+	bin := postgresWithPgDump(t)
+	w := start(t, forum, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	run := w.postgresPrograms(bin)
 	unharmed, harmed := w.connect(1, client.Options{}), w.connect(2, client.Options{})
 	insert := func(u *user) client.TemporaryID {
 		op, id := client.InsertNew("thread", "id", client.Values{"title": "first"})
@@ -28,11 +21,13 @@ func TestTemporaryIDsOutliveTheRestoreOfAWholeDump(t *testing.T) {
 		return id
 	}
 	ids := []client.TemporaryID{insert(unharmed), insert(harmed)}
-	w.must(run("pg_dump", "-Fc", "-f", dump))
+	if !run(`pg_dump -Fc -f dump "$APP"`) {
+		t.FailNow()
+	}
 	ids = append(ids, insert(harmed))
 
 	w.until("the restore is through", func() bool { // it may deadlock with the tailer
-		return run("pg_restore", "--clean", "--if-exists", dump) == nil
+		return run(inPlace)
 	})
 	w.db.Reset()
 	var edits []*client.Write

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -10,35 +11,50 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
-func TestPostgresOwnProgramsRestoreUnderARunningNode(t *testing.T) {
-	t.Parallel()
+const (
+	afresh  = `psql "$SERVER" -c 'DROP DATABASE app WITH (FORCE)' -c 'CREATE DATABASE app' && `
+	inPlace = `pg_restore --clean --if-exists -d "$APP" dump`
+	byPsql  = `pg_restore -f - dump | psql -v ON_ERROR_STOP=1 "$APP"`
+	// A slot that is in use keeps its database from being dropped.
+	freeSlots = `psql "$SERVER" -c 'SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots' && `
+)
+
+// postgresWithPgDump returns the usual binaries, unless those are only the server's.
+func postgresWithPgDump(t *testing.T) string {
 	bin, _ := localpg.FindBinaries()
 	if _, err := exec.LookPath(filepath.Join(bin, "pg_dump")); err != nil {
-		t.Skip("this Postgres has no pg_dump")
+		return postgresOfVersion(t, "17")
 	}
-	const (
-		afresh  = `psql "$SERVER" -c 'DROP DATABASE app WITH (FORCE)' -c 'CREATE DATABASE app' && `
-		inPlace = `pg_restore --clean --if-exists -d "$APP" dump`
-		script  = `pg_restore -f - dump | psql -v ON_ERROR_STOP=1 "$APP"`
-	)
+	return bin
+}
+
+// postgresPrograms returns a function that runs a script with Postgres's programs, always in one folder, and reports its success.
+func (w *world) postgresPrograms(bin string) func(script string) bool {
+	dir := w.TempDir()
+	return func(script string) bool {
+		cmd := exec.CommandContext(w.ctx(), "sh", "-c", script)
+		cmd.Dir, cmd.Env = dir, []string{"PATH=" + bin, "APP=" + w.Upstream, "SERVER=" + strings.Replace(w.Upstream, "/app?", "/postgres?", 1)}
+		said, err := cmd.CombinedOutput()
+		if err != nil {
+			w.Logf("%s: %.2000s", err, said)
+		}
+		return err == nil
+	}
+}
+
+func TestPostgresOwnProgramsRestoreUnderARunningNode(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
 	for name, c := range map[string]struct{ dump, restore string }{
 		"a whole dump in place":            {"", inPlace},
 		"a whole dump in one transaction":  {"", inPlace + " --single-transaction"},
 		"one table in place":               {"-t note", inPlace},
-		"a whole dump into a new database": {"", afresh + script},
+		"a whole dump into a new database": {"", afresh + byPsql},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, dir := start(t, numberedBank(), devcluster.Options{}), t.TempDir()
-			run := func(script string) bool {
-				cmd := exec.CommandContext(w.ctx(), "sh", "-c", script)
-				cmd.Dir, cmd.Env = dir, []string{"PATH=" + bin, "APP=" + w.Postgres.URL("app"), "SERVER=" + w.Postgres.URL("postgres")}
-				said, err := cmd.CombinedOutput()
-				if err != nil {
-					t.Logf("%s: %.2000s", err, said)
-				}
-				return err == nil
-			}
+			w := start(t, numberedBank(), devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			run := w.postgresPrograms(bin)
 			u := w.connect(1, client.Options{})
 			notes := u.complete(teamNotes, u.team())
 			u.save(client.Insert("tally", client.Values{"person": 1, "n": 1}))
@@ -47,9 +63,7 @@ func TestPostgresOwnProgramsRestoreUnderARunningNode(t *testing.T) {
 			}
 			w.exec("INSERT INTO note (team, body) VALUES (1, 'lost')")
 			u.save(client.Upsert("tally", client.Values{"person": 1, "n": 2}))
-			w.until("the restore is through", func() bool { // it may deadlock with the tailer, whose slot also keeps the database
-				return run(`psql "$SERVER" -c 'SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots' && ` + c.restore)
-			})
+			w.until("the restore is through", func() bool { return run(freeSlots + c.restore) }) // it may deadlock with the tailer
 			w.db.Reset()
 			waiting := u.write(client.Upsert("tally", client.Values{"person": 1, "n": 3}))
 			w.untilResumeIsAskedFor()

@@ -174,10 +174,20 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 	default:
 		return outcome{retry: err}
 	}
-	f.verdict = protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.all, own.told)
-	w.givenUp.Add(1)
-	w.log.Warn("gave up a write that kept failing", "write", describe(t, p), "error", err)
-	return outcome{rejection: f.verdict}
+	return outcome{rejection: protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.all, own.told)}
+}
+
+// retryOrGiveUp is countFailure, but gives up no write while it may be failing for want of a table.
+func (w *Writer) retryOrGiveUp(ctx context.Context, f *failures, t ticket, p pending, err error) outcome {
+	o := w.countFailure(ctx, f, t, p, err)
+	if o.rejection != nil {
+		o = w.unlessTableIsGone(ctx, p, o.rejection)
+	}
+	if f.verdict = o.rejection; f.verdict != nil {
+		w.givenUp.Add(1)
+		w.log.Warn("gave up a write that kept failing", "write", describe(t, p), "error", err)
+	}
+	return o
 }
 
 // statusError is an answer of the backend's with a status other than 200.

@@ -41,9 +41,19 @@ func (w *Writer) ledger() uint32 {
 func (w *Writer) expectLedger() statement {
 	return statement{
 		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
-			"FROM levada.expect_seal('all')",
+			"FROM levada.expect_seal()",
 		args: [][]byte{strconv.AppendUint(nil, uint64(w.ledger()), 10)},
 	}
+}
+
+// unlessTableIsGone turns a rejection into a retry while a table that clients write is gone. A restore may bring that
+// table back, so a write must not be rejected for a failure that may come from its absence.
+func (w *Writer) unlessTableIsGone(ctx context.Context, p pending, rejection *protocol.Error) outcome {
+	expect := statement{sql: "SELECT levada.expect_tables(may_be_gone => false)"}
+	if err := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{expect}}).err; err != nil {
+		return outcome{retry: err}
+	}
+	return outcome{rejection: rejection}
 }
 
 // expectHistory fails unless the connection is to that run of Postgres. Any will do for 0.

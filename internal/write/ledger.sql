@@ -156,7 +156,7 @@ DECLARE
   reached bigint;
   verdict text;
 BEGIN
-  PERFORM levada.check_seal(rejection IS NOT NULL);
+  PERFORM levada.expect_seal();
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
@@ -171,6 +171,9 @@ BEGIN
     rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
   END IF;
   verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
+  IF verdict = 'ok' AND rejection IS NOT NULL THEN
+    PERFORM levada.expect_tables(may_be_gone => true);
+  END IF;
   PERFORM set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
@@ -269,19 +272,22 @@ BEGIN
   PERFORM set_config('search_path', levada.path_of((SELECT relowner FROM pg_class WHERE oid = written), usual), true);
 END $$;
 
--- hold_columns fails if one of some tables lacks one of its columns, and its locks keep them there. In the app's path,
+-- hold_columns fails if one of some tables was replaced or lacks a column, and its locks keep them as they are. In the app's path,
 -- Postgres would take r.title for title(r) once that column is gone, whoever has made such a function.
 -- A WITH query that nobody reads is parsed but not planned. To plan it could need the app's path, for an index's function.
 CREATE OR REPLACE FUNCTION levada.hold_columns(tables jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  probe text;
+  probe  text;
+  locked regclass;
 BEGIN
-  FOR probe IN
-    SELECT format('WITH unread AS (SELECT %s FROM ONLY %s "levada probe") SELECT', string_agg(quote_ident(name), ', '), key::regclass)
+  FOR probe, locked IN
+    SELECT format('WITH unread AS (SELECT %s FROM ONLY %s "levada probe") SELECT', string_agg(quote_ident(name), ', '), key::regclass),
+      key::regclass
     FROM jsonb_each(tables), jsonb_array_elements_text(value) AS columns (name) GROUP BY key
   LOOP
     EXECUTE probe;
+    PERFORM levada.expect_sealed(locked);
   END LOOP;
 END $$;
 
@@ -704,6 +710,7 @@ BEGIN
   THEN
     RETURN false;
   END IF;
+  PERFORM set_config('levada.mutating', 'on', true); -- for the ledger's trigger
   IF 'ok' <> levada.advance_from(
     parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
   THEN

@@ -120,6 +120,8 @@ func exact(p pending) string {
 type mutatorAnswer struct {
 	Outcome string `json:"outcome"`
 	Message string `json:"message"`
+	// Refused says that the mutator or a constraint has judged the write, and that nothing has merely failed.
+	Refused bool `json:"refused,omitempty"`
 	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
 	Unknown *unknownField `json:"unknown,omitempty"`
 }
@@ -237,7 +239,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted hintedTab
 	if answer.Unknown != nil {
 		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
 	}
-	return outcome{rejection: rejection}
+	return outcome{rejection: rejection, mayLackTable: !answer.Refused}
 }
 
 var errAnswerTooLong = errors.New("the answer is longer than 1 MiB")

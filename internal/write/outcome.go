@@ -18,6 +18,8 @@ type outcome struct {
 	retry     error           // nothing is known, or it may go differently next time
 	rejection *protocol.Error // it was rolled back, and would be again
 	ledger    string          // the id was not claimed, and this is the ledger's verdict
+
+	mayLackTable bool // goes with a rejection that may be for want of a table
 }
 
 func forbidden(number int) *protocol.Error {
@@ -150,6 +152,12 @@ func keyless(failure *pgconn.PgError) bool {
 func misfits(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && failure.Code != verdictState && class(failure) != "23" && !raised(failure)
+}
+
+// missesName reports whether Postgres did not find a table, a schema, or a type or function that is dropped with those.
+func missesName(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.Contains([]string{"42P01", "3F000", "42704", "42883"}, failure.Code)
 }
 
 // collides reports whether an upsert that passed its check may have failed for a row that came meanwhile. That row can

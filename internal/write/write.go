@@ -172,7 +172,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			p.silences++
 		}
 		if o.retry != nil && ctx.Err() == nil {
-			o = w.countFailure(ctx, &failed, t, p, o.retry)
+			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
 		if o.rejection != nil {
@@ -241,6 +241,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}
+		if o.mayLackTable {
+			return w.unlessTableIsGone(ctx, p, o.rejection)
+		}
 		return o
 	}
 	policy, err := w.policyFor(schema)
@@ -255,6 +258,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if err := w.confirm(ctx, p, policy); err != nil {
 			return outcome{retry: err}
 		}
+	}
+	if o.mayLackTable {
+		return w.unlessTableIsGone(ctx, p, o.rejection)
 	}
 	return o
 }
@@ -312,6 +318,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
 			p.manner.FailedOp = failed.Op
 		default:
+			o.mayLackTable = o.rejection != nil && missesName(r.err)
 			return o, refused && p.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)
 		}
 	}

@@ -1,9 +1,9 @@
 // Package seal owns the record of which database, ledger and tables the clients' writes have gone to.
 //
 // The restore of a dump makes new objects, which have other OIDs. Nothing in Postgres says when that restore has ended,
-// or tells it from a migration that swaps a table. So the package promises that while the seal differs from the catalog,
-// no write is saved or rejected, and that only Renew accepts the difference. Its tables, and the check that each write
-// makes, are in upstream's sql/17-seal.sql.
+// or tells it from a migration that swaps a table. So the package promises that once one of those objects has been
+// replaced, no write is saved or rejected, and that only Renew accepts the difference. A table that is merely gone holds up
+// only the writes that need it. The seal's tables, and the checks that each write makes, are in upstream's sql/17-seal.sql.
 //
 // All its state is in Postgres. Any goroutine may call it, with a connection of its own.
 package seal
@@ -28,37 +28,40 @@ type State struct {
 	Moved     bool // the seal was made in another database or on another server
 	NewLedger bool
 
-	Gone, Replaced []string // the tables for which writes wait
+	Gone, Replaced []string // of the tables that clients write
 }
 
 // Foreign reports whether the schema levada itself is not the one that was sealed. Levada must then add nothing to the
 // database, since that could collide with what a restore has yet to make.
 func (s State) Foreign() bool { return s.Partial || s.Unsealed || s.Moved || s.NewLedger }
 
-// Broken reports whether writes wait.
-func (s State) Broken() bool { return !s.Installed || s.Foreign() || len(s.Gone)+len(s.Replaced) > 0 }
+// Stopped reports whether all writes wait.
+func (s State) Stopped() bool { return !s.Installed || s.Foreign() || len(s.Replaced) > 0 }
 
-// Explain says what has broken the seal, and which command ends the wait.
-func (s State) Explain() (why, command string) {
-	const afterRestore = "levada resume, once the restore has ended"
+// Broken reports whether any write may have to wait.
+func (s State) Broken() bool { return s.Stopped() || len(s.Gone) > 0 }
+
+// Explain says what has broken the seal, when to end the wait, and with which command.
+func (s State) Explain() (why, when, command string) {
+	const afterRestore, resume = "Let the restore end first", "levada resume"
 	switch {
 	case s.Partial || s.Unsealed:
-		return "the schema levada is incomplete, as during a restore", afterRestore
+		return "the schema levada is incomplete, as during a restore", afterRestore, resume
 	case !s.Installed:
-		return "the schema levada is missing or empty, as after the restore of a backup that lacks it", afterRestore
+		return "the schema levada is missing or empty, as after the restore of a backup that lacks it", afterRestore, resume
 	case s.Foreign():
-		return "the database was restored from a dump, or upgraded by pg_upgrade", afterRestore
-	case len(s.Gone) > 0:
-		return "these synced tables were dropped or renamed: " + strings.Join(s.Gone, ", "),
-			"levada apply with a file that leaves them out, or levada resume once they are back"
+		return "the database was restored from a dump, copied, or upgraded by pg_upgrade", afterRestore, resume
+	case len(s.Replaced) > 0:
+		return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
+			afterRestore + ". If it was a migration that kept every row, add --migrated", resume
 	}
-	return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
-		afterRestore + "; or levada resume --migrated, if a migration has kept every row"
+	return "these synced tables were dropped or renamed: " + strings.Join(s.Gone, ", "),
+		"Unless a restore is about to bring them back, take them out of the configuration", "levada apply"
 }
 
 // Err is Explain as an error, for a State that is Broken.
 func (s State) Err() error {
-	why, _ := s.Explain()
+	why, _, _ := s.Explain()
 	return fmt.Errorf("%s: %w", why, ErrBroken)
 }
 
@@ -81,11 +84,8 @@ func Read(ctx context.Context, conn *pgx.Conn) (s State, _ error) {
 	case hasSeal:
 		err = conn.QueryRow(ctx, `select one is null, (place <> levada.place()) is true,
 				one is not null and ledger is distinct from to_regclass('levada.ledger'), gone, replaced
-			from (select array_agg(name order by name) filter (where c.oid is null) gone,
-					array_agg(name order by name) filter (where c.oid is not null) replaced
-				from levada.unsealed() cross join parse_ident(qualified) part
-				left join pg_namespace n on nspname = part[1]
-				left join pg_class c on (relnamespace, relname) = (n.oid, part[2]::name)) tables
+			from (select array_agg(name order by name) filter (where not replaced) gone,
+					array_agg(name order by name) filter (where replaced) replaced from levada.unsealed()) tables
 			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Gone, &s.Replaced)
 	case version >= firstVersion:
 		s.Unsealed = true

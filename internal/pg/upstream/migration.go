@@ -113,7 +113,7 @@ func (m *migration) absence() (_ row.Absence, absent bool) {
 	case m.next.Wanted == nil:
 		return row.Absence{Reason: "it was taken out of the configuration"}, true
 	case m.next.Held:
-		return row.Absence{Reason: "it was dropped, renamed or replaced, and waits for levada resume", Passing: true}, true
+		return row.Absence{Reason: "it was dropped, renamed or replaced, and waits for levada apply or levada resume", Passing: true}, true
 	case m.next.Shape.OID == 0 && m.next.Wanted.Closed:
 		return row.Absence{Reason: row.WhyClosed, Passing: true}, true
 	case m.next.Shape.OID == 0:

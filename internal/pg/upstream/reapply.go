@@ -142,7 +142,7 @@ func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 	if len(closed) == 0 {
 		return nil, err
 	}
-	return []Need{{Command: "levada apply, with the file that is right for the data as it now is",
+	return []Need{{Command: "levada apply # with the file that is right for the data as it now is",
 		Why: "Postgres has gone back to an earlier state, as after a restore, so these " +
 			"tables are closed: " + strings.Join(closed, ", ")}}, nil
 }

@@ -74,10 +74,14 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		// A ledger that came with the tables knows by itself which writes are lost.
 		kept := found.Installed && !found.Moved && !found.NewLedger
 		expired = r.RowsOnly || !r.Migrated && kept && (now.Unsealed || len(now.Replaced) > 0)
-		if _, err := storeTables(ctx, conn, db.sources); err != nil || r.Migrated && !now.Broken() {
+		if _, err := storeTables(ctx, conn, db.sources); err != nil || r.Migrated && !now.Stopped() {
 			return err
 		}
 		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
+			return err
+		}
+		// So a table that a mutator wrote once, and that is swapped every night, stops the writes only once.
+		if _, err := conn.Exec(ctx, "delete from levada.written where $1 and name = any ($2)", r.Migrated, now.Replaced); err != nil {
 			return err
 		}
 		return seal.Renew(ctx, conn, expired)
@@ -108,8 +112,12 @@ func sealNeed(s seal.State) []Need {
 	if !s.Broken() {
 		return nil
 	}
-	why, command := s.Explain()
-	return []Need{{Kind: "resume", Why: "Writes wait, because " + why, Command: command}}
+	which := "Writes"
+	if !s.Stopped() {
+		which = "Writes that need a missing table"
+	}
+	why, when, command := s.Explain()
+	return []Need{{Kind: "resume", Why: which + " wait, because " + why + ". " + when, Command: command}}
 }
 
 func brokenSealNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg/seal"
 )
@@ -24,8 +26,8 @@ const (
 	replaceRate   = "drop table rate; create table rate (id int primary key)"
 	secretSQL     = "select secret::text from levada.meta"
 
-	// beginWrite is what the claim of a write id does, as far as the seal goes.
-	beginWrite = "select levada.check_seal(false); insert into levada.ledger values (gen_random_uuid(), 1); "
+	// beginWrite is what a mutator's claim does, as far as the seal goes.
+	beginWrite = "select levada.expect_seal(), set_config('levada.mutating', 'on', true); insert into levada.ledger values (gen_random_uuid(), 1); "
 )
 
 // sealedTables has one table that a rule lets clients write, one for a mutator to write, and one that only the app writes.
@@ -142,17 +144,62 @@ func TestUpkeepNeverNeedsResume(t *testing.T) {
 	}
 }
 
-func TestRetiringATableNeedsOnlyAnApply(t *testing.T) {
+func TestRetiringATableStopsNoOtherWriteAndNeedsOnlyAnApply(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"dropped":        "drop table item",
+		"renamed":        "alter table item rename to thing",
+		"moved":          "drop table report.item; alter table item set schema report",
+		"left as a view": "alter table item rename to thing; create view item as table thing",
+	} {
+		for _, triggered := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", triggered ", triggered), func(t *testing.T) {
+				f := followSealed(t, triggered)
+				f.exec(sql)
+				f.awaitClosed("item")
+				f.exec(replaceRate)
+				f.awaitSQL("relation = 'rate'::regclass from levada.sealed where name = 'rate'")
+				if f.writesWait() {
+					t.Error("other writes wait")
+				}
+				needs, err := f.db.Needs(f.ctx)
+				if f.must(err); len(needs) != 1 || needs[0].Command != "levada apply" {
+					t.Errorf("the operator is told %v", needs)
+				}
+				_, err = newFixture(t, f.url, sealedTables()[1:]).db.Apply(f.ctx, anySchema)
+				f.must(err)
+				f.exec("select levada.expect_tables(may_be_gone => false)")
+				f.wantSameEpoch()
+			})
+		}
+	}
+}
+
+func TestATableThatARestoreMakesFirstIsClosedAsWell(t *testing.T) {
 	f := followSealed(t, true)
-	if f.exec("drop table item"); !f.writesWait() {
+	f.exec("drop table item", "drop table rate", "create table rate (id int)", "create table item (id int)")
+	f.exec("alter table rate add primary key (id)")
+	f.awaitClosed("rate")
+}
+
+func TestAMigrationThatIsTakenBackNeedsNoResume(t *testing.T) {
+	f := followSealed(t, true)
+	if f.exec("alter table item rename to old; create table item (like old including all)"); !f.writesWait() {
 		t.Error("a write was let in")
 	}
-	f.awaitClosed("item")
-	_, err := newFixture(t, f.url, sealedTables()[1:]).db.Apply(f.ctx, anySchema)
-	if f.must(err); f.writesWait() {
+	if f.exec("drop table item; alter table old rename to item"); f.writesWait() {
 		t.Error("writes still wait")
 	}
-	f.wantSameEpoch()
+}
+
+func TestATableThatAMutatorWroteOnceNeedsOneResume(t *testing.T) {
+	const swap = "drop table event; create table event (id int primary key)"
+	f := followSealed(t, true)
+	f.exec(swap)
+	f.wantResumed(Resumption{Migrated: true}, false)
+	if f.exec(swap); f.writesWait() {
+		t.Error("writes wait again")
+	}
 }
 
 func TestEveryTableThatARestoreReplacesIsClosedAndLeftAlone(t *testing.T) {
@@ -208,7 +255,7 @@ func TestResumeRefusesWhatIsPlainlyWrong(t *testing.T) {
 	} {
 		f.exec(step.sql)
 		_, err := f.resume(Resumption{Migrated: true})
-		if err == nil || !f.writesWait() {
+		if s, _ := ReadSeal(f.ctx, f.db); err == nil || !s.Broken() || f.writesWait() != (len(s.Gone) == 0) {
 			t.Fatalf("it resumed after %q", step.sql)
 		}
 		f.wantError(err, err, step.says)
@@ -221,7 +268,6 @@ func TestResumeTellsClientsOfARestoreOfRowsIfAskedTo(t *testing.T) {
 	f.wantResumed(Resumption{RowsOnly: true}, true)
 }
 
-// Among many tables a write looks only at those that it has locked, and a rejection at all.
 func TestAWriteThatBeganBeforeItsTableWasReplacedDoesNotCommit(t *testing.T) {
 	t.Parallel()
 	for _, more := range []int{0, 5000} {
@@ -229,15 +275,20 @@ func TestAWriteThatBeganBeforeItsTableWasReplacedDoesNotCommit(t *testing.T) {
 			f := followSealed(t, false)
 			f.tail.Close()
 			f.exec(fmt.Sprintf("insert into levada.sealed select n, 'public.rate', 'rate'::regclass, true from generate_series(1, %d) n", more))
-			writer, rejecter := pgtest.Connect(t, f.url), pgtest.Connect(t, f.url)
-			f.goOn(writer, "begin isolation level serializable; "+beginWrite)
-			f.goOn(rejecter, "begin; "+beginWrite+"select levada.check_seal(true)")
+			writes := map[string]*pgx.Conn{}
+			for _, end := range []string{
+				"insert into item values (1); commit",              // a mutator
+				"select levada.expect_sealed('item')",              // a row operation
+				"select levada.expect_tables(may_be_gone => true)", // a rejection
+			} {
+				writes[end] = pgtest.Connect(t, f.url)
+				f.goOn(writes[end], "begin isolation level serializable; "+beginWrite)
+			}
 			f.exec(replaceItem)
-			f.goOn(writer, "insert into item values (1)")
-			_, written := writer.Exec(f.ctx, "commit")
-			_, rejected := rejecter.Exec(f.ctx, "commit")
-			if sqlState(written) != lockNotAvailable || sqlState(rejected) != lockNotAvailable {
-				t.Errorf("the write ended with %v, and the rejection with %v", written, rejected)
+			for end, conn := range writes {
+				if _, err := conn.Exec(f.ctx, end); sqlState(err) != lockNotAvailable {
+					t.Errorf("%q ended with %v", end, err)
+				}
 			}
 		})
 	}

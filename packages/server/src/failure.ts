@@ -132,6 +132,10 @@ export function isRefusal(error: unknown): error is Error {
   return error instanceof LevadaError || (error instanceof Error && error.constructor === Error && !("code" in error));
 }
 
+/** The mutator, a value's type, a constraint or a trigger said no. Any other failure may be for want of a dropped table. */
+export const judgesWrite = (error: unknown) =>
+  isRefusal(error) || (isPostgresError(error) && /^(22|23|P0)/.test(error.code));
+
 export function explain(error: unknown): string {
   if (isRefusal(error)) return error.message;
   if (!isPostgresError(error)) return "the mutator failed; the backend's log says why";

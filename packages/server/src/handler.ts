@@ -1,7 +1,16 @@
 /** The backend's half of the contract in docs/writes.md. */
 import { decodeArgs, type Schema } from "@levada/client";
 import { readCall, type Call } from "./call.ts";
-import { explain, explainClaim, isConflict, isDeadlock, isRefusal, isTimeout, mayBeStalePlan } from "./failure.ts";
+import {
+  explain,
+  explainClaim,
+  isConflict,
+  isDeadlock,
+  isRefusal,
+  isTimeout,
+  judgesWrite,
+  mayBeStalePlan,
+} from "./failure.ts";
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
@@ -27,7 +36,9 @@ export interface HandlerOptions<S extends Schema> {
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
 
-type Verdict = { outcome: "done"; leftRunning?: boolean } | { outcome: "rejected"; message: string; error: unknown };
+type Verdict =
+  | { outcome: "done"; leftRunning?: boolean }
+  | { outcome: "rejected"; message: string; error: unknown; refused?: boolean };
 
 const defaultIsolation = "repeatable read";
 
@@ -97,7 +108,8 @@ export function createMutatorHandler<S extends Schema>(
     }
     if (!isRefusal(verdict.error)) report(verdict.error, write);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
-    return Response.json({ outcome: "rejected", message: verdict.message.slice(0, longestMessage), unknown });
+    const message = verdict.message.slice(0, longestMessage);
+    return Response.json({ outcome: "rejected", message, unknown, refused: verdict.refused || undefined });
   };
 }
 
@@ -356,8 +368,8 @@ async function attempt<S extends Schema>(
     if (session.trouble) throw session.trouble;
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
-    const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
+    const reason = isRefusal(error) ? error : (session.lastError ?? error);
     await rewrites.rollBackAndCheck(oldest, committing ? error : undefined);
-    return { outcome: "rejected", message, error };
+    return { outcome: "rejected", message: explain(reason), error, refused: judgesWrite(reason) };
   }
 }

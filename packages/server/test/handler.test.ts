@@ -14,7 +14,11 @@ const schema = withPartialUpserts(shop, "profile");
 type Shop = typeof schema;
 const q = queries(schema);
 const done = { outcome: "done" };
-const rejected = (message: string) => ({ outcome: "rejected", message });
+const rejected = (message: string) => ({
+  outcome: "rejected",
+  message,
+  refused: /^the mutator failed|SQLSTATE 42/.test(message) ? undefined : true,
+});
 
 let dev: Dev;
 let pool: pg.Pool;

@@ -24,12 +24,13 @@ create table if not exists levada.sealed (
   qualified text not null, -- as regclass prints it
   relation  oid not null,
   writable  boolean not null,
-  held      boolean not null default false -- its last note found it gone or replaced, and did not accept that
+  replaced  boolean not null default false, -- its last note found another table in its place, and did not accept that
+  doubted   boolean not null default false  -- it was accepted in another's place while a table that clients write was gone
 );
 do $$
 begin
-  if to_regclass('levada.sealed_held') is null then -- "if not exists" would lock the table
-    create index sealed_held on levada.sealed (name) where held;
+  if to_regclass('levada.sealed_replaced') is null then -- "if not exists" would lock the table
+    create index sealed_replaced on levada.sealed (name) where replaced;
     create index sealed_qualified on levada.sealed (qualified);
   end if;
 end $$;
@@ -43,38 +44,50 @@ language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifi
 return row(wanted->>'name', format('%I.%I', (wanted->>'namespace')::name, (wanted->>'relation')::name), relation, exists (
   select from unnest('{write,insert,update,delete}'::text[]) verb, jsonb_extract_path(wanted, 'rules', verb) rule
   where case when jsonb_typeof(rule) = 'object' then rule - 'columns' <> '{}' else rule not in ('false', 'null') end),
-  false)::levada.sealed;
+  false, false)::levada.sealed;
+
+-- Every write calls some of the functions below. To set the search path would cost as much as their work, so those that
+-- set none rely on a caller that has only pg_catalog in it.
 
 -- Names the ledger and its turn. Each write carries the number that its node knows, so a node writes nothing after a
 -- levada resume until it has followed that.
-create or replace function levada.ledger_number() returns bigint
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+create or replace function levada.ledger_number() returns bigint language plpgsql stable as $$
 begin
   return coalesce(to_regclass('levada.ledger')::oid::bigint, 0) # coalesce((select turn from levada.seal), 0);
 end $$;
 
-create or replace function levada.in_place() returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+create or replace function levada.in_place() returns boolean language plpgsql stable as $$
 begin
-  return exists (select from levada.seal, pg_control_system(), pg_database d where datname = current_database()
-    and place = system_identifier || ' ' || d.oid and ledger = to_regclass('levada.ledger'));
+  return exists (select from levada.seal where ledger = to_regclass('levada.ledger') and place =
+    (pg_control_system()).system_identifier || ' ' || (select oid from pg_database where datname = current_database()));
 end $$;
 
--- The tables for which writes wait. To print a regclass takes no lock and no right, and ignores the caller's snapshot.
-create or replace function levada.unsealed() returns setof levada.sealed
+-- Whether a relation is there and is a table, whatever the caller's snapshot. A migration that renames a table may leave
+-- a view in its place, and no restore does.
+create or replace function levada.is_table(relation oid) returns boolean language sql stable
+return coalesce((pg_identify_object('pg_class'::regclass, relation, 0)).type = 'table', false);
+
+-- The tables that clients write, and that are gone or have been replaced. A regclass takes no lock, and ignores the
+-- caller's snapshot. To print one is quicker than to look one up, so that comes first.
+create or replace function levada.unsealed(out name text, out replaced boolean) returns setof record
 language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
 begin
-  return query select * from levada.sealed s where held or relation::regclass::text <> qualified
+  return query select s.name, s.replaced or levada.is_table(to_regclass(qualified)) from levada.sealed s
+  where s.replaced or relation::regclass::text <> qualified
     and (writable or exists (select from levada.written w where w.name = s.name));
 end $$;
 
--- Keeps levada.sealed in step with a table's next note, and says whether the table is closed until levada resume.
--- Another relation may take the place of one that clients do not write, unless more than that has been replaced.
+-- Keeps levada.sealed in step with a table's next note, and says whether the table is closed until the operator's word.
+--
+-- A table that clients do not write follows those that they do: while one of those is gone it is awaited, and once one has
+-- been replaced it is closed. A restore makes every table before any key, so one that it made early is noted again in time.
 create or replace function levada.hold(of_name text, wanted jsonb, present oid) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   was levada.sealed;
   becomes levada.sealed;
+  gone constant boolean := not levada.is_table(present);
+  held boolean := false;
 begin
   if of_name = 'levada.ledger' or wanted->>'name' is null then
     delete from levada.sealed where name = of_name;
@@ -83,68 +96,70 @@ begin
   becomes := levada.seal_of(wanted, present);
   select * into was from levada.sealed where name = of_name;
   if not found then
-    insert into levada.sealed select becomes.* where present is not null;
+    insert into levada.sealed select becomes.* where not gone;
     return false;
-  elsif present is distinct from was.relation then
-    becomes.held := was.held or was.writable or exists (select from levada.written where name = of_name)
-      or not levada.in_place() or exists (select from levada.sealed where held);
-    if not becomes.held and present is not null then
-      becomes.held := exists (select from levada.unsealed());
-    end if;
-    if becomes.held or present is null then
+  elsif present is distinct from was.relation or was.doubted then
+    select count(*) > 0, coalesce(bool_or(replaced or gone), false) into becomes.doubted, held from levada.unsealed()
+    where name <> of_name or present is distinct from was.relation;
+    held := held or not levada.in_place();
+    becomes.replaced := held and not gone;
+    if held or gone then
       becomes.relation := was.relation;
+      becomes.doubted := was.doubted;
     end if;
   end if;
   if becomes <> was then
-    update levada.sealed set (relation, writable, held) = (becomes.relation, becomes.writable, becomes.held) where name = of_name;
+    update levada.sealed set (relation, writable, replaced, doubted) =
+      (becomes.relation, becomes.writable, becomes.replaced, becomes.doubted) where name = of_name;
   end if;
-  return becomes.held;
+  return held;
 end $$;
 
--- Fails while writes must wait, with an error that nodes and backends take for a passing one. A note can come late, so
--- this also looks at the catalog. If there are too many tables to look at each time, the caller chooses 'none', those that
--- the transaction has 'locked', or 'all'.
-create or replace function levada.expect_seal(among_many text) returns void
+-- Nodes and backends take this error for a passing one.
+create or replace function levada.wait_for_operator() returns void language plpgsql as $$
+begin
+  raise lock_not_available using message =
+    'a synced table or the database was dropped or replaced, so the write waits; levada status says what to run';
+end $$;
+
+-- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
+create or replace function levada.expect_seal() returns void language plpgsql set enable_seqscan = off set jit = off as $$
+begin
+  if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
+    perform levada.wait_for_operator();
+  end if;
+end $$;
+
+-- A note can come late, so a write also looks at the catalog. A row operation does so for each table that it has locked.
+create or replace function levada.expect_sealed(locked regclass) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set enable_seqscan = off set jit = off as $$
 declare
-  broken boolean;
+  printed constant text := locked::text;
 begin
-  if among_many = 'all' or not exists (select from levada.sealed offset 200) then
-    broken := exists (select from levada.unsealed());
-  else
-    broken := (select min(name) from levada.sealed where held) is not null or among_many = 'locked' and exists (
-      select from pg_lock_status() l, lateral (
-        select * from levada.sealed where qualified = l.relation::regclass::text offset 0) s
-      where l.pid = pg_backend_pid() and l.locktype = 'relation' and s.relation <> l.relation
-        and (writable or exists (select from levada.written w where w.name = s.name)));
-  end if;
-  if broken or not levada.in_place() then
-    raise lock_not_available using message =
-      'a synced table or the database was dropped or replaced, so writes wait; levada status says what to run';
-  end if;
+  perform levada.wait_for_operator() from levada.sealed s
+  where qualified = printed and relation <> locked and s.name in (select name from levada.unsealed());
 end $$;
 
--- Every claim of a write id calls this. The seal is checked again at the commit, when the write has all its locks.
--- A rejection has none of the locks of the attempt that failed, so that check is of all tables.
-create or replace function levada.check_seal(rejecting boolean) returns void
-language plpgsql set search_path = pg_catalog, pg_temp as $$
+-- Nothing says which tables a mutator has used, or which a rejection rests on. So those look at every table.
+create or replace function levada.expect_tables(may_be_gone boolean) returns void language plpgsql as $$
 begin
-  perform levada.expect_seal('none'), set_config('levada.rejecting', rejecting::text, true);
+  perform levada.wait_for_operator() from levada.unsealed() where replaced or not may_be_gone;
 end $$;
 
-create or replace function levada.check_seal_again() returns trigger
+-- A mutator does that at its commit, when it has all its locks.
+create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_seal(case current_setting('levada.rejecting') when 'true' then 'all' else 'locked' end);
+  perform levada.expect_tables(may_be_gone => true);
   return null;
 end $$;
-revoke all on function levada.check_seal_again from public;
+revoke all on function levada.check_mutator from public;
 
 do $$
 begin
   if not exists (select from pg_trigger where (tgrelid, tgname) = ('levada.ledger'::regclass, 'sealed')) then
     create constraint trigger sealed after insert or update of last on levada.ledger initially deferred
-      for each row when (current_setting('levada.rejecting', true) <> '') execute function levada.check_seal_again();
+      for each row when (current_setting('levada.mutating', true) = 'on') execute function levada.check_mutator();
     alter table levada.ledger enable always trigger sealed;
   end if;
 end $$;
