@@ -191,6 +191,17 @@ describe("storage", () => {
     );
   });
 
+  test("whose put throws at once, as at Firefox's quota, leaves the page no uncaught error", async () => {
+    const page = await open();
+    await page.evaluate(() => {
+      IDBObjectStore.prototype.put = () => {
+        throw new DOMException("no room", "QuotaExceededError");
+      };
+    });
+    await rig().sql("INSERT INTO comment VALUES (1, 100, 1, 'from Postgres')");
+    await expect.poll(() => texts(page)).toContain("from Postgres");
+  });
+
   test("that is switched off, when its note is gone too, lets a page write ahead of the queue, and loses none", async () => {
     const page = await withQueuedWrites();
     await page.evaluate(() => tab.client.close().then(() => localStorage.clear()));

@@ -94,6 +94,7 @@ export async function markTold(
 export async function justCommit(request: Request, commit: Commit, tx: StorageTransaction): Promise<News> {
   const { seen } = request;
   const before = tx.get("meta", "state") as Promise<GroupState>;
+  before.catch(() => {}); // nothing else waits for it if a write throws
   write(request, commit, seen.settled, tx);
   if ((await before).commits !== seen.commits) throw new Error("another tab has committed");
   return { ...commit, writes: new Map(), last: seen.last };
