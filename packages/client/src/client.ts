@@ -10,10 +10,10 @@ import {
   type Write,
 } from "./api.ts";
 import { mapValues } from "./query/ast.ts";
+import { hintsFor } from "./write/hints.ts";
 import { joinGroup, type Group } from "./tabs/group.ts";
 import { contentsOf, insertedId, rowWriter, type WriteBody } from "./write/guess.ts";
 import type { Op } from "./write/op.ts";
-import { hintsFor } from "./write/hints.ts";
 import {
   blockName,
   blockOf,

@@ -104,7 +104,7 @@ test("the tab in view goes on in memory while a debugger holds the leader inside
 
 test("the tab in view takes over from a leader that enters the back/forward cache, which follows when it returns", async () => {
   const [leader, inView] = [await open(), await open()];
-  // Chromium caches no page that holds a Web Lock, so the events are those that another browser would send.
+  // Chromium does not always cache the page, so the test sends the events itself.
   const send = (type: string) => dispatchEvent(new PageTransitionEvent(type, { persisted: true }));
   await leader.evaluate(send, "pagehide");
   await expectToSync(inView);

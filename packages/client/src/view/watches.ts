@@ -25,111 +25,114 @@ export interface Shown {
   readonly ended?: boolean;
 }
 
-class Watch implements Live<Result<unknown>> {
+interface Watch extends Live<Result<unknown>> {
   readonly key: string;
   readonly ast: QueryAst;
   readonly wire: WireQuery;
-  readonly listeners = new Set<(value: Result<unknown>) => void>();
+  readonly listeners: ReadonlySet<(value: Result<unknown>) => void>;
   /** Unset while it is closed. */
-  handle: string | undefined;
-  timer: ReturnType<typeof setTimeout> | undefined;
+  handle?: string | undefined;
+  timer?: ReturnType<typeof setTimeout> | undefined;
   /** Set if it is too large to send. */
   readonly refusal: Verdict | undefined;
-  readonly #owner: Watches;
-  /** False for a preload, which has a status but no answer. */
-  readonly #answered: boolean;
-  readonly #aggregates: boolean;
-  /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
-  #counted = false;
-  #view: View | undefined;
-  /** The view threw, and is made anew at the next update. */
-  #failed = false;
-  #result: Result<unknown>;
-  readonly #madeAt = performance.now();
-  #waitedMs: number | undefined;
-  #computeMs = 0;
-  #changes = 0;
-
-  constructor(owner: Watches, key: string, ast: QueryAst, answered: boolean) {
-    this.#owner = owner;
-    this.key = key;
-    this.ast = ast;
-    this.wire = toWire(owner.app.schema, ast);
-    this.#answered = answered;
-    this.#result = { data: noAnswer(ast), status: "partial" };
-    if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)
-      this.refusal = { code: "too_large", message: "the query is over 1 MiB" };
-    this.#aggregates = this.wire.text.includes('"aggregate":[');
-    if (this.#aggregates && !extensions.aggregate)
-      this.refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
-  }
-
-  get current(): Result<unknown> {
-    if (!this.handle) this.#owner.open(this);
-    return this.#result;
-  }
-
-  readonly subscribe = (listener: (value: Result<unknown>) => void) => {
-    if (!this.handle) this.#owner.open(this);
-    const stop = listen(this.listeners, listener);
-    return () => {
-      stop();
-      this.#owner.linger(this);
-    };
-  };
-
   /** Without moves, it starts anew. Returns whether the result changed. */
-  update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
-    const started = performance.now();
-    let verdict = this.refusal ?? verdicts[this.handle!];
-    const counted = this.#aggregates && (verdict ? verdict === true : this.#counted);
-    if (counted !== this.#counted) [this.#counted, moves] = [counted, undefined];
-    try {
-      const accepted = verdict === true;
-      if (moves && !this.#failed && (this.#view || !accepted)) this.#view?.update(moves);
-      else this.#view = this.#answered ? compile(replica, this.ast, claims, counted, accepted) : undefined;
-      this.#failed = false;
-    } catch (error) {
-      this.#failed = true;
-      verdict = { code: "bad_query", message: `this device cannot answer it on its present rows: ${error}` };
-    }
-    this.#computeMs += performance.now() - started;
-    const was = this.#result;
-    const reason = typeof verdict === "object" ? verdict : undefined;
-    const refused = reason && !isOverloaded(reason);
-    const status = refused ? "refused" : verdict === true ? "complete" : this.ast.local ? "local" : "partial";
-    const data = this.#view && !refused ? this.#view.answer : noAnswer(this.ast);
-    if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
-    this.#result = reason ? { data, status, reason } : { data, status };
-    if (was.status === "complete" && data !== was.data) this.#changes++;
-    if (status === "complete") this.#waitedMs ??= started - this.#madeAt;
-    if (reason && reason.code !== was.reason?.code) {
-      this.#owner.app.report(
-        `a query of ${this.ast.from} ${refused ? "was refused" : "waits"}`,
-        reason,
-        this.wire.text,
-      );
-    }
-    return true;
-  }
+  update(shown: Shown, moves?: Moves): boolean;
+  inspect(): InspectedQuery;
+  close(): void;
+}
 
-  inspect(): InspectedQuery {
-    return {
-      table: this.ast.from,
-      ...this.wire,
-      ...this.#result,
-      preload: !this.#answered,
-      subscribers: this.listeners.size,
-      waitedMs: this.#waitedMs,
-      computeMs: this.#computeMs,
-      changes: this.#changes,
-    };
-  }
+/** A preload is not `answered`: it has a status but no answer. */
+function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean): Watch {
+  const wire = toWire(owner.app.schema, ast);
+  const aggregates = wire.text.includes('"aggregate":[');
+  const listeners = new Set<(value: Result<unknown>) => void>();
+  /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
+  let wasCounted = false;
+  let view: View | undefined;
+  /** The view threw, and is made anew at the next update. */
+  let failed = false;
+  let result: Result<unknown> = { data: noAnswer(ast), status: "partial" };
+  const madeAt = performance.now();
+  let waitedMs: number | undefined;
+  let computeMs = 0;
+  let changes = 0;
 
-  close(): void {
-    this.handle = this.#view = undefined;
-    this.#counted = false;
-  }
+  let refusal: Verdict | undefined;
+  if (fromText(bodyOf(wire)).length > MAX_BODY_BYTES - 32)
+    refusal = { code: "too_large", message: "the query is over 1 MiB" };
+  if (aggregates && !extensions.aggregate)
+    refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
+
+  const watch: Watch = {
+    key,
+    ast,
+    wire,
+    listeners,
+    refusal,
+
+    get current(): Result<unknown> {
+      if (!watch.handle) owner.open(watch);
+      return result;
+    },
+
+    subscribe(listener) {
+      if (!watch.handle) owner.open(watch);
+      const stop = listen(listeners, listener);
+      return () => {
+        stop();
+        owner.linger(watch);
+      };
+    },
+
+    update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
+      const started = performance.now();
+      let verdict = refusal ?? verdicts[watch.handle!];
+      const counted = aggregates && (verdict ? verdict === true : wasCounted);
+      if (counted !== wasCounted) [wasCounted, moves] = [counted, undefined];
+      try {
+        const accepted = verdict === true;
+        if (moves && !failed && (view || !accepted)) view?.update(moves);
+        else view = answered ? compile(replica, ast, claims, counted, accepted) : undefined;
+        failed = false;
+      } catch (error) {
+        failed = true;
+        verdict = { code: "bad_query", message: `this device cannot answer it on its present rows: ${error}` };
+      }
+      computeMs += performance.now() - started;
+      const was = result;
+      const reason = typeof verdict === "object" ? verdict : undefined;
+      const refused = reason && !isOverloaded(reason);
+      const status = refused ? "refused" : verdict === true ? "complete" : ast.local ? "local" : "partial";
+      const data = view && !refused ? view.answer : noAnswer(ast);
+      if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
+      result = reason ? { data, status, reason } : { data, status };
+      if (was.status === "complete" && data !== was.data) changes++;
+      if (status === "complete") waitedMs ??= started - madeAt;
+      if (reason && reason.code !== was.reason?.code) {
+        owner.app.report(`a query of ${ast.from} ${refused ? "was refused" : "waits"}`, reason, wire.text);
+      }
+      return true;
+    },
+
+    inspect(): InspectedQuery {
+      return {
+        table: ast.from,
+        ...wire,
+        ...result,
+        preload: !answered,
+        subscribers: listeners.size,
+        waitedMs,
+        computeMs,
+        changes,
+      };
+    },
+
+    close(): void {
+      watch.handle = view = undefined;
+      wasCounted = false;
+    },
+  };
+  return watch;
 }
 
 /** A query that does not fit the replica has no rows here, and the node will say why. If the node has accepted it, this throws. */
@@ -170,7 +173,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
 
     get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
       const key = answered + queryKey(ast);
-      const watch = byKey.get(key) ?? new Watch(watches, key, ast, answered);
+      const watch = byKey.get(key) ?? newWatch(watches, key, ast, answered);
       if (watch.handle) watches.linger(watch);
       else watches.open(watch);
       return watch;
