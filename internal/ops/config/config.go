@@ -203,6 +203,9 @@ func (c *Config) checkURL(path, text string) error {
 	if text == "" {
 		return nil
 	}
+	if text != strings.TrimSpace(text) {
+		return c.file.mistake(path, "take out the spaces around the URL")
+	}
 	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return c.file.mistake(path, "give a whole URL, starting with https:// or http://")
 	}
