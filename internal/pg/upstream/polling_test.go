@@ -67,9 +67,6 @@ func TestOnlyTheTriggersKeepCommitsBehindAMigrationThatStallsInItsCommit(t *test
 		pgtest.Exec(t, strings.Replace(f.url, "app@", "postgres@", 1),
 			"alter system reset synchronous_standby_names", "select pg_reload_conf()")
 		f.awaitSQL("current_setting('synchronous_standby_names') = ''")
-		if !triggered { // a look that began while the standby was awaited has seen the migration, and waits for it
-			f.retail(TailOptions{})
-		}
 
 		if !triggered { // a tailer that has seen the migration wait for the standby goes on waiting for it
 			f.tail.Close()
