@@ -97,17 +97,25 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-// tellLastMessage goes by messages of every level, since a wait for open transactions is no warning.
+// tellLastMessage goes by messages of every level, since a wait for open transactions is no warning. But a new
+// warning comes first: a step that keeps failing logs its next start after each failure.
 func tellLastMessage(ctx context.Context, p *Process, tell func(message string)) {
 	const gap = 5 * time.Second
-	for told := ""; ; {
+	for told, read := "", 0; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(gap):
 		}
-		output := strings.TrimSpace(p.Output())
-		_, message, _ := strings.Cut(output[strings.LastIndexByte(output, '\n')+1:], " msg=")
+		var message string
+		output, warned := p.Output(), false
+		for line := range strings.Lines(output[min(read, len(output)):]) {
+			head, text, _ := strings.Cut(strings.TrimSpace(line), " msg=")
+			if warns := strings.HasSuffix(head, "level=WARN") || strings.HasSuffix(head, "level=ERROR"); warns || !warned {
+				message, warned = text, warns
+			}
+		}
+		read = strings.LastIndexByte(strings.TrimSpace(output), '\n') + 1 // so the last line has its turn, if no more come
 		if message != told && message != "" {
 			told = message
 			tell(message)

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,11 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 
 func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
 	needs, err := db.Needs(ctx)
+	for _, need := range d.postgres.Planless { // which are known before the first start too
+		if !slices.ContainsFunc(needs, func(n upstream.Need) bool { return n.Command == need.Command && !n.Warning }) {
+			needs = append(needs, need)
+		}
+	}
 	for _, need := range needs {
 		say := d.fail
 		if need.Warning {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -32,13 +33,15 @@ type backfill struct {
 	// It is nil until they have been looked for.
 	writers []string
 	since   time.Time
+	// These space out the attempts that lock the whole table.
+	notBefore, readInVain time.Time
 }
 
 // backfill sends the next chunk of an entry's shadow table down the WAL, and waits until it has come back and the rate allows the
 // next. So it goes no faster than the log takes it, and holds nothing in memory.
 func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	f, err := r.backfillOf(s, e.Shadow)
-	if err != nil || f.done {
+	if err != nil || f.done || time.Now().Before(f.notBefore) {
 		return false, err
 	}
 	if err := r.outlastWriters(f, &e.Note.Shape); err != nil || len(f.writers) > 0 {
@@ -46,12 +49,16 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	}
 	var count, size int
 	var atEnd bool
-	var position uint64
 	var obstacle *Obstacle
-	began := time.Now()
+	began, chunks := time.Now(), r.chunks.Load()
 	err = r.conn.QueryRow(r.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
 		r.epoch.ID, f.birth, f.name, e.Note.Shape.OID, selectList(e.Shadow), e.Note.Shape.Key, f.most, oversizeSQL(e.Shadow)).
-		Scan(&count, &size, &atEnd, &position, &obstacle)
+		Scan(&count, &size, &atEnd, &obstacle)
+	if state := sqlState(err); state != "" && state != lockNotAvailable {
+		if found, _ := planless.Find(r.running, r.conn, e.Note.Shape.leafOIDs()); len(found) > 0 {
+			return r.backfillPlanless(f, e, found[0])
+		}
+	}
 	if err != nil {
 		f.most = max(f.most/2, 1) // fewer rows are less often locked, and never too large
 		return false, err
@@ -69,7 +76,7 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	if atEnd {
 		return true, r.finish(f)
 	}
-	r.awaitDecoded(position)
+	r.await(func() bool { return r.chunks.Load() > chunks }) // a former tailer's chunk can only end this wait early
 	r.pause(time.Duration(count)*time.Second/time.Duration(r.db.BackfillRate) - time.Since(began))
 	return true, nil
 }
@@ -118,7 +125,7 @@ func (r *reconciler) finish(f *backfill) error {
 	if err := r.conn.QueryRow(r.running, "select pg_current_wal_insert_lsn() - '0/0'").Scan(&position); err != nil {
 		return err
 	}
-	r.awaitDecoded(position)
+	r.await(func() bool { return r.decoded.Load() >= position })
 	tag, err := r.conn.Exec(r.running, `
 		with whole as (
 			delete from levada.fill using levada.epoch e where e.id = $1 and epoch = $1 and birth = $2 and ended
@@ -130,8 +137,8 @@ func (r *reconciler) finish(f *backfill) error {
 	return err
 }
 
-func (r *reconciler) awaitDecoded(position uint64) {
-	for r.decoded.Load() < position && r.running.Err() == nil {
+func (r *reconciler) await(done func() bool) {
+	for !done() && r.running.Err() == nil {
 		r.pause(time.Millisecond)
 	}
 }

@@ -36,10 +36,11 @@ func (db *DB) connectCommitter(ctx context.Context, purpose string) (_ *committe
 	return c, err
 }
 
-// commit returns a position up to which the standbys have the WAL.
+// commit returns a position up to which the standbys have the WAL: the end of the WAL just before this commit. It ignores
+// the position that pg_logical_emit_message returns, which is reported to be an unrelated one on Aurora.
 func (c *committer) commit(ctx context.Context, prefix string) (safe uint64, err error) {
 	c.warned = nil
-	err = c.conn.QueryRow(ctx, "select pg_logical_emit_message(true, $1, '') - '0/0'", prefix).Scan(&safe)
+	err = c.conn.QueryRow(ctx, "select pg_current_wal_insert_lsn() - '0/0' from pg_logical_emit_message(true, $1, '')", prefix).Scan(&safe)
 	if err = cmp.Or(err, c.warned); err != nil {
 		return 0, err
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
+	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -67,11 +68,12 @@ func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (vers
 }
 
 type copier struct {
-	db      *DB
-	epoch   string
-	state   *state
-	options CopyOptions
-	workers []*pgx.Conn // each in a transaction with the snapshot
+	db       *DB
+	epoch    string
+	state    *state
+	options  CopyOptions
+	workers  []*pgx.Conn // each in a transaction with the snapshot
+	planless []planless.Relation
 
 	mu       sync.Mutex
 	parts    []part // still to do
@@ -141,8 +143,21 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	var leaves []uint32
+	for _, t := range c.state.schema.Tables {
+		for _, leaf := range c.state.leaves(t) {
+			leaves = append(leaves, leaf.OID)
+		}
+	}
+	if c.planless, err = planless.Find(ctx, control.conn, leaves); sqlState(err) == lockNotAvailable {
+		return 0, errLockedAtCopy
+	} else if err != nil {
+		return 0, err
+	}
 	return uint64(position), c.plan(ctx)
 }
+
+var errLockedAtCopy = fmt.Errorf("starting a copy: a table is locked, so %w", errMigrating)
 
 // addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
 // would otherwise stop this one, and with it the app, for ever. It also gives up before Postgres looks for a deadlock,
@@ -169,7 +184,7 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 			from pg_settings where name = 'deadlock_timeout';
 		lock table %s in access share mode`, snapshot, strings.Join(names, ", ")))
 	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
-		return fmt.Errorf("starting a copy: a table is locked, so %w", errMigrating)
+		return errLockedAtCopy
 	} else if err != nil {
 		return fmt.Errorf("starting a copy: %w", err)
 	}
@@ -178,17 +193,16 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 
 func (c *copier) work(ctx context.Context, worker int) error {
 	defer hangUp(c.workers[worker])
-	rows := &rowWriter{sink: func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }}
+	sink := func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
-		rows.table, rows.inBody = p.table, false
-		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.copySQL())
+		rows, err := p.copy(ctx, c.workers[worker], sink)
 		if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
-			err = errors.Join(err, c.hideOversized(ctx, p))
+			err = errors.Join(err, c.hideOversized(ctx, p, err))
 		}
 		if err != nil {
 			return fmt.Errorf("copying %s: %w", p.table.Name, err)
 		}
-		c.finished(p, tag.RowsAffected())
+		c.finished(p, rows)
 	}
 	return nil
 }

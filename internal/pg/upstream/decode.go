@@ -22,6 +22,7 @@ type decoder struct {
 	oversized func(table, column string)
 	// written has the names of the tables that clients have written, in all the transactions so far.
 	written map[string]bool
+	chunks  uint64 // how many of backfills have come
 
 	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
@@ -140,6 +141,7 @@ func (d *decoder) message(w *binaryReader) error {
 	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
 		return d.generated(string(prefix), w.value())
 	case d.backfilling:
+		d.chunks++
 		return d.chunk(string(prefix), &binaryReader{rest: w.value()})
 	}
 	return nil

@@ -80,6 +80,8 @@ type Examination struct {
 	RowSecurity []string
 	// PublicIsOpen says that every role may create objects in the schema public.
 	PublicIsOpen bool
+	// Planless has what is wrong with each table of which Postgres can plan no query for Levada.
+	Planless []Need
 
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
@@ -119,6 +121,14 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		return nil, err
 	}
 	e.Schema = described.schema
+	outside, err := db.connect(ctx, "control", nil) // of the transaction, which a failure to plan would end
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(outside)
+	if e.Planless, err = examinePlanless(ctx, outside, e.Schema, described.tables); err != nil {
+		return nil, err
+	}
 	var roots, leaves []uint32
 	for _, t := range described.tables {
 		roots = append(roots, t.OID)

@@ -30,6 +30,7 @@ var needFinders = []struct {
 	{"columns", waitingColumnsNeed},
 	{standbysNeedKind, standbysNeed},
 	{"rules", closedTablesNeed},
+	{"function", planlessNeed},
 	{"resume", brokenSealNeed},
 }
 

@@ -145,7 +145,7 @@ func (d *decoder) hideTables(oid uint32) error {
 
 // hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.
 // For a row that is too long as a whole, that is a column of the key, without which nothing of the table is served.
-func (c *copier) hideOversized(ctx context.Context, p part) error {
+func (c *copier) hideOversized(ctx context.Context, p part, cause error) error {
 	if p.table.Hidden {
 		return errRowTooLong // the next copy succeeds once the backfill has come to that row
 	}
@@ -155,8 +155,14 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 	}
 	defer hangUp(conn)
 	var column string
-	err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
-		oversizeSQL(p.table), p.rows)).Scan(&column)
+	if named, ok := errors.AsType[oversizedColumn](cause); ok {
+		column = string(named)
+	} else if p.planless != "" {
+		return nil // only a query could find the column
+	} else {
+		err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
+			oversizeSQL(p.table), p.rows)).Scan(&column)
+	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errRowTooLong // or else the value has been mended since the snapshot, and the next copy succeeds
 	} else if err != nil {

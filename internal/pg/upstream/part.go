@@ -2,8 +2,13 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -17,6 +22,8 @@ type part struct {
 	bytes int64
 	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
 	awaited bool
+	// planless is the leaf's name if no query of it can be planned. The part is then the whole leaf.
+	planless string
 }
 
 // plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
@@ -44,15 +51,31 @@ func (c *copier) plan(ctx context.Context) error {
 				return fmt.Errorf("%s was truncated or rewritten as the copy began: try again", leaf.Name)
 			}
 			c.progress.TotalBytes += size
+			if i := slices.IndexFunc(c.planless, func(r planless.Relation) bool { return r.OID == leaf.OID }); i >= 0 && size > 0 {
+				if c.state.Entries[t.Name].Note.Shape.syncsGenerated(t) {
+					return errors.New(cannotCopy(c.planless[i]).String())
+				}
+				c.parts = slices.Insert(c.parts, 0, part{table: t, bytes: size, planless: leaf.Name}) // long parts go first
+				continue
+			}
 			for start := int64(0); start < size; start += partBytes {
 				end := min(start+partBytes, size)
 				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
 					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{t, rows, end - start, awaited})
+				c.parts = append(c.parts, part{table: t, rows: rows, bytes: end - start, awaited: awaited})
 			}
 		}
 	}
 	return nil
+}
+
+// copy gives the part's rows to a sink.
+func (p part) copy(ctx context.Context, conn *pgx.Conn, sink func(*row.Table, row.Row) error) (rows int64, _ error) {
+	if p.planless != "" {
+		return p.copyPlanless(ctx, conn, sink)
+	}
+	tag, err := conn.PgConn().CopyTo(ctx, &rowWriter{table: p.table, sink: sink}, p.copySQL())
+	return tag.RowsAffected(), err
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so

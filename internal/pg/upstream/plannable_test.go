@@ -2,7 +2,9 @@ package upstream
 
 import (
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
@@ -50,4 +52,99 @@ func TestNoCopyOrBackfillIsPlannedWithAGuestsFunction(t *testing.T) {
 		create index on t (norm(name));
 		create function trap() returns text immutable language plpgsql as $$ begin raise 'the guest''s code ran'; end $$;
 		create function public.lower(varchar) returns text immutable language sql as 'select $1 || public.trap()'`))
+}
+
+// The body of norm names helper without its schema, as the usual f_unaccent does with unaccent.
+const planlessTable = `
+	create function helper(text) returns text immutable language sql as 'select lower($1)';
+	create function norm(text) returns text immutable language sql as 'select helper($1)';
+	create table t (id int primary key, name text, address inet default '10.0.0.1', data bytea default '\x005c',
+		tags text[] default array['a"b', null, E'\t'], at timestamptz default now(), z int default 1) partition by hash (id);
+	create table t1 partition of t for values with (modulus 2, remainder 0);
+	create table t2 partition of t for values with (modulus 2, remainder 1);
+	insert into t select n, (array[null, '', '\N', '\.', E'é\t\n\r\b\f\013\\n\\'])[n % 5 + 1] from generate_series(1, 300) n`
+
+const planlessStatistics = "create statistics st on (norm(name)), id from t1"
+
+func TestATableOfWhichNoQueryCanBePlannedIsCopiedAndFilled(t *testing.T) {
+	for name, ddl := range map[string]string{
+		"index":      "create index on t (norm(name))",
+		"predicate":  "create index on t (id) where norm(name) = 'x'",
+		"statistics": planlessStatistics,
+		"check":      "alter table t add check (norm(name) <> 'bad')",
+		"operator":   "create operator !! (function = norm, rightarg = text); create index on t ((!! name))",
+		"nested":     "create function wrap(text) returns text immutable return norm($1); create index on t (wrap(name))",
+		"type": `create domain word as text; create function worded(text) returns text immutable language sql as 'select $1::word';
+			create index on t (worded(name))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			copyAndFill(t, onPostgres(t, "15", planlessTable, ddl), "insert into t values (301, 'new')")
+		})
+	}
+}
+
+// obeyPlanlessNeed waits until Levada asks for a function's path, and runs the command that it gives.
+func obeyPlanlessNeed(f *fixture) {
+	for {
+		needs, err := f.db.Needs(f.ctx)
+		f.must(err)
+		if len(needs) == 0 {
+			time.Sleep(20 * time.Millisecond)
+			continue
+		}
+		if !strings.Contains(needs[0].Why, "function helper(text) does not exist") {
+			f.Fatalf("Levada needs %v", needs)
+		}
+		pgtest.Exec(f, f.url, needs[0].Command)
+		if needs, err := f.db.Needs(f.ctx); err != nil || len(needs) > 0 {
+			f.Fatalf("after the command, Levada needs %v, %v", needs, err)
+		}
+		return
+	}
+}
+
+func TestTheBackfillOfALargeTableWithoutAPlanAsksForTheFunctionsPath(t *testing.T) {
+	f := follow(t, pgtest.Database(t, planlessTable, planlessStatistics,
+		"insert into t select n, repeat('x', 1800) from generate_series(301, 10000) n"), []Table{{Name: "t", Exclude: []string{"z"}}})
+	f.verify()
+	other := newFixture(t, f.url, tables("t"))
+	_, err := other.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	f.must(err)
+	obeyPlanlessNeed(other)
+	if f.verify(); !strings.Contains(columnsOf(f.schema.Table("t")), "z") {
+		t.Fatalf("%q are served", columnsOf(f.schema.Table("t")))
+	}
+}
+
+func TestAGeneratedColumnWithoutAPlanAsksForTheFunctionsPath(t *testing.T) {
+	f := follow(t, pgtest.Database(t, planlessTable, "alter table t add twice int generated always as (2 * id) stored"), tables("t"))
+	pgtest.Exec(t, f.url, planlessStatistics)
+	if _, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{}); err == nil || !strings.Contains(err.Error(), "ALTER FUNCTION public.norm(text)") {
+		t.Fatalf("the copy gave %v", err)
+	}
+	if e, err := f.db.Examine(f.ctx); err != nil || len(e.Planless) != 1 || e.Planless[0].Warning {
+		t.Fatalf("the examination gave %+v, %v", e, err)
+	}
+	obeyPlanlessNeed(f)
+	f.verify()
+}
+
+func TestABackfillWithoutAPlanMissesNoWriteBesideIt(t *testing.T) {
+	f := follow(t, pgtest.Database(t, planlessTable, planlessStatistics, "create table stop ()",
+		"insert into t select n, 'x' from generate_series(301, 20000) n"), []Table{{Name: "t", Exclude: []string{"z"}}})
+	f.verify()
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		pgtest.Exec(t, f.url, `do $$ declare n int := 0; begin while not exists (select from stop) loop
+			update t set z = z + 1 where id = n + 1; delete from t where id = n + 2; update t set id = -id where id = n + 3;
+			n := n + 3; commit; perform pg_sleep(0.001); end loop; end $$`)
+	})
+	_, err := newFixture(t, f.url, tables("t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	for err == nil && !strings.Contains(columnsOf(f.schema.Table("t")), "z") {
+		_, err = f.step()
+	}
+	pgtest.Exec(t, f.url, "insert into stop default values")
+	writer.Wait()
+	f.must(err)
+	f.verify()
 }

@@ -219,7 +219,7 @@ func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 		return err
 	}
 	i := slices.IndexFunc(d.state.schema.Tables, func(t *row.Table) bool {
-		return t.Hidden && t.Name != "" && prefix == fmt.Sprintf("levada.fill %s %d", d.epoch, t.Birth)
+		return t.Hidden && t.Name != "" && prefix == chunkPrefix(d.epoch, t.Birth)
 	})
 	if i < 0 {
 		return nil
@@ -227,22 +227,26 @@ func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 	t := d.state.schema.Tables[i]
 	var oids []uint32
 	for _, c := range t.Columns {
-		oid := d.state.Entries[t.Name].Note.Shape.named(c.Name).OID
-		if needsText(&c.Type) {
-			oid = pgtype.TextOID
-		}
-		oids = append(oids, oid)
+		oids = append(oids, d.state.Entries[t.Name].Note.Shape.named(c.Name).OID)
 	}
 	for cells := (row.Row{}); len(w.rest) > 0; cells = cells[:0] {
-		if w.int32() != len(oids) {
+		width, appendCell := w.int32(), appendValue
+		printed := width < 0 // see appendPrintedRecord
+		if printed {
+			width, appendCell = -width, appendText
+		}
+		if width != len(oids) {
 			return errMalformed
 		}
 		for column, oid := range oids {
+			if !printed && needsText(t.Type(column)) {
+				oid = pgtype.TextOID
+			}
 			if w.uint32() != oid {
 				d.drafted().doubt(t.Name, []string{t.Columns[column].Name})
 				return nil
 			}
-			if cells, err = appendValue(cells, t.Type(column), w.value()); err != nil {
+			if cells, err = appendCell(cells, t.Type(column), w.value()); err != nil {
 				return d.misfit(t, column, err)
 			}
 		}
@@ -254,4 +258,9 @@ func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 		}
 	}
 	return nil
+}
+
+// chunkPrefix is that of a backfill's messages, as levada.fill_next writes it too.
+func chunkPrefix(epoch string, birth uint32) string {
+	return fmt.Sprintf("levada.fill %s %d", epoch, birth)
 }

@@ -57,6 +57,7 @@ type Tail struct {
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
 	state   atomic.Pointer[state]
 	decoded atomic.Uint64
+	chunks  atomic.Uint64 // as in decoder
 
 	queue     chan row.Transaction // closed once the Tail has failed
 	room      *semaphore.Weighted  // for the bytes in queue
@@ -242,6 +243,7 @@ func (t *Tail) read() error {
 			return err
 		}
 		c, err := decoder.decode(message)
+		t.chunks.Store(decoder.chunks)
 		if err == nil && previous < seen && seen < c.version {
 			err = ended(reasonForked)
 		}

@@ -28,6 +28,7 @@ type trimmer struct {
 	trimmed  bytes.Buffer // or else what is left of it
 	unread   int          // of its body, while it is being rewritten
 	overfull bool         // its values have come to over maxRowBytes, so the rest of them are left out
+	inText   bool         // the latest COPY is in text, whose values have no lengths by which to leave them out
 	err      error        // of a rewrite, after which the place in the stream is lost
 }
 
@@ -53,14 +54,24 @@ func (t *trimmer) Read(p []byte) (int, error) {
 }
 
 func (t *trimmer) beginMessage() error {
-	const copyData, headerBytes = 'd', 1 + 4
+	const copyData, copyOutResponse, headerBytes = 'd', 'H', 1 + 4
 	t.trimmed = bytes.Buffer{}
 	header, err := t.from.Peek(headerBytes)
 	if err != nil {
 		return err
 	}
 	size := 1 + int(binary.BigEndian.Uint32(header[1:]))
-	if header[0] != copyData || size <= maxValueBytes {
+	if header[0] == copyOutResponse {
+		if header, err = t.from.Peek(headerBytes + 1); err != nil {
+			return err
+		}
+		t.inText = header[headerBytes] == 0
+	}
+	if header[0] == copyData && t.inText && size > maxRowBytes {
+		t.err = errRowTooLong
+		return nil
+	}
+	if header[0] != copyData || t.inText || size <= maxValueBytes {
 		t.passing = size
 		return nil
 	}

@@ -201,6 +201,7 @@ var sessionSettings = settings{
 	"idle_in_transaction_session_timeout": "10s", // a frozen process must not keep locks
 	"row_security":                        "off", // fail instead of leaving rows out
 	"quote_all_identifiers":               "off",
+	"constraint_exclusion":                "off", // or planning would parse the functions of a partition's checks
 	"jit":                                 "off",
 }
 

@@ -63,7 +63,7 @@ $$;
 drop function if exists levada.fill_next;
 create function levada.fill_next(
   of_epoch text, of_birth bigint, of_name text, root oid, select_list text, key_columns text[], most int,
-  oversize text, out taken int, out bytes int, out at_end boolean, out wal numeric, out obstacle jsonb)
+  oversize text, out taken int, out bytes int, out at_end boolean, out obstacle jsonb)
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   progress levada.fill;
@@ -85,7 +85,7 @@ begin
   into texts, is_given, is_chosen, chosen, chosen_texts from levada.key_parts(root, key_columns);
   source := format('select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t',
     oversize, texts, select_list, root::regclass);
-  select 0, 0, false, 0 into taken, bytes, at_end, wal;
+  select 0, 0, false into taken, bytes, at_end;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
   if obstacle is not null then
     execute format('select t.xmin::text from %s t where %s', root::regclass, is_given)
@@ -126,5 +126,5 @@ begin
   end if;
   bytes := length(chunk);
   at_end := progress.ended;
-  wal := pg_logical_emit_message(true, format('levada.fill %s %s', of_epoch, of_birth), chunk) - '0/0';
+  perform pg_logical_emit_message(true, format('levada.fill %s %s', of_epoch, of_birth), chunk);
 end $$;

@@ -1,0 +1,117 @@
+// Package planless finds the tables of which Postgres can plan no query for Levada, and reads them without a plan.
+//
+// To plan any query of a table, Postgres parses the SQL functions that its indexes and statistics call, in the session's
+// search path. Levada's path has only pg_catalog, or a role that may create objects in public could have its code run as
+// Levada. So planning fails if such a function names something without its schema. A COPY of a table, unlike one of a query,
+// has no plan. But it reads the whole table, locks no row, and cannot give a generated column.
+//
+// The package has no state, and runs none of the app's code that a query would not.
+package planless
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Relation is a table or a partition of which no query can be planned.
+type Relation struct {
+	OID    uint32
+	Why    string // in Postgres's words too
+	Remedy string // SQL, after which its queries can be planned
+}
+
+// suspectsSQL lists the relations whose indexes or statistics lead to an SQL function that is parsed in its caller's path.
+const suspectsSQL = `
+	with recursive used(leaf, class, object) as (
+		select indrelid, 'pg_class'::regclass::oid, indexrelid from pg_index
+		where indrelid = any ($1) and (indexprs is not null or indpred is not null)
+		union select stxrelid, tableoid, oid from pg_statistic_ext where stxrelid = any ($1)
+		union select leaf, refclassid, refobjid from used join pg_depend on (classid, objid) = (class, object)
+		where refclassid in ('pg_proc'::regclass, 'pg_operator'::regclass))
+	select leaf, leaf::regclass::text, string_agg(format('ALTER FUNCTION %s SET search_path = %s', p.oid::regprocedure, (
+			select string_agg(quote_ident(nspname), ', ' order by n.oid <> pronamespace, nspname) from pg_namespace n
+			where nspname <> 'pg_catalog'
+				and (n.oid = pronamespace or nspname = 'public' or n.oid in (select extnamespace from pg_extension)))),
+		'; ' order by p.oid)
+	from used join pg_proc p on (p.tableoid, p.oid) = (class, object) join pg_language l on l.oid = prolang
+	where lanname = 'sql' and prosqlbody is null and proconfig is null
+	group by leaf order by 2`
+
+// Find returns those of the relations that Postgres fails to plan a query of. The connection must be in no transaction.
+func Find(ctx context.Context, conn *pgx.Conn, relations []uint32) (found []Relation, _ error) {
+	rows, _ := conn.Query(ctx, suspectsSQL, relations)
+	suspects, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		OID          uint32
+		Name, Remedy string
+	}])
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range suspects {
+		_, err := conn.Exec(ctx, "select set_config('lock_timeout', '200ms', true); explain select from only "+s.Name)
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Where != "" { // it arose inside a function
+			found = append(found, Relation{s.OID, fmt.Sprintf("an index or the statistics of %s call a function that "+
+				"needs your search path, which Levada does not use (%s, in %s)", s.Name, failure.Message,
+				strings.ReplaceAll(failure.Where, "\n", ", in ")), s.Remedy})
+		} else if err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+// Read gives each row of a relation, whose name is quoted, as the texts of some columns. NULL is nil. The texts last only
+// for the call.
+func Read(ctx context.Context, conn *pgx.Conn, relation string, columns []string, each func([][]byte) error) (rows int64, _ error) {
+	quoted := make([]string, len(columns))
+	for i, name := range columns {
+		quoted[i] = pgx.Identifier{name}.Sanitize()
+	}
+	tag, err := conn.PgConn().CopyTo(ctx, &lineWriter{width: len(columns), each: each},
+		fmt.Sprintf("copy %s (%s) to stdout", relation, strings.Join(quoted, ", ")))
+	return tag.RowsAffected(), err
+}
+
+// lineWriter takes the output of a COPY in text, of which Postgres sends each row as one message.
+type lineWriter struct {
+	width  int
+	each   func([][]byte) error
+	values [][]byte
+}
+
+func (w *lineWriter) Write(line []byte) (int, error) {
+	w.values = w.values[:0]
+	for field := range bytes.SplitSeq(bytes.TrimSuffix(line, []byte("\n")), []byte("\t")) {
+		w.values = append(w.values, unescape(field))
+	}
+	if len(w.values) != w.width {
+		return 0, fmt.Errorf("a copied row has %d values for %d columns", len(w.values), w.width)
+	}
+	return len(line), w.each(w.values)
+}
+
+// unescape overwrites its argument.
+func unescape(field []byte) []byte {
+	const letters, controls = "bfnrtv", "\b\f\n\r\t\v"
+	if string(field) == `\N` {
+		return nil
+	}
+	text := field[:0]
+	for {
+		plain, rest, _ := bytes.Cut(field, []byte(`\`))
+		if text = append(text, plain...); len(rest) == 0 {
+			return text
+		}
+		escaped := rest[0]
+		if i := strings.IndexByte(letters, escaped); i >= 0 {
+			escaped = controls[i]
+		}
+		text, field = append(text, escaped), rest[1:]
+	}
+}
