@@ -1,10 +1,9 @@
-//go:build knownbugs
-
 package changelog
 
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,24 +11,28 @@ import (
 	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
-func TestTheLogsServersMayBeReplacedUnderNewNames(t *testing.T) {
+func TestAFullClusterRefusesANewNameAndTakesTheOld(t *testing.T) {
+	t.Parallel()
 	routes := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	listens := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	servers := make([]*Server, len(routes))
-	replace := func(i int, name string) {
+	replace := func(i int, name string) (err error) {
 		if servers[i] != nil {
 			servers[i].Close()
 		}
-		var err error
 		servers[i], err = StartServer(ServerConfig{
 			Dir: t.TempDir(), Name: fmt.Sprint(name, i), Listen: listens[i], RouteListen: routes[i], Routes: routes, Logger: quiet})
-		if err != nil {
-			t.Fatal(err)
-		}
+		return err
 	}
 	for i := range servers {
-		replace(i, "old")
-		defer func() { servers[i].Close() }()
+		if err := replace(i, "old"); err != nil {
+			t.Fatal(err)
+		}
+		defer func() {
+			if servers[i] != nil {
+				servers[i].Close()
+			}
+		}()
 	}
 	l := connect(t, Config{URLs: "nats://" + strings.Join(listens, ",nats://")})
 	works := func() bool {
@@ -44,11 +47,17 @@ func TestTheLogsServersMayBeReplacedUnderNewNames(t *testing.T) {
 	}
 	await(t, "a stream", func() bool { return l.stream.ensure(t.Context(), "db") == nil })
 	for i := range servers {
-		if replace(i, "new"); !works() {
-			t.Fatalf("JetStream is down with %d new names, though three servers run", i+1)
+		if err := replace(i, "new"); err == nil || !strings.Contains(err.Error(), "give --name the name of the server") {
+			t.Fatalf("a new name gave %v", err)
 		}
+		if err := replace(i, "old"); err != nil || !works() {
+			t.Fatalf("JetStream is down after %d replacements: %v", i+1, err)
+		}
+		await(t, "every server knows of exactly three", func() bool {
+			return !slices.ContainsFunc(servers, func(s *Server) bool { return len(s.members()) != 3 })
+		})
 	}
 	if time.Sleep(15 * time.Second); !works() { // a leader takes some seconds to find that it has no majority
-		t.Fatal("JetStream is down with 3 new names, though three servers run")
+		t.Fatal("JetStream is down after 3 replacements, though three servers run")
 	}
 }

@@ -59,7 +59,10 @@ func StartServer(config ServerConfig) (*Server, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, lock: lock, done: make(chan struct{})}
-	if err := s.start(); err != nil {
+	if err = config.checkName(); err == nil {
+		err = s.start()
+	}
+	if err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("log server: %w", err)
 	}
@@ -100,11 +103,20 @@ func (s *Server) launch() error {
 			return err
 		}
 	}
+	next, err := s.config.run(options)
+	if err == nil {
+		s.nats.Store(next)
+	}
+	return err
+}
+
+// run returns when the server accepts connections.
+func (c ServerConfig) run(options *server.Options) (*server.Server, error) {
 	next, err := server.NewServer(options)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	logger := &serverLogger{to: s.config.Logger, fatal: make(chan error, 1)}
+	logger := &serverLogger{to: c.Logger, fatal: make(chan error, 1)}
 	next.SetLogger(logger, false, false)
 	next.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
@@ -113,8 +125,7 @@ func (s *Server) launch() error {
 		case err = <-logger.fatal:
 		default:
 			if ready {
-				s.nats.Store(next)
-				return nil
+				return next, nil
 			}
 			if time.Now().After(deadline) {
 				err = errors.New("not ready after a minute")
@@ -122,12 +133,12 @@ func (s *Server) launch() error {
 		}
 	}
 	// A server opens JetStream, loads its part of the cluster's Raft group from the folder, and only then listens.
-	if s.config.RouteListen != "" && next.JetStreamConfig() != nil && !next.JetStreamIsClustered() {
+	if c.RouteListen != "" && next.JetStreamConfig() != nil && !next.JetStreamIsClustered() {
 		err = fmt.Errorf("%w: %w", errCannotJoin, err)
 	}
 	next.Shutdown()
 	next.WaitForShutdown()
-	return err
+	return nil, err
 }
 
 // URL returns the address at which other processes connect.

@@ -31,7 +31,12 @@ func (s *Server) supervise(ctx context.Context) {
 	defer close(s.done)
 	var l *Log // nil for a lone server, which has no other replica to compare its own with
 	if s.config.RouteListen != "" {
-		var err error
+		teller, err := s.tellMembers()
+		if err != nil {
+			s.config.Logger.Warn("this server cannot tell a new one who the cluster's members are", "error", err)
+		} else {
+			defer teller.Close()
+		}
 		l, err = Connect(Config{Server: s, Secret: s.config.Secret, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			s.config.Logger.Warn("this server cannot watch its own replica", "error", err)
