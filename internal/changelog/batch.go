@@ -29,8 +29,9 @@ const (
 	format     = 2
 	headerSize = 59
 
-	flagMore       = 1
-	flagCompressed = 2
+	flagMore        = 1
+	flagCompressed  = 2
+	flagNoHeartbeat = 4 // a reader ignores the flags that it does not know
 
 	maxBody    = 256 << 10 // before compression
 	maxBundle  = 768 << 10 // of batches in one message
@@ -51,6 +52,8 @@ type batch struct {
 	history   uint64 // as upstream.Tail.History gives it
 	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a run
 
+	noHeartbeat bool // one of its commits is so marked, as in row.Transaction
+
 	compressed bool
 	body       []byte
 	encoded    []byte
@@ -63,6 +66,9 @@ func (b *batch) seal(body []byte) {
 	var flags byte
 	if b.more {
 		flags |= flagMore
+	}
+	if b.noHeartbeat {
+		flags |= flagNoHeartbeat
 	}
 	if len(body) >= leastToCompress {
 		if small := s2.Encode(nil, body); len(small) < len(body)-len(body)/8 {
@@ -98,17 +104,18 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 		return b, nil, fmt.Errorf("a batch has format %d, and this program reads %d: upgrade it", message[12], format)
 	}
 	return batch{
-		more:       message[13]&flagMore != 0,
-		compressed: message[13]&flagCompressed != 0,
-		run:        binary.BigEndian.Uint64(message[14:]),
-		after:      binary.BigEndian.Uint64(message[22:]),
-		last:       binary.BigEndian.Uint64(message[30:]),
-		part:       binary.BigEndian.Uint32(message[38:]),
-		history:    binary.BigEndian.Uint64(message[42:]),
-		afterTime:  int64(binary.BigEndian.Uint64(message[50:])),
-		epoch:      string(message[headerSize:start]),
-		body:       message[start:size],
-		encoded:    message[:size],
+		more:        message[13]&flagMore != 0,
+		compressed:  message[13]&flagCompressed != 0,
+		noHeartbeat: message[13]&flagNoHeartbeat != 0,
+		run:         binary.BigEndian.Uint64(message[14:]),
+		after:       binary.BigEndian.Uint64(message[22:]),
+		last:        binary.BigEndian.Uint64(message[30:]),
+		part:        binary.BigEndian.Uint32(message[38:]),
+		history:     binary.BigEndian.Uint64(message[42:]),
+		afterTime:   int64(binary.BigEndian.Uint64(message[50:])),
+		epoch:       string(message[headerSize:start]),
+		body:        message[start:size],
+		encoded:     message[:size],
 	}, message[size:], nil
 }
 

@@ -59,6 +59,9 @@ func (c *chain) offer(b *batch) (fit, error) {
 	if err != nil {
 		return afterGap, err
 	}
+	for i := range all {
+		all[i].NoHeartbeat = b.noHeartbeat && len(all[i].Ops) == 0
+	}
 	// A batch that spans our version without having that commit is of a history that has forked from ours.
 	ours := func(t row.Transaction) bool { return t.Version == c.version && t.Time.UnixMicro() == c.time }
 	if c.time != 0 && b.after < c.version && !slices.ContainsFunc(all, ours) {

@@ -242,3 +242,22 @@ func FuzzTransactions(f *testing.F) {
 		wantSame(t, got, all)
 	})
 }
+
+func TestTheLogTellsACommitWithoutOpsFromAHeartbeat(t *testing.T) {
+	c := &chain{dir: t.TempDir(), version: 1}
+	p := &packer{after: 1, emit: func(sent batch) {
+		b, _, err := parseBatch(sent.encoded)
+		if err == nil {
+			_, err = c.offer(&b)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}}
+	for i, marked := range []bool{false, true, false} {
+		p.add(&row.Transaction{Version: uint64(2 + i), NoHeartbeat: marked})
+		if p.flush(); c.ready[i].NoHeartbeat != marked {
+			t.Errorf("commit %d came as %+v", i, c.ready[i])
+		}
+	}
+}

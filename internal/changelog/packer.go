@@ -14,6 +14,7 @@ type packer struct {
 	body                []byte
 	large               bool   // body holds the unsent bytes of one large commit instead
 	part                uint32 // the next of that commit
+	noHeartbeat         bool   // as in batch, of the commits in body
 }
 
 // add emits whatever no longer fits. Call flush for the rest.
@@ -24,6 +25,7 @@ func (p *packer) add(t *row.Transaction) {
 		p.emitWhole(waiting)
 		p.large = t.More || len(p.body) > maxBody
 	}
+	p.noHeartbeat = p.noHeartbeat || t.NoHeartbeat
 	if !t.More {
 		p.last, p.lastTime = t.Version, t.Time.UnixMicro()
 	}
@@ -56,7 +58,8 @@ func (p *packer) flush() bool {
 
 func (p *packer) emitWhole(size int) {
 	if size > 0 {
-		p.seal(batch{last: p.last}, p.body[:size])
+		p.seal(batch{last: p.last, noHeartbeat: p.noHeartbeat}, p.body[:size])
+		p.noHeartbeat = false
 		p.body, p.after, p.afterTime = append(p.body[:0], p.body[size:]...), p.last, p.lastTime
 	}
 }

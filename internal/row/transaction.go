@@ -14,6 +14,9 @@ type Transaction struct {
 	Time    time.Time // the commit's timestamp
 	More    bool      // further pieces of the same commit follow
 	Ops     []Op
+	// NoHeartbeat marks a commit without ops that is the app's, so its Time may be a replication origin's.
+	// The log may mark a heartbeat beside it too.
+	NoHeartbeat bool
 }
 
 // OpKind is what an Op does.

@@ -241,7 +241,7 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		return Tick{}, err
 	}
 	for i, t := range transactions {
-		if len(given[i].Ops) == 0 && !e.midTransaction { // t has lost its Migrate, if it had one
+		if len(given[i].Ops) == 0 && !given[i].NoHeartbeat && !e.midTransaction { // t has lost its Migrate, if it had one
 			tick.Heartbeat = t.Time
 		}
 		e.midTransaction = t.More

@@ -279,6 +279,7 @@ func TestAMigrationIsNoHeartbeat(t *testing.T) {
 		if !want.IsZero() {
 			commits = append(commits, row.Transaction{Version: s.Version() + 2, Time: beat})
 		}
+		commits = append(commits, row.Transaction{Version: s.Version() + 3, Time: origin, NoHeartbeat: true})
 		applyAll(t, s, commits, func(tick Tick) {
 			if !tick.Heartbeat.Equal(want) {
 				t.Errorf("the tick's heartbeat is at %v, want %v", tick.Heartbeat, want)

@@ -69,9 +69,10 @@ type tuple struct {
 
 // commit ends a transaction, whose ops are in the spool.
 type commit struct {
-	version uint64
-	time    time.Time
-	state   *state // if the transaction changed it
+	version     uint64
+	time        time.Time
+	noHeartbeat bool   // as in row.Transaction
+	state       *state // if the transaction changed it
 }
 
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -124,6 +125,7 @@ func (d *decoder) commit(w *binaryReader) (c commit, err error) {
 	w.take(1 + 8) // flags, and where the commit's record starts
 	if version, micros := w.uint64(), w.uint64(); d.heartbeat || d.migrated || !d.spool.empty() {
 		c = commit{version: version, time: postgresEpoch.Add(time.Duration(micros) * time.Microsecond)}
+		c.noHeartbeat = !d.heartbeat && d.spool.empty()
 	}
 	if d.migrated {
 		c.state = d.state

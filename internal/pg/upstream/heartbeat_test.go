@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package upstream
 
 import (
@@ -7,7 +5,7 @@ import (
 	"time"
 )
 
-// A node takes a commit without ops for a heartbeat, and believes its time.
+// A node takes a commit without ops for a heartbeat, and believes its time, unless it is marked.
 func TestAMigrationOfUnsyncedColumnsCannotPassForAHeartbeat(t *testing.T) {
 	f := followOwnServer(t, true, migrated, []Table{{Name: "m", Columns: []string{"id", "n"}}})
 	f.exec("select pg_replication_origin_create('far')", "select pg_replication_origin_session_setup('far')",
@@ -15,7 +13,7 @@ func TestAMigrationOfUnsyncedColumnsCannotPassForAHeartbeat(t *testing.T) {
 	for end := f.heartbeat(); f.version < end; {
 		tx, err := f.step()
 		f.must(err)
-		if len(tx.Ops) == 0 && tx.Version != 0 && time.Since(tx.Time) > 24*time.Hour {
+		if len(tx.Ops) == 0 && !tx.NoHeartbeat && tx.Version != 0 && time.Since(tx.Time) > 24*time.Hour {
 			t.Fatalf("a commit without ops has its origin's time, %v", tx.Time)
 		}
 	}

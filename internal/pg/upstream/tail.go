@@ -340,7 +340,7 @@ func (t *Tail) deliver(c commit, xid uint32, spool *spool) error {
 			return err
 		}
 		select {
-		case t.queue <- row.Transaction{Version: c.version, Time: c.time, More: more, Ops: ops}:
+		case t.queue <- row.Transaction{Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat}:
 			return nil
 		case <-t.running.Done():
 			return t.running.Err()
