@@ -117,6 +117,15 @@ begin
       and (numbers is null or attnum = any (numbers)));
 end $$;
 
+-- Whether the whole row will do as a relation's identity, after an upgrade to Postgres 18 too. Without the event triggers
+-- only this version counts, since the app's updates would fail for a moment whenever it dropped the key's index.
+create or replace function levada.full_will_do(leaf oid) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return not exists (select from pg_attribute where attrelid = leaf and attgenerated <> '' and not attisdropped)
+    or not levada.triggered() and not levada.bars_identity(leaf, null);
+end $$;
+
 -- Whether a migration has made the identity that Levada set useless: a generated column bars the whole row, or a primary
 -- key has taken the place of the index. The relation then counts as having none, and is given another.
 create or replace function levada.outdone(leaf oid) returns boolean
@@ -124,7 +133,7 @@ language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return exists (
     select from levada.identified where relation = leaf and identity = levada.identity_of(leaf) and case left(identity, 1)
-      when 'f' then levada.bars_identity(leaf, null)
+      when 'f' then not levada.full_will_do(leaf)
       when 'i' then exists (select from levada.keys(leaf) where indisprimary and identity <> concat('i', indkey)) end);
 end $$;
 
@@ -136,7 +145,7 @@ language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '1500m
 begin
   execute format('alter table %s replica identity %s', leaf::regclass, case
     when exists (select from levada.keys(leaf) where indisprimary) then 'default'
-    when not levada.bars_identity(leaf, null) then 'full'
+    when levada.full_will_do(leaf) then 'full'
     else format('using index %I', (
       select relname from levada.keys(leaf) join pg_class on oid = indexrelid
       where key = array(select attname::text from generate_series(0, indnkeyatts - 1) i
