@@ -47,13 +47,9 @@ func Install(ctx context.Context, url string) error {
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
-	config, err := parseURL(url)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Minute) // its connection may go silent; the caller tries again
+	ctx, cancel := context.WithTimeout(ctx, time.Minute) // the caller tries again
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := upstream.Connect(ctx, url)
 	if err != nil {
 		return err
 	}

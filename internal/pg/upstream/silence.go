@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -22,6 +23,15 @@ const (
 
 // errSilent ends a Tail, or whatever else used the connection, so that the next try has new ones.
 var errSilent = errors.New("a connection to Postgres has gone silent; a firewall or a proxy may have dropped it")
+
+// Connect opens a connection that is given up if it goes silent, for a caller that has no DB.
+func Connect(ctx context.Context, url string) (*pgx.Conn, error) {
+	db, err := New(url, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return db.connect(ctx, "control", nil)
+}
 
 // watchedConn is a connection that can tell any goroutine for how long its user has been waiting.
 type watchedConn struct {
@@ -89,8 +99,8 @@ const abandonedSQL = `select not exists (select from pg_stat_activity where pid 
 // The process of a COPY is not idle, but stays blocked in sending what does not arrive.
 const abandonedOrBlockedSQL = abandonedSQL + ` or exists (select from pg_stat_activity where pid = $1 and wait_event = 'ClientWrite')`
 
-// watchConn closes any connection that has been dropped without a word, as during a start or a copy. It is more patient
-// than watchForSilence, since a copy that it cuts must begin again. It returns once the connection is closed.
+// watchConn closes any connection that has been dropped without a word, as during a start or a copy. It waits once more
+// after Postgres has answered, since a copy that it cuts must begin again. It returns once the connection is closed.
 func (db *DB) watchConn(conn *watchedConn, pid uint32, patience time.Duration) {
 	for ; !conn.closed.Load(); time.Sleep(patience / 10) {
 		since := conn.waitingSince.Load()

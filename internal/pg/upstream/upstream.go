@@ -168,7 +168,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, patience: silenceTimeout,
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, patience: suspectAfter,
 		BackfillRate: DefaultBackfillRate}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		go db.watchConn(watched(conn.Conn()), conn.PID(), db.patience)
