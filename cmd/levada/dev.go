@@ -40,11 +40,12 @@ type dev struct {
 	reset, keepSlot                 bool
 	command                         []string
 
-	env      project.Env
-	reloader *project.Reloader
-	cluster  *devcluster.Cluster
-	settings devSettings                 // what the running node was started with
-	auth     atomic.Pointer[auth.Config] // of those settings, for the goroutines that sign tokens
+	env        project.Env
+	reloader   *project.Reloader
+	cluster    *devcluster.Cluster
+	settings   devSettings                 // what the running node was started with
+	auth       atomic.Pointer[auth.Config] // of those settings, for the goroutines that sign tokens
+	hasBackend atomic.Bool
 }
 
 // devSettings is a configuration's text, and the variables that it names.
@@ -141,7 +142,7 @@ func (d *dev) run(ctx context.Context) error {
 	if err := d.startNode(ctx); err != nil {
 		return err
 	}
-	return errors.Join(d.serve(ctx), d.cluster.Stop())
+	return errors.Join(d.serve(ctx, db), d.cluster.Stop())
 }
 
 func (d *dev) startDatabase(ctx context.Context) (*project.PrivateDatabase, error) {
@@ -216,6 +217,7 @@ func (d *dev) readSettings() (devSettings, error) {
 		return devSettings{}, err
 	}
 	d.auth.Store(&c.Auth)
+	d.hasBackend.Store(c.Mutators.URL != "")
 	return devSettings{text, d.env.Used(text)}, nil
 }
 
@@ -243,7 +245,7 @@ func (d *dev) startNode(ctx context.Context) (err error) {
 }
 
 // serve runs until the context, the node or the user's command ends.
-func (d *dev) serve(ctx context.Context) error {
+func (d *dev) serve(ctx context.Context, db *upstream.DB) error {
 	listener, err := net.Listen("tcp", d.tokens)
 	if err != nil {
 		return err
@@ -258,6 +260,7 @@ func (d *dev) serve(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { followLog(ctx, node.LogFile, logged, reportTrouble) })
+	helpers.Go(func() { d.followGrants(ctx, db) })
 	if len(d.command) > 0 {
 		env := append([]string{"DATABASE_URL=" + cmp.Or(d.ownURL(), d.upstream)}, d.settings.env...)
 		helpers.Go(func() { stop(runBeside(ctx, d.command, env...)) })
@@ -288,6 +291,27 @@ func (d *dev) greet(node *devcluster.Process) {
 		fmt.Printf("  tokens    http://%s/token?user=1\n", d.tokens)
 	}
 	fmt.Print("\nLevada is ready, and follows your edits and migrations. Ctrl-C stops it.\n")
+}
+
+// followGrants says each missing grant once. A backend or its role may be added at any time.
+func (d *dev) followGrants(ctx context.Context, db *upstream.DB) {
+	said := map[upstream.Need]bool{}
+	for look := time.Tick(5 * time.Second); ; {
+		if d.hasBackend.Load() {
+			missing, _ := upstream.MissingGrants(ctx, db) // followEdits says if Postgres is out of reach
+			for _, need := range missing {
+				if !said[need] {
+					fmt.Println("Note:", need)
+				}
+				said[need] = true
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-look:
+		}
+	}
 }
 
 // followEdits says each problem once, and says when it is gone.

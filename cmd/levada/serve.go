@@ -93,7 +93,8 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.key, "listen-key", "", "its key `file`")
 	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page and /metrics")
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
-	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
+	flags.IntVar(&options.WriteConnections, "write-connections", 0,
+		"the most that clients' writes use in Postgres (default: a sixth of what Postgres allows, from 2 to 16)")
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that an idle client hears nothing (default 3s); an active one hears something in a third of that")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
@@ -187,8 +188,8 @@ func warnOfEdits(ctx context.Context, configFile string) {
 }
 
 func serve(signaled context.Context, options node.Options, drain time.Duration) error {
-	if options.WriteConnections < 1 {
-		return errors.New("--write-connections must be 1 or more")
+	if options.WriteConnections < 0 {
+		return errors.New("--write-connections must be 1 or more, or 0 for the default")
 	}
 	n, err := node.Open(options)
 	if err != nil {

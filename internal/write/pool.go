@@ -16,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
+	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
@@ -75,10 +76,12 @@ type result struct {
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
-	config  *pgconn.Config
-	timeout time.Duration // of an attempt
-	history func() uint64 // as in Config
-	*places
+	config     *pgconn.Config
+	timeout    time.Duration // of an attempt
+	history    func() uint64 // as in Config
+	*places                  // nil until sized is set
+	sized      atomic.Bool
+	sizing     semaphore // lets one goroutine at a time ask Postgres for the size
 	watchdog   *watchdog
 	roundTrips atomic.Int64
 	replaced   atomic.Int64 // connections that had gone silent
@@ -132,20 +135,58 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
+// newPool takes a size of 0 for as many as suit Postgres.
 func newPool(url string, size int) (*pool, error) {
 	config, err := parseURL(url)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size)}
+	p := &pool{config: &config.Config, timeout: attemptTimeout, sizing: make(semaphore, 1)}
+	if size > 0 {
+		p.setSize(size)
+	}
 	p.history = func() uint64 { return 0 }
 	p.watchdog = newWatchdog(p)
 	return p, nil
 }
 
+func (p *pool) setSize(size int) {
+	p.places = newPlaces(size)
+	p.sized.Store(true)
+}
+
+// learnSize waits for the first attempt, since a node starts even while Postgres is out of reach.
+func (p *pool) learnSize(ctx context.Context) error {
+	if p.sized.Load() {
+		return nil
+	}
+	if err := p.sizing.acquire(ctx); err != nil {
+		return err
+	}
+	defer p.sizing.release()
+	if p.sized.Load() {
+		return nil
+	}
+	c, err := p.ready(ctx, nil, nil)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.config.ConnectTimeout)
+	defer cancel()
+	allowed, err := room.Ask(ctx, c.PgConn)
+	p.give(c)
+	if err == nil {
+		p.setSize(allowed.ForWrites())
+	}
+	return err
+}
+
 // run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
 func (p *pool) run(ctx context.Context, a attempt) result {
+	if err := p.learnSize(ctx); err != nil {
+		return result{err: err, failed: -1}
+	}
 	leave, err := p.places.take(ctx, a.user, a.patient || len(a.statements) > shortStatements)
 	if err != nil {
 		return result{err: err, failed: -1}
@@ -283,10 +324,10 @@ func (p *pool) give(c *conn) {
 func (p *pool) exec(f *flight, statements []statement) result {
 	var batch pgconn.Batch
 	c := f.conn
-	room := min(len(c.prepared)+maxPrepares, maxPrepared)
+	most := min(len(c.prepared)+maxPrepares, maxPrepared)
 	for i, s := range statements {
 		name, ok := c.prepared[s.sql]
-		if !ok && len(c.prepared) >= room {
+		if !ok && len(c.prepared) >= most {
 			batch.ExecParams(s.sql, s.args, nil, nil, nil)
 			continue
 		}

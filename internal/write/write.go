@@ -27,10 +27,9 @@ import (
 )
 
 const (
-	defaultConnections = 16
-	firstRetry         = 10 * time.Millisecond
-	slowestRetry       = 2 * time.Second
-	warnEvery          = 10 * time.Second
+	firstRetry   = 10 * time.Millisecond
+	slowestRetry = 2 * time.Second
+	warnEvery    = 10 * time.Second
 
 	// An upsert that loses a race to insert its row can fail on another unique index, or on its rule. The winner has
 	// committed by then, so the next run finds the row, unless that has been deleted and is raced for again.
@@ -40,7 +39,7 @@ const (
 // Config is what a Writer needs.
 type Config struct {
 	URL         string        // of the app's database
-	Connections int           // the most that it opens for writes, besides the watchdog's; by default 16
+	Connections int           // the most that it opens for writes, besides the watchdog's; by default as package room says
 	Retention   time.Duration // of a ledger row that is not touched; at most ledger.LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
@@ -87,7 +86,7 @@ type Writer struct {
 
 // New makes a Writer, which connects only when there is a write. Install must have run.
 func New(config Config) (*Writer, error) {
-	pool, err := newPool(config.URL, cmp.Or(config.Connections, defaultConnections))
+	pool, err := newPool(config.URL, config.Connections)
 	if err != nil {
 		return nil, err
 	}

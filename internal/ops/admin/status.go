@@ -126,19 +126,23 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	status := new(Status)
 	var postgresErr, logErr error
 	var asking sync.WaitGroup
-	asking.Go(func() { status.Slot, postgresErr = s.slot.get() })
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
 	var obstacles []upstream.Obstacle
-	asking.Go(func() { obstacles, _ = s.config.Upstream.Obstacles(ctx) }) // the slot's error says as much as this one
-	asking.Go(func() {
-		if standbys, err := s.config.Upstream.Standbys(ctx, nil); err == nil { // likewise
+	var tablesErr error
+	asking.Go(func() { // one question at a time, since each takes a connection, and Postgres may have few to spare
+		if status.Slot, postgresErr = s.slot.get(); postgresErr != nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*askPatience)
+		defer cancel()
+		status.Needs, _ = s.config.Upstream.Needs(ctx) // the slot's error says as much as those that are ignored
+		if standbys, err := s.config.Upstream.Standbys(ctx, nil); err == nil {
 			status.Standbys = standbys
 		}
+		tablesErr = s.config.Upstream.CheckTables(ctx)
+		obstacles, _ = s.config.Upstream.Obstacles(ctx)
 	})
 	var cutOff []string
-	asking.Go(func() { status.Needs, _ = s.config.Upstream.Needs(ctx) }) // likewise
-	var tablesErr error
-	asking.Go(func() { tablesErr = s.config.Upstream.CheckTables(ctx) })
 	if s.config.Log.Shared() {
 		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
 		status.Nodes = s.askPeers(ctx)

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	otherConnections = 3 + 5 + 8 // of one node, at most: for records, its tailer, and a first copy
+	otherConnections = 3 + 5 // of one node, besides those of writes and a first copy: for records, and its tailer
 	longTransaction  = time.Minute
 )
 
@@ -53,6 +54,10 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 
 func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
 	needs, err := db.Needs(ctx)
+	if d.config != nil && d.config.Mutators.URL != "" {
+		grants, failure := upstream.MissingGrants(ctx, db)
+		needs, err = append(needs, grants...), errors.Join(err, failure)
+	}
 	for _, need := range d.postgres.Planless { // which are known before the first start too
 		if !slices.ContainsFunc(needs, func(n upstream.Need) bool { return n.Command == need.Command && !n.Warning }) {
 			needs = append(needs, need)
@@ -97,7 +102,7 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 		d.warn("if every tailer stops, the slot keeps WAL until the disk is full: " +
 			"run ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare, and reload")
 	}
-	if need := d.WriteConnections + otherConnections; e.FreeConnections < need {
+	if need := cmp.Or(d.WriteConnections, e.Allowed.ForWrites()) + e.Allowed.ForCopy() + otherConnections; e.FreeConnections < need {
 		d.warn("one node may open %d connections, and %d are free: raise max_connections, or lower --write-connections",
 			need, e.FreeConnections)
 	}

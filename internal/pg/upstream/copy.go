@@ -17,12 +17,13 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/planless"
+	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // CopyOptions are the choices for a Copy.
 type CopyOptions struct {
-	Workers int // connections, each with its own goroutine; by default 1
+	Workers int // connections, each with its own goroutine; by default 1, and fewer if Postgres has little room
 
 	// Begin, if set, is told the copy's version, and the schema at that version, before any row is given.
 	Begin func(version uint64, schema *row.Schema) error
@@ -124,7 +125,11 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	c.state = e.state
-	for range cmp.Or(c.options.Workers, 1) {
+	allowed, err := room.Ask(ctx, control.conn.PgConn())
+	if err != nil {
+		return 0, err
+	}
+	for range min(cmp.Or(c.options.Workers, 1), allowed.ForCopy()) {
 		if err := c.addWorker(ctx, slot.SnapshotName); err != nil {
 			return 0, cmp.Or(c.state.check(ctx, control.conn), err) // a table may be gone
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -83,6 +84,7 @@ type Examination struct {
 	// Planless has what is wrong with each table of which Postgres can plan no query for Levada.
 	Planless []Need
 
+	Allowed                    room.Allowed
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
 	OldestWrite                time.Duration // how long the oldest transaction that has written has been open
@@ -99,6 +101,9 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		return nil, err
 	}
 	e := new(Examination)
+	if e.Allowed, err = room.Ask(ctx, conn.PgConn()); err != nil {
+		return nil, err
+	}
 	version, err := installedVersion(ctx, conn)
 	if err == nil && version > 0 {
 		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&e.Database)

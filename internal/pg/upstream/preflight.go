@@ -12,16 +12,16 @@ import (
 func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	var version, slots, senders int
 	var role, database, walLevel, standbys, walKept string
-	var mayCreate, othersPublication bool
+	var mayCreate, mayIdentify, othersPublication bool
 	err := conn.QueryRow(ctx, `select current_setting('server_version_num')::int,
 		current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int,
 		quote_ident(current_user), quote_ident(current_database()), current_setting('wal_level'),
 		current_setting('synchronous_standby_names'), coalesce(current_setting('max_slot_wal_keep_size', true), ''),
-		has_database_privilege(current_database(), 'create'),
+		has_database_privilege(current_database(), 'create'), has_function_privilege('pg_control_system()', 'execute'),
 		exists (select from pg_publication where pubname = 'levada' and not pg_has_role(pubowner, 'usage')) and not exists (
 			select from pg_namespace where nspname = 'levada' and not pg_has_role(nspowner, 'usage')) -- see explainOwnership
 		`).
-		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate, &othersPublication)
+		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate, &mayIdentify, &othersPublication)
 	if err != nil {
 		return err
 	}
@@ -38,6 +38,10 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if !mayCreate {
 		problems.add("this role may not create a publication: run GRANT CREATE ON DATABASE %s TO %s", database, role)
+	}
+	if !mayIdentify {
+		problems.add("this role may not ask which server it has reached, so it could not notice a restore: "+
+			"run GRANT EXECUTE ON FUNCTION pg_control_system() TO %s", role)
 	}
 	if othersPublication {
 		problems.add("a new epoch replaces the publication, which is another role's: "+
