@@ -19,3 +19,5 @@ Postgres 17 refuses such an index, but statistics on that expression, or a parti
 It copied and filled these tables, but let a guest run SQL as Levada's role, and was undone: see [G400](G400-a-guests-function-ran-while-a-copy-was-planned.md).
 
 **An upgrade can set it off (O501).** A tester added such an index after the nodes had copied, and all was well until an upgrade made them copy again. `levada doctor` had found nothing. The changelog's steps for an upgrade begin with the remedy.
+
+**Narrowed** by [977](../977-reading-a-table-without-a-plan.md), to generated columns and large backfills.

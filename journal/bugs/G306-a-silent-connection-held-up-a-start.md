@@ -14,4 +14,6 @@ A Postgres that is at work, or cannot be asked, is waited for as before. The ins
 **Cost.** A goroutine for each such connection, and a short further connection every 6 s while a statement takes over 10 s. A copy begins again if one of its connections carries nothing for 15 s.
 These connections are replaced after about 15 s, and not within the 5 s of a write's, since to cut a long copy by mistake costs much more.
 
-That breaks promise 27. `TestASilentConnectionOfACopyIsGivenUpWithinFiveSeconds` shows it, as a known bug.
+That breaks promise 27. `TestASilentConnectionOfACopyIsGivenUpWithinFiveSeconds` showed it.
+
+**Closed** by [979](../979-four-small-stalls.md).

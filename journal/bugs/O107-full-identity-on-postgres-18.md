@@ -6,4 +6,6 @@
 
 **Cause.** Before 18, Levada gives such a table `REPLICA IDENTITY FULL`. The dump brings that and the publication, and 18 refuses updates if the identity has a generated column.
 
-**Why it is open.** Nothing was built. No code of Levada's runs during the restore, since event triggers are restored last. So the only fix is to use the key's index as the identity on every version. But then the app's updates fail whenever that index is dropped without the event trigger, as in K8. That would trade a failure at one upgrade for one at ordinary migrations. The guide gives the statement to run before the upgrade. `TestTheAppsUpdatesWorkAfterAnUpgradeToPostgres18` is expected to fail.
+**Why it stayed open.** Nothing was built. No code of Levada's runs during the restore, since event triggers are restored last. So the only fix is to use the key's index as the identity on every version. But then the app's updates fail whenever that index is dropped without the event trigger, as in K8. That would trade a failure at one upgrade for one at ordinary migrations. The guide gives the statement to run before the upgrade.
+
+**Closed** by [979](../979-four-small-stalls.md).
