@@ -59,10 +59,10 @@ func (f Fold) With(pairs string) Fold {
 // WithLetters returns the Fold for a database whose Letters differ so from UsualLetters. It comes after AsOf and With.
 func (f Fold) WithLetters(difference Letters) Fold {
 	way, kept, added, _ := f.parts()
-	if way != FoldFull || difference == "" {
+	if way != FoldFull {
 		return f
 	}
-	return way + Fold(" "+kept+" "+added+" "+string(difference))
+	return way + Fold(strings.TrimRight(" "+kept+" "+added+" "+string(difference), " "))
 }
 
 func (f Fold) parts() (way Fold, kept, added string, difference Letters) {

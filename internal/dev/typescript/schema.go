@@ -117,7 +117,8 @@ func typeFields(t *row.Type) string {
 		fields += ", collated: true"
 	}
 	for _, trait := range [][2]string{
-		{"fold", string(t.Fold)}, {"collation", t.Collation},
+		{"fold", string(t.Fold.WithLetters(""))}, // which are known only once Levada is installed
+		{"collation", t.Collation},
 		{"compares", string(t.Compares)}, {"namespace", t.Namespace},
 	} {
 		if trait[1] != "" {

@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -68,5 +70,23 @@ func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 			compare(mixed)
 			compare(contexts)
 		})
+	}
+}
+
+func TestATableIsNotedAgainIfAnEarlierTailerDroppedItsLetters(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17-npm", `create table t (id int primary key, name text collate "und-x-icu")`), tables("t"))
+	conn, whole := pgtest.Connect(t, f.url), f.tail.state.Load()
+	text, err := json.Marshal(whole)
+	f.must(err)
+	dropped := new(state)
+	f.must(json.Unmarshal(bytes.ReplaceAll(text, []byte(`"Unusual"`), []byte(`"Unknown"`)), dropped))
+	number := func() int { return ask[int](f, "select (note->>'number')::int from levada.synced where name = 't'") }
+	for want, s := range []*state{whole, dropped} {
+		before := number()
+		f.must(followLetters(f.ctx, conn, s))
+		if got := number() - before; got != want {
+			t.Errorf("it was noted %d times, and not %d", got, want)
+		}
 	}
 }
