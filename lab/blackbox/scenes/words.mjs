@@ -6,15 +6,15 @@ const { count, max, min } = await levada("client", "aggregates");
 const LETTERS = [..."aAbBeEmMoOsSzZiI", ..."aAeEoO", ..."éÉèäÄöÖßçñÑøåæœİı", ..." -_.'&019", ..."σςΣαяЯёЁ", ..."中文あ한😀", "e\u0301"];
 const word = (rng, most = 4) => Array.from({ length: rng.int(1, most) }, () => rng.pick(LETTERS)).join("");
 const quoted = (text) => `'${text.replaceAll("'", "''")}'`;
-// Text is promised in Levada's own order, whatever the database's (docs/types.md). No collation of Postgres's has that order
-// for all text, but ICU's root has it for the letters above, and so stands in for it here.
-const ordered = (column) => `${column} collate "und-x-icu"`;
+// Text is promised in byte order under the locale C, and otherwise in Levada's own (docs/types.md). No collation of
+// Postgres's has that order for all text, but ICU's root has it for the letters above, and so stands in for it here.
+const ordered = (column) => ((flags.locale || "C") === "C" ? column : `${column} collate "und-x-icu"`);
 const first = random(`${flags.seed} words`), NAME = ordered("name"), LATE = "m";
 
 await stage({
   sql: `create extension citext;
     create table word (id int primary key, name text not null, place text collate "C" not null, mail citext not null, owner int not null);
-    create table label (id text primary key, n int not null);
+    create table label (id text primary key, n int not null, place text collate "C" not null default 'B');
     create index on word (name); create index on word (place); create index on word (mail);
     call oracle.record('word'); call oracle.record('label');
     insert into word values ${Array.from({ length: 150 }, (_, i) => `(${i}, ${[4, 4, 2].map((most) => quoted(word(first, most)))}, ${i % 8})`)};
@@ -22,7 +22,7 @@ await stage({
   tables: { word: flags.plant === "byte-order" ? { byte_order: ["name"] } : {} },
   rules: {
     word: { read: true, update: { before: mine("owner"), after: ["place", "<", LATE], columns: ["name", "place"] } },
-    label: { read: { not: ["id", "ilike", "a%"] } },
+    label: { read: { and: [{ not: ["id", "ilike", "a%"] }, ["place", ">=", "B"]] } },
   },
   relations: { label: { words: { table: "word", on: { name: "id" } } } },
 
@@ -37,7 +37,7 @@ await stage({
       d.watch("most", max(q.word.where("owner", "=", user), "name"), `select max(${NAME}) from word where owner = ${user}`, String);
       d.watch("groups", count(q.word.where("owner", "=", user), { by: ["name"] }), `select name || ' ' || count(*) from word where owner = ${user} group by name order by ${NAME}`, (row) => Object.values(row).join(" "));
       d.watch("labels", q.label.orderBy("id").limit(12).related("words"),
-        `select id || ' ' || n || ' ' || array_to_string(array(select w.id from word w where name = l.id order by 1), ',') from label l where id not ilike 'a%' order by ${ordered("id")} limit 12`,
+        `select id || ' ' || n || ' ' || array_to_string(array(select w.id from word w where name = l.id order by 1), ',') from label l where id not ilike 'a%' and place >= 'B' order by ${ordered("id")} limit 12`,
         (row) => `${row.id} ${row.n} ${row.words.map(({ id }) => id)}`);
       s.every(700, (rng) => { // it types
         const text = word(rng, 2), pattern = `%${word(rng, 1).replace("_", "\\_")}%`, id = rng.int(0, 150);
@@ -52,7 +52,7 @@ await stage({
       });
     }
     s.every(60, (rng) => s.run(`update word set ${rng.pick(["name", "name", "place", "mail"])} = $1 where id = $2`, [word(rng, rng.int(1, 4)), rng.int(0, 149)]));
-    s.every(200, (rng) => s.run(rng.next() < 0.5 ? "insert into label values ($1, 0) on conflict (id) do update set n = label.n + 1" : "delete from label where id = (select min(id) from label where id > $1)", [word(rng, 2)]));
+    s.every(200, (rng) => s.run(rng.next() < 0.5 ? "insert into label values ($1, 0, $1) on conflict (id) do update set n = label.n + 1" : "delete from label where id = (select min(id) from label where id > $1)", [word(rng, 2)]));
     await s.converge("the start");
     await s.strike("kill-node wipe-all-nodes old-node-disk kill-tailer drain-node crash-postgres");
   },
