@@ -92,7 +92,7 @@ func badMessages(w *world) {
 		{false, `{"type": "hello"`, protocol.BadMessage, protocol.Stop},
 		{false, `{"type": "open"}`, protocol.BadMessage, protocol.Stop},
 		{false, `{"type": "hello", "protocol": 0}`, protocol.OldProtocol, protocol.Stop},
-		{false, `{"type": "hello", "protocol": 1, "token": "x"}`, protocol.Unauthorized, protocol.Retry},
+		{false, `{"type": "hello", "protocol": 1, "token": "x"}`, protocol.Unauthorized, protocol.Stop},
 		{false, hello(102, fmt.Sprintf(`, "client": %q`, stolen)), protocol.WrongUser, protocol.Stop},
 		{false, hello(101, collected), protocol.ClientExpired, protocol.Resync},
 		{true, `{"type": "open", "queries": 7}`, protocol.BadMessage, protocol.Stop},

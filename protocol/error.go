@@ -88,9 +88,13 @@ func Errorf(code Code, format string, args ...any) *Error {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
+// TokenMayPass reports whether a token was refused that a fresh one, another node or a later key may cure. The action is Stop,
+// since the app must hear of it, but a client that can ask the app for a token by itself goes on after RetryMS.
+func (e *Error) TokenMayPass() bool { return e.Code == Unauthorized && e.RetryMS > 0 }
+
 func (c Code) action() Action {
 	switch c {
-	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired, Unauthorized:
+	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired:
 		return Retry
 	case BadResume, LedgerBehind, ClientExpired:
 		return Resync

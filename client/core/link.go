@@ -72,9 +72,8 @@ func (c *Core) send(m protocol.Message) {
 // receiveError does what the node's last message asks of the client. The link chooses the next node.
 func (c *Core) receiveError(e *protocol.Error) {
 	switch {
-	case e.Code == protocol.Unauthorized && e.Action == protocol.Retry:
-		c.token.refusal = e
-		c.discardToken()
+	case e.TokenMayPass():
+		c.tokenRefused(e)
 	case e.Code == protocol.TokenExpired:
 		c.discardToken()
 	case e.Code == protocol.LedgerBehind, e.Code == protocol.ClientExpired:

@@ -96,6 +96,25 @@ func TestEachErrorGetsItsAction(t *testing.T) {
 	}
 }
 
+func TestARefusedClientDialsMoreOftenThanItAsksForTokens(t *testing.T) {
+	h, asked := liveHarness(t), 0
+	refusal := protocol.Errorf(protocol.Unauthorized, "no")
+	refusal.RetryMS = 1000
+	for range 40 {
+		if h.say(refusal).NeedToken {
+			asked++
+			h.SetToken(h.now, jwt(`{"sub": 1}`))
+		}
+		h.connect()
+	}
+	if asked != 12 || h.Status().Unauthorized == nil {
+		t.Errorf("it asked %d times, and tells the app %v", asked, h.Status().Unauthorized)
+	}
+	if h.say(protocol.Errorf(protocol.Unauthorized, "for good")); h.Status().Stopped == nil {
+		t.Error("it goes on after a refusal with no time to retry")
+	}
+}
+
 func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
 	h := newHarness(t)
 	h.SetToken(h.now, jwt(fmt.Sprintf(`{"sub": 1, "exp": %d}`, h.now.Unix()+4)))

@@ -195,7 +195,7 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 	if p.First {
 		for id, q := range qs.byWire {
 			if !slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool { return s.ID == id }) {
-				q.enter(Partial, nil)
+				q.awaitAnswer()
 			}
 		}
 	}
@@ -207,7 +207,7 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 		case s.State == protocol.Refused:
 			c.receiveRefusal(q, &protocol.Error{Code: s.Code, Message: s.Message})
 		default:
-			q.enter(Partial, nil)
+			q.awaitAnswer()
 		}
 	}
 }
@@ -262,6 +262,13 @@ func (q *openQuery) enter(state State, reason *protocol.Error) {
 	if q.alive() && (q.result.State != state || !sameReason) {
 		q.stale = q.stale || q.result.State == Refused || q.compiled != nil && q.compiled.HasAggregate
 		q.result.State, q.result.Reason, q.changed = state, reason, true
+	}
+}
+
+// awaitAnswer leaves a refusal shown while the query is tried again, so that the screen does not flicker.
+func (q *openQuery) awaitAnswer() {
+	if q.retries == 0 || q.result.Reason == nil {
+		q.enter(Partial, nil)
 	}
 }
 

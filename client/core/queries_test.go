@@ -123,7 +123,10 @@ func TestARefusalOfAnyKindStaysShownUntilARetryIsAnswered(t *testing.T) {
 		if hello := h.reconnect(); len(hello.Queries) != 1 {
 			t.Fatalf("%s: the next node was not asked for the unanswered retry", code)
 		}
-		h.patch(protocol.Patch{First: true, Queries: complete(id)}, nil)
+		if h.patch(protocol.Patch{First: true}, nil); h.results[1].State != Refused {
+			t.Fatalf("%s: the app sees %v before the next node has answered", code, h.results[1])
+		}
+		h.patch(protocol.Patch{Queries: complete(id)}, nil)
 		h.shows(1, "complete 1:a 2:b")
 	}
 }

@@ -104,7 +104,8 @@ func (c *Core) receivePatch(frame []byte) error {
 	c.position = c.welcome.After(p)
 	if p.First {
 		c.link.MarkLive(c.now)
-		c.writes.sentHere, c.writes.lost, c.token.refusal = 0, nil, nil
+		c.writes.sentHere, c.writes.lost = 0, nil
+		c.token.refusal, c.token.refusals = nil, 0
 	}
 	if p.First || p.Claims {
 		c.claims, c.token.unanswered = claimsOf(c.token.offered), false

@@ -15,11 +15,14 @@ const (
 	maxTokenBackoff = 5 * time.Second
 	// A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.
 	expiredTokenGap = 30 * time.Second
+	// All of an app's clients may be refused at once, and its token endpoint is not sized as the nodes are.
+	refusalsPerToken = 4
 )
 
 // token is the client's credential.
 type token struct {
-	refusal *protocol.Error // as Status.Unauthorized
+	refusal  *protocol.Error // as Status.Unauthorized
+	refusals int             // since the client was last live
 
 	text      string    // empty while a fresh one is needed
 	expiry    float64   // its "exp", or 0
@@ -94,6 +97,14 @@ func (c *Core) RefreshToken(now time.Time) { c.now, c.token.refreshAt = now, now
 func (c *Core) IsSignedOut() bool { return c.token.text == protocol.SignedOut }
 
 func (c *Core) discardToken() { c.token.text, c.token.refreshAt = "", c.now }
+
+// tokenRefused asks for a fresh token after each of the first two refusals, and then only now and then.
+func (c *Core) tokenRefused(reason *protocol.Error) {
+	t := &c.token
+	if t.refusal, t.refusals = reason, t.refusals+1; t.refusals <= 2 || t.refusals%refusalsPerToken == 0 {
+		c.discardToken()
+	}
+}
 
 // sendToken follows a welcome. A busy node may take longer to answer a token than that lasts, so a newer one extends it.
 func (c *Core) sendToken() {

@@ -276,8 +276,8 @@ func (l *Link) MustStop(now time.Time, e *protocol.Error) bool {
 func (l *Link) refused(now time.Time, e *protocol.Error) {
 	after := millis(e.RetryMS, 0, time.Minute)
 	l.outage = l.outage || e.Code == protocol.NewEpoch
-	nodeIsFine := e.Action != protocol.Retry || e.Code == protocol.Slow || e.Code == protocol.WriteGap ||
-		e.Code == protocol.TokenExpired
+	nodeIsFine := e.Action != protocol.Retry && !e.TokenMayPass() ||
+		e.Code == protocol.Slow || e.Code == protocol.WriteGap || e.Code == protocol.TokenExpired
 	switch {
 	case nodeIsFine:
 		l.hangUp(now, e, l.present.at, after)

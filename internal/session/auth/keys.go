@@ -176,7 +176,7 @@ func (s *keySet) find(token *jwt.Token) (any, error) {
 // lookAgain is for a token that no known key has signed, and calls signed whenever the keys may have changed. It returns
 // nil if that succeeds, or has failed after a fetch that began after this call. Until then the key may just be new.
 func (s *keySet) lookAgain(ctx context.Context, signed func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, keyFetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, keyWait)
 	defer cancel()
 	next := s.next.Load()
 	select {

@@ -5,8 +5,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,5 +173,24 @@ func TestACrowdOutlastsAKeyServiceThatWasDownAtTheStartAndCostsItLittle(t *testi
 	}
 	if crowd.Wait(); i.asked.Load() != 3 {
 		t.Errorf("it was asked %d times, want once each for the start, the first token and the crowd", i.asked.Load())
+	}
+}
+
+// A client gives up a silent node within seconds, so a token that waited as long as a fetch may would wait for nobody.
+func TestATokenIsAnsweredWhileTheKeyServiceHangs(t *testing.T) {
+	t.Parallel()
+	_, sign := newKey(t, "key", "")
+	var givenUp atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-r.Context().Done():
+		case <-time.After(keyFetchTimeout / 2):
+		}
+		givenUp.Store(true)
+	}))
+	t.Cleanup(server.Close)
+	_, err := verifier(t, Config{JWKSURL: server.URL}).Verify(t.Context(), sign(time.Hour))
+	if !errors.Is(err, ErrNoKeys) || givenUp.Load() {
+		t.Errorf("got %v; the fetch had ended: %v", err, givenUp.Load())
 	}
 }

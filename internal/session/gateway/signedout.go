@@ -17,8 +17,8 @@ const ipv6Bits = 56
 
 var (
 	errNothingPublic = unauthorized("no table is public, so a client needs a token")
-	// The client would send the same write on its next socket, so it must stop.
-	errSignedOutWrite = &protocol.Error{Code: protocol.Unauthorized, Action: protocol.Stop, Message: "a signed-out client cannot write"}
+	// The client would send the same write on its next socket, so it is given no time to retry.
+	errSignedOutWrite = protocol.Errorf(protocol.Unauthorized, "a signed-out client cannot write")
 
 	signedOutIdentity = auth.Identity{
 		SignedOut: true, Claims: query.SignedOutClaims(), Expires: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),

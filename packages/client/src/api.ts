@@ -36,7 +36,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `late_operation`. */
+/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `late_operation`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -120,7 +120,7 @@ export type FailedWrite = Exclude<Outcome, { status: "saved" }> & WriteContents;
 export interface Status {
   /** `connecting` keeps trying by itself. `offline` was asked for. `stopped` waits for the app: see `error`. */
   readonly connection: "connecting" | "online" | "offline" | "stopped";
-  /** Why the last socket ended, until the next is online. */
+  /** Why the last socket ended, until the next is online. `unauthorized` stays while the client is `connecting`. */
   readonly error?: Problem;
   /** How far this client was behind Postgres, when the node last said. */
   readonly behindMs: number;

@@ -30,6 +30,7 @@ const remedies: Readonly<Record<string, string>> = {
   closed: "Make a new client.",
   logged_out: "Make a new client.",
   unauthorized: "Check your token function, and compare its tokens with auth in levada.json.",
+  no_token: "Check your token function.",
   wrong_user: "Give createClient the token's sub as user, and make a new client when the user changes.",
   replaced: "Two clients use copies of one storage. Give each its own.",
   old_protocol: "Upgrade the client or the nodes, whichever is older.",
@@ -70,7 +71,9 @@ export function reportStatus(status: Live<Status>, report: Report): void {
     reported.set(what, problem?.code);
   }
   status.subscribe(({ connection, error, storageError, outdated }) => {
-    const stuck = error && (connection === "stopped" ? !intended.includes(error.code) : error.code === "unauthorized");
+    const stuck =
+      error &&
+      (connection === "stopped" ? !intended.includes(error.code) : /^(unauthorized|no_token)$/.test(error.code));
     note("the client cannot connect", stuck ? error : undefined);
     note("storage failed", storageError);
     note("the app is out of date", outdated?.code === error?.code ? undefined : outdated);

@@ -1,7 +1,9 @@
 /** An open query is served once the cause of its refusal has passed, with nothing done by the app. */
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, type Query } from "../src/index.ts";
+import type { Patch, Verdict } from "../src/sync/patch.ts";
+import { newSyncedQueries } from "../src/sync/queries.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 
@@ -36,3 +38,19 @@ test("a query that was released before its migration is served after it", async 
   const migrate = () => rig.sql("ALTER TABLE issue RENAME name TO title");
   await expectCure(rig, q.issue.where("title", "=", "issue"), "bad_query", migrate);
 }, 90_000);
+
+test("a refusal stays shown when a socket's first patch has no answer to the retry", () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const queries = newSyncedQueries([], () => {});
+  const refusal = { code: "undeclared", message: "" };
+  const firstPatch = (...states: [number, Verdict][]) => ({ ...({} as Patch), first: true, queries: new Map(states) });
+  queries.set([["list", { text: "{}", params: "{}" }]]);
+  queries.forHello();
+  queries.receive(firstPatch([1, refusal]));
+  queries.forHello();
+  vi.runAllTimers();
+  queries.receive(firstPatch());
+  expect(queries.verdicts()).toEqual({ list: refusal });
+  expect(queries.flush()).toHaveLength(1);
+});

@@ -41,7 +41,7 @@ test("a client that cannot connect by itself says why, once", async () => {
   const token = vi.fn(() => Promise.reject(new Error("signed out")));
   const [failing, foreign] = [connect({ token }), connect({ token: tokenFor(2) })];
   await expect.poll(() => token.mock.calls.length).toBeGreaterThan(2);
-  expect(failing.log).toEqual([expect.stringMatching(/unauthorized.*signed out\nCheck your token function/)]);
+  expect(failing.log).toEqual([expect.stringMatching(/no_token.*signed out\nCheck your token function/)]);
   expect(foreign.log).toEqual([expect.stringMatching(/wrong_user.*\nGive createClient the token's sub/)]);
 });
 

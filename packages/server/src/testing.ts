@@ -102,7 +102,7 @@ function startCommand({ root = ".", binary = "levada", postgres = "" }: SandboxO
 }
 
 /** A client would try again for ever. */
-const badToken = ["unauthorized", "token_expired"];
+const badToken = ["unauthorized", "token_expired", "no_token"];
 
 function sign(claims: Claims, secret: string): string {
   const part = (json: object) => Buffer.from(JSON.stringify(json)).toString("base64url");

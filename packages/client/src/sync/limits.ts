@@ -86,3 +86,6 @@ export const LOG_ENTRY_COST = 1000;
 export const LEAST_LOG_COST = 262_144;
 /** A row that leaves the replica may have been revoked. It leaves the log within this time, or when a session next starts. */
 export const RESIDUE_MS = 3_600_000;
+
+/** All of an app's clients may be refused at once, and its token endpoint is not sized as the nodes are. */
+export const REFUSALS_PER_TOKEN = 4;

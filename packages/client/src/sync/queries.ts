@@ -143,7 +143,9 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       let waiting = all.length - all.filter(isAlive).length;
       for (const opening of all) {
         if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
-        opening.verdict = queries.get(opening.id);
+        const verdict = queries.get(opening.id);
+        if (!verdict && opening.retries && opening.verdict !== true) continue;
+        opening.verdict = verdict;
         const { code } = Object(opening.verdict) as Partial<Problem>;
         const overBudget = code === "over_budget";
         // Inherited queries may have taken its room, and they are about to be closed.

@@ -16,7 +16,14 @@ import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
-import { LONGEST_GATHER_MS, LONG_QUEUE, MAX_UNSTORED_BYTES, REPLACED_AGAIN_MS, REPLACED_WAIT_MS } from "./limits.ts";
+import {
+  LONGEST_GATHER_MS,
+  LONG_QUEUE,
+  MAX_UNSTORED_BYTES,
+  REFUSALS_PER_TOKEN,
+  REPLACED_AGAIN_MS,
+  REPLACED_WAIT_MS,
+} from "./limits.ts";
 
 export type Connection = Pick<Status, "connection" | "error" | "behindMs">;
 
@@ -117,6 +124,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let stopped = false;
   let replacedAt = -Infinity;
   let problem: Problem | undefined;
+  /** How often a token was refused since the client was last live. */
+  let refusals = 0;
 
   function touch(): void {
     dirty = true;
@@ -155,7 +164,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function tokenChanged(error: unknown): void {
     const token = tokens.current;
     if (error !== undefined) {
-      if (!token) ended({ code: "unauthorized", message: `the app gave no token: ${error}` });
+      if (!token) ended({ code: "no_token", message: `the app gave no token: ${error}` });
     } else if (String(claimsOf(token!)!.sub ?? "") !== user) {
       stopped = true;
       link.hangUp({ code: "wrong_user", message: `the token is not for the user ${user}` });
@@ -200,7 +209,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function ended(reason: Problem | undefined): void {
     welcome = beat = undefined;
-    problem = reason;
+    // An app may be asking its user to sign in, and a node that is out of reach or busy says nothing about that.
+    if (problem?.code !== "unauthorized" || stopped || offline || reason?.code === "unauthorized") problem = reason;
     report();
   }
 
@@ -267,7 +277,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     }
     if (code === "new_epoch") held?.forgetRecord(state.position.step);
     if (code === "ledger_behind" || code === "client_expired") outbox.distrustRealIds(lost_from);
-    if (code === "token_expired" || (code === "unauthorized" && action === "retry")) tokens.discard();
+    if (code === "unauthorized" && retry_ms) {
+      elsewhere = true;
+      if (++refusals <= 2 || refusals % REFUSALS_PER_TOKEN === 0) tokens.discard();
+    } else if (code === "token_expired") tokens.discard();
     else if (code === "ledger_behind") newGroup();
     else if (code === "client_expired") newGroup(error, resend_from);
     else if (action === "resync") held = undefined;
@@ -305,6 +318,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       outbox.restart();
       patched = true;
       problem = undefined;
+      refusals = 0;
     }
     if (patch.first || patch.claims) {
       state.claims = claimsText(offered.token);

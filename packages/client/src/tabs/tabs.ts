@@ -16,7 +16,7 @@ const UNANSWERED_ASKS = 3;
 /** The leader cannot connect, for a reason that another tab may not have, with its own token, code and connection to storage. */
 const isStuck = ({ connection, error }: Connection) =>
   connection === "stopped" ||
-  (connection === "connecting" && /^(token_expired|unauthorized|storage)$/.test(error?.code ?? ""));
+  (connection === "connecting" && /^(token_expired|unauthorized|no_token|storage)$/.test(error?.code ?? ""));
 
 export type TabMessage =
   /** From any tab. */
