@@ -58,8 +58,10 @@ type queries struct {
 const (
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = 10 * time.Second
-	// A node must run a query to find it over its budget, so the delay is then so many times as long.
-	overBudgetFactor = 3
+	// A node must run a query to find it over its budget, so the delay is then so many times as long, and as much again for
+	// each query that waits already. Otherwise the retries use up the user's share of the node, and its other queries go last.
+	overBudgetFactor    = 3
+	maxOverBudgetFactor = 60
 	// Each query that is already waiting adds this, so that a client retries about ten a second at most.
 	retrySpacing = 100 * time.Millisecond
 )
@@ -226,7 +228,7 @@ func (c *Core) receiveRefusal(q *openQuery, reason *protocol.Error) {
 	}
 	delay := min(firstRetryDelay<<min(q.retries, 16), maxRetryDelay)
 	if reason.Code == protocol.OverBudget {
-		delay *= overBudgetFactor
+		delay *= time.Duration(min(overBudgetFactor*(1+len(qs.waiting)), maxOverBudgetFactor))
 	}
 	delay = c.between(delay/2, delay) + time.Duration(len(qs.waiting))*retrySpacing
 	q.retries, q.retryAt, qs.waiting = q.retries+1, c.now.Add(delay), append(qs.waiting, q.handle)

@@ -132,13 +132,26 @@ func TestARefusalOfAnyKindStaysShownUntilARetryIsAnswered(t *testing.T) {
 }
 
 func TestManyRefusedQueriesAreRetriedAboutTenASecond(t *testing.T) {
+	if retries := retriesInAMinute(t, 200, protocol.Undeclared); retries < 200 || retries > 600 {
+		t.Errorf("%d retries in a minute", retries)
+	}
+}
+
+func TestQueriesOverTheirBudgetAreRetriedMoreSlowlyTheMoreThereAre(t *testing.T) {
+	if retries := retriesInAMinute(t, 30, protocol.OverBudget); retries < 30 || retries > 3*30 {
+		t.Errorf("%d retries in a minute", retries)
+	}
+}
+
+// retriesInAMinute opens so many queries, and refuses every opening.
+func retriesInAMinute(t *testing.T, queries int, code protocol.Code) int {
 	h := liveHarness(t)
 	h.config.RetryRefused = true
 	var refusals []protocol.QueryState
 	refuse := func(id uint32) {
-		refusals = append(refusals, protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.Undeclared})
+		refusals = append(refusals, protocol.QueryState{ID: id, State: protocol.Refused, Code: code})
 	}
-	for range 200 {
+	for range queries {
 		refuse(h.open(allNotes))
 	}
 	h.take()
@@ -154,7 +167,5 @@ func TestManyRefusedQueriesAreRetriedAboutTenASecond(t *testing.T) {
 			}
 		}
 	}
-	if retries < 200 || retries > 600 {
-		t.Errorf("%d retries in a minute", retries)
-	}
+	return retries
 }

@@ -70,6 +70,8 @@ export const FIRST_QUERY_RETRY_MS = 250;
 export const MAX_QUERY_RETRY_MS = 10_000;
 // A node must run a query to find it over its budget, so the delay is then so many times as long.
 export const OVER_BUDGET_FACTOR = 3;
+// That factor counts again for each query that waits already, or the retries would use up the user's share of the node.
+export const MAX_OVER_BUDGET_FACTOR = 60;
 // Each query that is already waiting adds this, so that a client retries about ten a second at most.
 export const RETRY_SPACING_MS = 100;
 

@@ -14,6 +14,7 @@ import {
   MAX_INHERITED,
   MAX_QUERY_RETRY_MS,
   MAX_UNANSWERED,
+  MAX_OVER_BUDGET_FACTOR,
   OVER_BUDGET_FACTOR,
   RETRY_SPACING_MS,
 } from "./limits.ts";
@@ -153,7 +154,8 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
           opening.verdict = undefined;
           reopen(opening);
         } else if (code && code !== "migrating") {
-          retryLater(opening, overBudget ? OVER_BUDGET_FACTOR : 1, waiting++);
+          const factor = overBudget ? Math.min(OVER_BUDGET_FACTOR * (1 + waiting), MAX_OVER_BUDGET_FACTOR) : 1;
+          retryLater(opening, factor, waiting++);
         }
       }
       inherited = new Set();
