@@ -26,6 +26,27 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await rig().sql("ALTER TABLE issue DROP added");
   });
 
+  test("show a refusal steadily, also while one takes over, until its cause has passed", async () => {
+    const rename = (from: string, to: string) => rig().sql(`ALTER TABLE issue RENAME ${from} TO ${to}`);
+    await rename("title", "name");
+    await rig().caughtUp();
+    const pages = [await open(), await open(), await open()];
+    const seen = (page: Tab) => page.evaluate(() => [...tab.everShown].filter((text) => /^\d+ is /.test(text)));
+    for (const page of pages) {
+      await page.evaluate(() => {
+        let [changes, last] = [0, "partial"];
+        tab.client.watch(tab.view(1).where("title", "=", "none")).subscribe(({ status }) => {
+          if (status !== last) tab.everShown.add(`${++changes} is ${(last = status)}`);
+        });
+      });
+      await expect.poll(() => seen(page)).toEqual(["1 is refused"]);
+    }
+    await pages.shift()!.close();
+    await expect.poll(() => Promise.all(pages.map(leads))).toContain(true);
+    await rename("name", "title");
+    for (const page of pages) await expect.poll(() => seen(page)).toEqual(["1 is refused", "2 is complete"]);
+  });
+
   test("send the hello with the upgrade request, and read a compressed patch", async () => {
     const page = await open({ project: 7 });
     expect(await page.evaluate(() => tab.subprotocol)).toBe("levada");
