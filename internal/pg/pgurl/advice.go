@@ -1,6 +1,7 @@
 package pgurl
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"slices"
@@ -38,8 +39,9 @@ func Advice(err error, flag string) string {
 	}
 	// pgconn has no types for its own errors.
 	switch text := err.Error(); {
-	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):
-		return "the URL's sslmode asks for this check; use the host that the certificate names, and give its authority's file as sslrootcert"
+	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(*tls.CertificateVerificationError)):
+		return "the URL's sslmode or ssl=true asks for this check; use the host that the certificate names, and give its authority's " +
+			"file as sslrootcert, or give sslmode=require to skip the check"
 	case strings.Contains(text, "server refused TLS connection") && needsTLS(failure.Config):
 		return "turn on ssl in Postgres, or take sslmode and ssl out of the URL"
 	case strings.Contains(text, "channel binding required"):

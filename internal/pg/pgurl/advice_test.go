@@ -1,7 +1,10 @@
 package pgurl
 
 import (
+	"crypto/tls"
 	"net"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -35,5 +38,16 @@ func TestAServerWithoutTLSIsWaitedForUnlessTheURLNeedsTLS(t *testing.T) {
 		if _, err := pgconn.Connect(t.Context(), url+"?sslmode="+mode); err == nil || (Advice(err, "upstream") != "") != final {
 			t.Errorf("%s: %v: %q", mode, err, Advice(err, "upstream"))
 		}
+	}
+}
+
+func TestSSLTrueRefusesACertificateOfAnUnknownAuthority(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{NextProtos: []string{"postgresql"}}
+	server.StartTLS()
+	defer server.Close()
+	url, _ := Clean("postgres://u@" + server.Listener.Addr().String() + "/app?sslnegotiation=direct&connect_timeout=10&ssl=true")
+	if _, err := pgconn.Connect(t.Context(), url); !strings.Contains(Advice(err, "upstream"), "ssl=true") {
+		t.Error(err)
 	}
 }

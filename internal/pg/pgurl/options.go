@@ -20,22 +20,23 @@ var renamed = map[string]string{"connectTimeout": "connect_timeout", "channelBin
 
 // translated maps an option with its value to libpq's, or to "" if that is what happens anyway.
 var translated = map[string]string{
-	"sslmode=no-verify":              "sslmode=require",
-	"sslaccept=accept_invalid_certs": "",
-	"gssencmode=disable":             "",
-	"gssencmode=prefer":              "",
-
-	"sslfactory=org.postgresql.ssl.NonValidatingFactory": "",
+	"sslmode=no-verify":  "sslmode=require",
+	"gssencmode=disable": "",
+	"gssencmode=prefer":  "",
 }
 
-// sslModes maps the values of "ssl" that are not libpq's modes already.
-var sslModes = map[string]string{"true": "require", "1": "require", "no-verify": "require", "false": "disable", "0": "disable"}
+// unchecked has the options with which Prisma and JDBC accept any certificate.
+var unchecked = []string{"sslaccept=accept_invalid_certs", "sslfactory=org.postgresql.ssl.NonValidatingFactory"}
+
+// sslModes maps the values of "ssl" that are not libpq's modes already. For "true", node-postgres and JDBC check the
+// certificate and libpq does not, so the stricter meaning holds.
+var sslModes = map[string]string{"true": "verify-full", "1": "verify-full", "no-verify": "require", "false": "disable", "0": "disable"}
 
 // cleanOptions leaves each value escaped as it was.
 func cleanOptions(query string) string {
 	var kept []string
 	var sslmode, ssl string
-	strict := false
+	var strict, lax bool
 	for option := range strings.SplitSeq(query, "&") {
 		if ours, known := translated[option]; known {
 			option = ours
@@ -44,10 +45,12 @@ func cleanOptions(query string) string {
 		case option == "" || slices.Contains(dropped, name):
 		case option == "sslaccept=strict":
 			strict = true
+		case slices.Contains(unchecked, option):
+			lax = true
 		case name == "sslmode" && value != "":
 			sslmode = value
 		case name == "ssl" && value != "":
-			ssl = cmp.Or(sslModes[value], value)
+			ssl = value
 		case name == "options": // most tools write a space as "+"
 			kept = append(kept, strings.ReplaceAll(option, "+", "%20"))
 		case renamed[name] != "":
@@ -56,7 +59,10 @@ func cleanOptions(query string) string {
 			kept = append(kept, option)
 		}
 	}
-	if sslmode = cmp.Or(sslmode, ssl); strict && sslmode != "disable" {
+	if lax && sslModes[ssl] == "verify-full" {
+		ssl = "require"
+	}
+	if sslmode = cmp.Or(sslmode, sslModes[ssl], ssl); strict && sslmode != "disable" {
 		sslmode = "verify-full"
 	}
 	if sslmode != "" {

@@ -20,7 +20,9 @@ func TestURLsOfOtherToolsBecomeLibpqs(t *testing.T) {
 		{plain + "?ssl=false", plain + "?sslmode=disable"},
 		{plain + "?channel_binding=require&options=-c+jit%3Doff", plain + "?channel_binding=require&options=-c%20jit%3Doff"},
 		{"jdbc:postgresql://a:1,b:2/app?user=u&password=p%26&ssl=true&currentSchema=x&connectTimeout=3",
-			"postgres://a:1,b:2/app?user=u&password=p%26&connect_timeout=3&sslmode=require"},
+			"postgres://a:1,b:2/app?user=u&password=p%26&connect_timeout=3&sslmode=verify-full"},
+		{plain + "?ssl=true&sslfactory=org.postgresql.ssl.NonValidatingFactory", plain + "?sslmode=require"},
+		{plain + "?ssl=true&sslmode=require", plain + "?sslmode=require"},
 		{"postgres://u:a?max=$b@db/app", "postgres://u:a?max=$b@db/app"},
 		{"host=db password='a b'", "host=db password='a b'"},
 	} {
