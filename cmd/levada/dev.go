@@ -119,8 +119,10 @@ func (d *dev) run(ctx context.Context) error {
 		d.upstream = private.URL
 	} else if d.reset {
 		return errors.New("--reset is only for the private Postgres of levada init --sql; Levada never empties yours")
-	} else if d.upstream = cmp.Or(d.upstream, d.env.DatabaseURL()); d.upstream == "" {
-		return errNoDatabase
+	} else if d.upstream == "" {
+		if d.upstream, err = d.env.DatabaseURL(); d.upstream == "" {
+			return cmp.Or(err, errNoDatabase)
+		}
 	}
 	d.reloader.Upstream = d.upstream
 	db, err := upstream.New(d.upstream, nil, slog.New(slog.DiscardHandler))
@@ -201,9 +203,10 @@ func (d *dev) readSettings() (devSettings, error) {
 		return devSettings{}, err
 	}
 	if saved, err := project.ReadEnv(); err == nil { // a variable may have been added since the start
-		for name, value := range saved {
-			d.env[name] = cmp.Or(d.env[name], value)
-		}
+		d.env.Add(saved)
+	}
+	if err := d.env.Check(text); err != nil {
+		return devSettings{}, err
 	}
 	made, err := d.env.MakeSecrets(text)
 	if err != nil {
@@ -275,10 +278,11 @@ func (d *dev) serve(ctx context.Context, db *upstream.DB) error {
 
 // ownURL returns the app's DATABASE_URL as it was given, with its ORM's options, unless another database is in use.
 func (d *dev) ownURL() string {
-	if d.upstream != d.env.DatabaseURL() {
+	if direct, _ := d.env.DatabaseURL(); d.upstream != direct {
 		return ""
 	}
-	return d.env["DATABASE_URL"]
+	url, _ := d.env.Lookup("DATABASE_URL")
+	return url
 }
 
 func (d *dev) greet(node *devcluster.Process) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/ops/doctor"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 // doctorCommand takes every flag of serve, so that a node's command line can be checked as it stands.
@@ -65,8 +66,14 @@ func useProject(ctx context.Context, configFile string) (url string, release fun
 	if err != nil {
 		return "", nil, err
 	}
-	for name, value := range env {
-		_ = os.Setenv(name, value) // the doctor names any variable that is then missing
+	text, _ := textfile.Read(configFile) // Open has just read it
+	if err := env.Check(text); err != nil {
+		return "", nil, err
+	}
+	for name := range env {
+		if value, found := env.Lookup(name); found {
+			_ = os.Setenv(name, value) // the doctor names any variable that is then missing
+		}
 	}
 	return findDatabase(ctx, p.SQL)
 }

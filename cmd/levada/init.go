@@ -20,7 +20,10 @@ var errNoDatabase = errors.New(`found no database. Do one of these:
 func findDatabase(ctx context.Context, sql string) (url string, release func(), err error) {
 	if sql == "" {
 		env, err := project.ReadEnv()
-		if url = env.DatabaseURL(); url == "" {
+		if err != nil {
+			return "", nil, err
+		}
+		if url, err = env.DatabaseURL(); url == "" {
 			return "", nil, cmp.Or(err, errNoDatabase)
 		}
 		return url, func() {}, nil

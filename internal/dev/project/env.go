@@ -1,7 +1,6 @@
 package project
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -21,7 +20,13 @@ import (
 const SecretsFile = ".env.local"
 
 // Env is the process's environment, over .env.local, over .env: the variables that the app's own server would see.
-type Env map[string]string
+type Env map[string]variable
+
+// variable has a value, or else the reason why tools would read its line differently.
+type variable struct {
+	value   string
+	unclear error
+}
 
 // ReadEnv reads the files of the working directory. It does not change the process's environment.
 func ReadEnv() (Env, error) {
@@ -31,38 +36,59 @@ func ReadEnv() (Env, error) {
 		if err != nil && !os.IsNotExist(err) && !errors.Is(err, syscall.EISDIR) { // .env may be a Python environment
 			return nil, err
 		}
-		more, err := parseEnv(file, string(text), env)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(env, more)
+		maps.Copy(env, parseEnv(file, string(text), env))
 	}
 	for _, entry := range os.Environ() {
 		name, value, _ := strings.Cut(entry, "=")
-		env[name] = value
+		env[name] = variable{value: value}
 	}
 	return env, nil
 }
 
-// Lookup is like os.LookupEnv.
+// Add takes from a later reading the variables that had no value.
+func (e Env) Add(later Env) {
+	maps.DeleteFunc(e, func(_ string, v variable) bool { return v.value == "" })
+	for name, v := range later {
+		if e[name].value == "" {
+			e[name] = v
+		}
+	}
+}
+
+// Lookup is like os.LookupEnv. It does not find a variable that is unclear.
 func (e Env) Lookup(name string) (string, bool) {
-	value, found := e[name]
-	return value, found
+	v, found := e[name]
+	return v.value, found && v.unclear == nil
 }
 
 // DatabaseURL returns the URL of the app's Postgres, or "". The names are those that ORMs and hosts use. The first two
 // name a direct connection where DATABASE_URL leads through a pooler, which cannot carry replication.
-func (e Env) DatabaseURL() string {
-	return cmp.Or(e["DIRECT_URL"], e["DATABASE_URL_UNPOOLED"], e["DATABASE_URL"])
+func (e Env) DatabaseURL() (string, error) {
+	for _, name := range []string{"DIRECT_URL", "DATABASE_URL_UNPOOLED", "DATABASE_URL"} {
+		if v := e[name]; v.value != "" || v.unclear != nil {
+			return v.value, v.unclear
+		}
+	}
+	return "", nil
 }
 
 // wholeVariable matches a JSON string that is nothing but a variable.
 var wholeVariable = regexp.MustCompile(`"` + config.Variable.String() + `"`)
 
+// Check fails if the text of a configuration names a variable that is unclear.
+func (e Env) Check(configText []byte) error {
+	for _, match := range config.Variable.FindAllSubmatch(configText, -1) {
+		if err := e[string(match[1])].unclear; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Used returns, as NAME=VALUE, the variables that the text of a configuration names.
 func (e Env) Used(configText []byte) (entries []string) {
 	for _, match := range config.Variable.FindAllSubmatch(configText, -1) {
-		entries = append(entries, string(match[1])+"="+e[string(match[1])])
+		entries = append(entries, string(match[1])+"="+e[string(match[1])].value)
 	}
 	return entries
 }
@@ -76,16 +102,16 @@ func (e Env) MakeSecrets(configText []byte) (names []string, err error) {
 	_ = json.Unmarshal(configText, &file) // a malformed file has no secrets, and config.Parse says what is wrong
 	for _, secret := range [][]byte{file.Auth.Secret, file.Mutators.Secret} {
 		match := wholeVariable.FindSubmatch(secret)
-		if match == nil || e[string(match[1])] != "" {
+		if match == nil || e[string(match[1])] != (variable{}) {
 			continue
 		}
 		name, random := string(match[1]), make([]byte, 32)
 		rand.Read(random)
-		e[name], names = hex.EncodeToString(random), append(names, name)
+		e[name], names = variable{value: hex.EncodeToString(random)}, append(names, name)
 		if err := ignoreInGit(SecretsFile); err != nil {
 			return nil, err
 		}
-		if err := appendLine(SecretsFile, name+"="+e[name], 0o600); err != nil {
+		if err := appendLine(SecretsFile, name+"="+e[name].value, 0o600); err != nil {
 			return nil, err
 		}
 	}
@@ -100,6 +126,9 @@ func LoadConfig(configFile string) (*config.Config, error) {
 	}
 	text, err := textfile.Read(configFile)
 	if err != nil {
+		return nil, err
+	}
+	if err := env.Check(text); err != nil {
 		return nil, err
 	}
 	return config.Parse(configFile, text, env.Lookup)
