@@ -166,6 +166,7 @@ func TestClientsAreToldOfARestoreInPlaceAndLoseNoWriteThatWaited(t *testing.T) {
 		waits, told   bool
 	}{
 		"of all tables":                  {bankTables, nil, true, true},
+		"of all but one":                 {bankTables[:len(bankTables)-1], nil, true, true},
 		"of one that a client wrote":     {[]string{"note"}, nil, true, true},
 		"unless it was a migration":      {[]string{"note"}, []string{"--migrated"}, true, false},
 		"of one that only the app wrote": {[]string{"account"}, nil, false, false},
@@ -176,6 +177,7 @@ func TestClientsAreToldOfARestoreInPlaceAndLoseNoWriteThatWaited(t *testing.T) {
 			u, newcomer := w.connect(1, client.Options{}), w.connect(2, client.Options{})
 			notes := u.complete(teamNotes, u.team())
 			newcomer.complete(myTally, nil)
+			w.exec("UPDATE account SET balance = 0")
 			u.save(client.Insert("note", note(1001, 1, "lost")))
 			sql := "DELETE FROM note WHERE id = 1001; "
 			for _, name := range c.tables {
@@ -187,6 +189,9 @@ func TestClientsAreToldOfARestoreInPlaceAndLoseNoWriteThatWaited(t *testing.T) {
 			if c.waits {
 				u.refused(notes, protocol.Migrating, "levada resume")
 				w.untilTried(second, first)
+				if _, err := w.db.Exec(w.ctx(), "SELECT levada.claim('1:0:' || extract(epoch FROM now())::int8 || ':c')"); err == nil {
+					t.Error("a mutator was let in")
+				}
 				w.resume(c.flags...)
 			}
 			w.must(second.Wait(w.ctx()))

@@ -183,6 +183,8 @@ func TestANodeThatStartsAfterARestoreWithoutTheSchemaPutsNoRulesOverIt(t *testin
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := start(t, release, options)
+			w.exec("ALTER TABLE tally ADD since int; INSERT INTO tally VALUES (1, 1, 1)") // the copy has this column
+			w.settled()
 			w.must(w.Nodes[0].Stop())
 			w.restore("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots") // so only the folder knows the database
 			w.restore(dropLevada + "ALTER TABLE account ADD pin text DEFAULT 'secret'")
@@ -197,11 +199,18 @@ func TestANodeThatStartsAfterARestoreWithoutTheSchemaPutsNoRulesOverIt(t *testin
 			w.writeFile(release)
 			w.resume()
 			w.must(<-started)
-			u := w.connect(1, client.Options{})
-			accounts := u.open(teamAccounts, u.team())
-			u.await("it is served", startsAt(accounts, 1))
-			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
-				t.Errorf("it was sent %v", pin)
+			for restarts := range 2 { // a restart opens nothing
+				if restarts > 0 {
+					w.must(w.Nodes[0].Stop())
+					w.restart(w.Nodes[0])
+				}
+				u := w.connect(1, client.Options{})
+				u.agree(u.open(myTally, nil), "TABLE tally")
+				accounts := u.open(teamAccounts, u.team())
+				u.await("it is served", startsAt(accounts, 1))
+				if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+					t.Errorf("it was sent %v", pin)
+				}
 			}
 		})
 	}

@@ -33,4 +33,4 @@ The first plan was to move them at every new epoch. But an app may restart a seq
 - The app can insert before a node has moved the sequences. `levada resume` waits for one node, and says when.
 - Each node fences only its own writes. A node with an empty or older folder can take writes before one that knows more has come back.
 - A power cut of every node loses up to a second of marks.
-- Sequences that count down or cycle are left alone, and so are those that only a trigger draws from.
+- Sequences that cycle are left alone, and so are those that only a trigger draws from.

@@ -26,7 +26,7 @@ type State struct {
 	Partial   bool // the schema levada lacks a key, as while it is being restored
 	Unsealed  bool // it is installed, and has no seal
 	Moved     bool // the seal was made in another database or on another server
-	NewLedger bool
+	NewLedger bool // the ledger is another table, or the schema's rows were emptied and have come back
 
 	Gone, Replaced []string // of the tables that clients write
 }
@@ -83,7 +83,7 @@ func Read(ctx context.Context, conn *pgx.Conn) (s State, _ error) {
 	case !s.Installed:
 	case hasSeal:
 		err = conn.QueryRow(ctx, `select one is null, (place <> levada.place()) is true,
-				one is not null and ledger is distinct from to_regclass('levada.ledger'), gone, replaced
+				one is not null and not levada.is_ledger(ledger), gone, replaced
 			from (select array_agg(name order by name) filter (where not replaced) gone,
 					array_agg(name order by name) filter (where replaced) replaced from levada.unsealed()) tables
 			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Gone, &s.Replaced)
@@ -119,8 +119,14 @@ func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	_, err := conn.Exec(ctx, `insert into levada.seal (place, ledger, named, blind)
 		values (levada.place(), case when $1 then 0 else 'levada.ledger'::regclass::oid end, false, $1)
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, named = false, blind = $1`, restored)
+	if err == nil {
+		_, err = conn.Exec(ctx, unmarkSQL)
+	}
 	return err
 }
+
+// unmarkSQL undoes levada.mark_emptied.
+const unmarkSQL = "comment on table levada.seal is null"
 
 // Renew seals the database as it is now, and ends the epoch. It needs a transaction, and returns once the writes under
 // way have ended. With expire, the ledger has writes that the tables lack, so every client id expires.
@@ -130,6 +136,7 @@ func Renew(ctx context.Context, conn *pgx.Conn, expire bool) error {
 		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
 		`+TurnSQL+`;
+		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held' where note->'held' = 'true';
 		delete from levada.sealed;
 		insert into levada.sealed select s.*

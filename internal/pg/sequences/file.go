@@ -46,7 +46,6 @@ func Open(path string) (*Marks, error) {
 			m.line = e.Line
 		}
 		for _, k := range e.Marks {
-			k.Highest = max(k.Highest, m.marks[k.column].Highest)
 			m.marks[k.column] = k
 		}
 	}

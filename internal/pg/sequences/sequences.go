@@ -27,7 +27,16 @@ type column struct{ Table, Column string }
 type mark struct {
 	column
 	Sequence string `json:",omitempty"` // its name, which finds it in a backup from before the table was renamed
+	Falls    bool   `json:",omitempty"` // the sequence counts down, and Highest is its lowest value, negated
 	Highest  int64
+}
+
+// along turns one of the sequence's values into one that can be compared with Highest.
+func (k mark) along(value int64) int64 {
+	if k.Falls {
+		return -value
+	}
+	return value
 }
 
 // Marks has a mark for each synced column that takes its values from a sequence. A mark never falls.
@@ -71,8 +80,12 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 			for _, place := range m.serialsOf(schema)[op.Table] {
 				t, cell := schema.Tables[op.Table], op.Row.Cell(place)
 				c := column{t.Name, t.Columns[place].Name}
-				if k := m.marks[c]; cell != nil && cell.Int() > k.Highest && plausible(cell.Int(), k.Highest, &t.Columns[place].Type) {
-					k.column, k.Highest = c, cell.Int()
+				if cell == nil {
+					continue
+				}
+				k := m.marks[c]
+				if value := k.along(cell.Int()); value > k.Highest && plausible(value, k.Highest, &t.Columns[place].Type) {
+					k.column, k.Highest = c, value
 					m.marks[c], raised[c] = k, k
 				}
 			}
@@ -95,26 +108,29 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 	return m.serials
 }
 
-// sequencesSQL lists the sequences of the synced tables' columns, but for those that count down or go round.
+// sequencesSQL lists the sequences of the synced tables' columns, but for those that go round.
 const sequencesSQL = `
-	select name, attname::text, seqrelid::regclass as sequence, seqstart
+	select name, attname::text, seqrelid::regclass as sequence, seqstart, sign(seqincrement)::int as way
 	from levada.sealed join pg_attribute on attrelid = relation and attnum > 0 and (atthasdef or attidentity <> '')
 	cross join lateral (
 		select objid from pg_depend
 		where (refclassid, refobjid, refobjsubid, classid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass, 'i')
 		union select refobjid from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
 		where (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass)) used(oid)
-	join pg_sequence on seqrelid = used.oid and seqincrement > 0 and not seqcycle`
+	join pg_sequence on seqrelid = used.oid and not seqcycle`
 
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
 func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
-	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, coalesce(
-		case when has_sequence_privilege(sequence, 'select, usage') then pg_sequence_last_value(sequence) end, seqstart - 1)
+	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0, coalesce(
+		case when has_sequence_privilege(sequence, 'select, usage') then way * pg_sequence_last_value(sequence) end,
+		greatest(way * seqstart::numeric - 1, -9223372036854775808))::bigint
 		from (`+sequencesSQL+`) s`)
 	var k mark
-	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Highest}, func() error {
-		k.Highest = max(k.Highest, m.marks[k.column].Highest)
+	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Highest}, func() error {
+		if was, known := m.marks[k.column]; known && was.Falls == k.Falls {
+			k.Highest = max(k.Highest, was.Highest)
+		}
 		m.marks[k.column] = k
 		return nil
 	})
@@ -136,12 +152,14 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 			return err
 		}
 		return tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),
-			m as (select * from jsonb_to_recordset($1) m("Table" text, "Column" text, "Sequence" text, "Highest" bigint)),
+			m as (select * from jsonb_to_recordset($1) m("Table" text, "Column" text, "Sequence" text, "Falls" boolean, "Highest" bigint)),
 			marked as materialized (
-				select sequence, "Highest" from s join m on ("Table", "Column") = (name, attname collate "default")
-				union select sequence, "Highest" from s join m on "Sequence" = sequence::text)
-			select array_agg(format('SELECT setval(%L, %s)', sequence, "Highest")) from marked
-			where not levada.move_past(sequence, "Highest")`, m.list()).Scan(&denied)
+				select sequence, way * "Highest" as reached from (
+					select * from s join m on ("Table", "Column") = (name, attname collate "default")
+					union select * from s join m on "Sequence" = sequence::text) matched
+				where (way < 0) = ("Falls" is true))
+			select array_agg(format('SELECT setval(%L, %s)', sequence, reached)) from marked
+			where not levada.move_past(sequence, reached)`, m.list()).Scan(&denied)
 	})
 	return denied, err
 }

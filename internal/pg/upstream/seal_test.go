@@ -96,6 +96,7 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
 		"that pauses after a commit":                {"drop publication levada; " + replaceItem + "; create index on item (n); commit", true},
 		"of the ledger too":                         {replaceItem + "; " + replaceLedger, false},
+		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal; insert into levada.seal table saved", false},
 		"into another database":                     {"update levada.seal set place = '1 1'", false},
 	} {
 		for _, triggered := range []bool{true, false} {
@@ -131,6 +132,10 @@ func TestUpkeepNeverNeedsResume(t *testing.T) {
 				"cluster item using item_pkey", "drop table report.item", replaceRate, "drop table event_1",
 				"create table event_1 partition of event for values in (1)", "alter table event detach partition event_1",
 				"alter table item rename to away; alter table away rename to item",
+				"create table event_2 partition of event for values in (2)",
+				"ALTER TABLE ONLY public.item DROP CONSTRAINT item_pkey, ADD PRIMARY KEY (id, n)",
+				"create table report.visit (id int, n bigint, constraint visited foreign key (id, n) references item)",
+				"ALTER TABLE ONLY report.visit DROP CONSTRAINT visited", "drop table report.visit",
 			} {
 				if f.goOn(conn, dumpHeader+sql); f.writesWait() {
 					t.Fatalf("writes wait after %q", sql)

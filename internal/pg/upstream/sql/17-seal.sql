@@ -56,9 +56,25 @@ begin
   return coalesce(to_regclass('levada.ledger')::oid::bigint, 0) # coalesce((select turn from levada.seal), 0);
 end $$;
 
+-- A restore of only rows empties the tables and fills them again, and the seal that it brings back still fits. So to empty
+-- the seal leaves a comment in the catalog, which such a restore does not touch.
+create or replace function levada.mark_emptied() returns trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  comment on table levada.seal is 'emptied';
+  return null;
+end $$;
+revoke all on function levada.mark_emptied from public;
+
+create or replace function levada.is_ledger(sealed oid) returns boolean language plpgsql stable as $$
+begin
+  return sealed is not distinct from to_regclass('levada.ledger') and not exists (select from pg_description
+    where (objoid, classoid, description) = ('levada.seal'::regclass, 'pg_class'::regclass, 'emptied'));
+end $$;
+
 create or replace function levada.in_place() returns boolean language plpgsql stable as $$
 begin
-  return exists (select from levada.seal where ledger = to_regclass('levada.ledger') and place =
+  return exists (select from levada.seal where levada.is_ledger(ledger) and place =
     (pg_control_system()).system_identifier || ' ' || (select oid from pg_database where datname = current_database()));
 end $$;
 
@@ -161,6 +177,10 @@ begin
     create constraint trigger sealed after insert or update of last on levada.ledger initially deferred
       for each row when (current_setting('levada.mutating', true) = 'on') execute function levada.check_mutator();
     alter table levada.ledger enable always trigger sealed;
+  end if;
+  if not exists (select from pg_trigger where (tgrelid, tgname) = ('levada.seal'::regclass, 'emptied')) then
+    create trigger emptied after delete or truncate on levada.seal execute function levada.mark_emptied();
+    alter table levada.seal enable always trigger emptied;
   end if;
 end $$;
 

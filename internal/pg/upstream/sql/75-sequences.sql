@@ -1,9 +1,10 @@
--- Moves a sequence that counts up past a value, and returns false if this role may not. The app may be drawing from the
+-- Moves a sequence past a value, and returns false if this role may not. The app may be drawing from the
 -- sequence meanwhile, and setval could then put it back. So a short way is drawn, and only a long one is jumped.
-create or replace function levada.move_past(sequence regclass, highest bigint) returns boolean
+create or replace function levada.move_past(sequence regclass, furthest bigint) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  step bigint := (select seqincrement from pg_sequence where seqrelid = sequence and highest between seqstart and seqmax);
+  step bigint := (select seqincrement from pg_sequence where seqrelid = sequence
+    and furthest between symmetric seqstart and case when seqincrement > 0 then seqmax else seqmin end);
   reached bigint;
   steps bigint;
 begin
@@ -13,7 +14,7 @@ begin
     return false;
   end if;
   reached := coalesce(pg_sequence_last_value(sequence), nextval(sequence));
-  steps := (highest - reached) / step;
+  steps := (furthest - reached) / step;
   if steps > 100000 then
     perform setval(sequence, reached + steps * step);
   else
