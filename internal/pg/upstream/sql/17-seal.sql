@@ -31,7 +31,7 @@ do $$
 begin
   if to_regclass('levada.sealed_replaced') is null then -- "if not exists" would lock the table
     create index sealed_replaced on levada.sealed (name) where replaced;
-    create index sealed_qualified on levada.sealed (qualified);
+    create index sealed_relation on levada.sealed (relation);
   end if;
 end $$;
 
@@ -72,10 +72,12 @@ begin
     where (objoid, classoid, description) = ('levada.seal'::regclass, 'pg_class'::regclass, 'emptied'));
 end $$;
 
+-- This leaves out the system id, which is read from a file. Another server has another history, in which no node writes
+-- until it has compared the whole seal.
 create or replace function levada.in_place() returns boolean language plpgsql stable as $$
 begin
-  return exists (select from levada.seal where levada.is_ledger(ledger) and place =
-    (pg_control_system()).system_identifier || ' ' || (select oid from pg_database where datname = current_database()));
+  return exists (select from levada.seal where levada.is_ledger(ledger)
+    and split_part(place, ' ', 2)::oid = (select oid from pg_database where datname = current_database()));
 end $$;
 
 -- Whether a relation is there and is a table, whatever the caller's snapshot. A migration that renames a table may leave
@@ -139,7 +141,7 @@ begin
 end $$;
 
 -- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
-create or replace function levada.expect_seal() returns void language plpgsql set enable_seqscan = off set jit = off as $$
+create or replace function levada.expect_seal() returns void language plpgsql as $$
 begin
   if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
     perform levada.wait_for_operator();
@@ -147,13 +149,11 @@ begin
 end $$;
 
 -- A note can come late, so a write also looks at the catalog. A row operation does so for each table that it has locked.
-create or replace function levada.expect_sealed(locked regclass) returns void
-language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set enable_seqscan = off set jit = off as $$
-declare
-  printed constant text := locked::text;
+create or replace function levada.expect_sealed(locked regclass) returns void language plpgsql as $$
 begin
-  perform levada.wait_for_operator() from levada.sealed s
-  where qualified = printed and relation <> locked and s.name in (select name from levada.unsealed());
+  if not exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked) then
+    perform levada.expect_tables(may_be_gone => true);
+  end if;
 end $$;
 
 -- Nothing says which tables a mutator has used, or which a rejection rests on. So those look at every table.
