@@ -23,6 +23,8 @@ While the catalog differs, no write is saved or rejected, and replaced tables ar
 
 ## What a write checks
 
+[A later trial](965-trying-the-seal.md) replaced these checks, and let writes go on beside a dropped table.
+
 | option | cost for each check | outcome |
 |---|---|---|
 | Every sealed table | 31 µs at 5 tables, 95 µs at 200, 1.7 ms at 5,000 | Used up to 200 tables, and for every rejection. |
