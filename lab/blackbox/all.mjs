@@ -23,6 +23,7 @@ const RUNS = [
   ["--seconds 80 --overlap 3 --chain 2 --any-query --async"],
   ["--reloads --seconds 70 --calm 5 --clients 20 --overlap 2 --in-order --faults roll-back-postgres,apply-rules,roll-back-postgres,kill-all-nodes,roll-back-postgres,isolate-node,roll-back-postgres-unseen,apply-queries"],
   ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover"],
+  ['--reloads --seconds 40 --calm 3 --clients 12 --standby async --faults failover --settings {"failover_may_lose_writes":true}'],
   ["--seconds 60 --calm 5 --clients 20 --locale icu --in-order --faults long-strand-node,strand-node-and-restart-others"],
   ["--seconds 40 --calm 5 --clients 20 --locale libc --faults strand-holder-with-log"],
   ["--scene writes --seconds 60 --faults lock"],

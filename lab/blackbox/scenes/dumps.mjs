@@ -51,7 +51,7 @@ await stage({
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
       await c.sql(TELL_HISTORY);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
-      if (flags.plant === "early-resume") await c.command("resume"), await s.converge("the plant");
+      if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
       restores.push({ whole, began, gone, resumed: Date.now() });
       await c.command("resume");
