@@ -17,11 +17,18 @@ IDBTransaction.prototype._start = function () {
   return this.tooLarge && this._state !== "finished" && this._requests.length === 0 ? this._abort("QuotaExceededError") : step.call(this);
 };
 
-const lying = new Set();
+const databases = new Map();
+/** Returns a function that puts a device's SQLite back as it is now. */
+function keep(name) {
+  const db = databases.get(name), tables = db.prepare("select name from sqlite_master where type = 'table'").all().map((table) => table.name);
+  tables.forEach((table, i) => db.exec(`create temp table kept${i} as select * from "${table}"`));
+  return () => tables.forEach((table, i) => db.exec(`delete from "${table}"; insert into "${table}" select * from kept${i}`));
+}
+
 function sqlite(name) {
   const db = new (need("@photostructure/sqlite").DatabaseSync)(":memory:");
+  databases.set(name, db);
   return sqliteStorage((sql, params) => {
-    if (flags.plant === "kept-queue" && sql === "COMMIT" && lying.has(name)) sql = "ROLLBACK";
     if (full.has(name) && sql.startsWith("REPLACE")) throw new Error("database or disk is full");
     return db.prepare(sql).all(...params);
   });
@@ -73,14 +80,15 @@ await stage({
       browsers.push(b);
       for (let i = 0; i < Math.min(most, 2); i++) open();
 
-      if (flags.plant === "kept-queue" && most === 1) { // storage only pretends to take a rejected write off the queue
+      if (flags.plant === "kept-queue" && most === 1) { // a rejected write comes back into the stored queue
         await s.converge("the start");
         offline(true);
         const w = write(b.tabs[0], 1, false);
         await until("the queue", async () => w.queued);
-        lying.add(name), offline(false);
+        const putBack = keep(name);
+        offline(false);
         await w.settled, await close(b.tabs[0]);
-        lying.delete(name), open();
+        putBack(), open();
       }
       s.every(400, (rng) => { const tab = rng.pick(b.tabs); if (tab) write(tab, 1, rng.next() < 0.9); });
       s.every(1500, async (rng) => {
