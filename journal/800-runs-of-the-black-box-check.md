@@ -461,3 +461,7 @@ This is after the fix of H502. Seven runs at once had 24 cores and a network nam
 
 `lost-save`, at seed 370119, broke `no-wrong-patch` as well as `saved-is-kept`. To see why, we ran it once more and kept the record. It was caught again, with the same two verdicts.
 There `no-wrong-patch` was broken 35 times, and the record has only one of the errors that count for it: `ledger_behind`. That is the right answer once the plant has lost a saved write, and the check does not excuse it after a failover that was meant to be synchronous.
+
+## Seeds 962001 to 962111
+
+Single runs with the seal, named standbys and pending values are in [962](962-checking-restores-and-standbys-from-outside.md). One found a bug.
