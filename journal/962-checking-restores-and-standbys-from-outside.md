@@ -58,6 +58,7 @@ These ran one at a time on five cores, between `33f03799` and `5c846807`. `harne
 | 962027 | `dumps` | 1,118 | 4 | held |
 | 962018 | synchronous failovers, TLS | 69,851 | 20 | held |
 | 962024 | `columns` | 296 | 9 | held |
+| 962028 | `dumps` for 20 s, at `5c846807` | 561 | 2 | held |
 
 The nine new plants were each caught by their verdict, at the seeds 962101 to 962109. The first form of `kept-queue` never ended, and was replaced.
 `early-resume` also broke `convergence` by a wait of its own, which we then took out without running the plant again. `wide-closure` is still caught (962111). The other older plants were not run.
