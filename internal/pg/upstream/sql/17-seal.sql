@@ -137,7 +137,7 @@ end $$;
 create or replace function levada.wait_for_operator() returns void language plpgsql as $$
 begin
   raise lock_not_available using message =
-    'a synced table or the database was dropped or replaced, so the write waits; levada status says what to run';
+    'a synced table or the database was dropped or replaced, so writes wait; levada status says what to run';
 end $$;
 
 -- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
