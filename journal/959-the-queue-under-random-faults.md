@@ -62,6 +62,8 @@ Mangling the names of methods would save about 800, but needs a build step. An i
 
 ## What is left
 
+[960](960-what-a-full-device-cannot-store.md) has since ended most of the first case, and made the checker strict again.
+
 - If deleting the rows, the reserve and the settled writes makes no room at all, nothing can be recorded. A queue with over 64 KiB of results between a parent and its child then waits for room. Another tab reports `unknown`, and a child that it queues afterwards is rejected as `missing_id`, which the checker allows in that case. To end this, the ledger would have to keep chosen results.
 - No tab can take IndexedDB from one that is busy inside a transaction.
 

@@ -222,7 +222,7 @@ function handOver<T extends Result<unknown>>(
       if (!opened && position) floor?.raise(position);
       let live = (opened ??= open()).current;
       if (!goneLive) return live;
-      if (live.status === "complete" && floor?.replicaIsBefore(position)) {
+      if (live.status === "complete" && floor?.isBehind(position)) {
         if (early?.complete !== live) early = { complete: live, partial: { ...live, status: "partial" } };
         live = early.partial;
       }

@@ -1,4 +1,5 @@
 /** Puts the app's face on a group. */
+import { contentsOf, insertedId, rowWriter, type WriteBody } from "./write/guess.ts";
 import {
   LevadaError,
   type Client,
@@ -12,7 +13,6 @@ import {
 import { mapValues } from "./query/ast.ts";
 import { hintsFor } from "./write/hints.ts";
 import { joinGroup, type Group } from "./tabs/group.ts";
-import { contentsOf, insertedId, rowWriter, type WriteBody } from "./write/guess.ts";
 import type { Op } from "./write/op.ts";
 import {
   blockName,
@@ -27,14 +27,14 @@ import {
 } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
+import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
-import { reporter } from "./report.ts";
 import type { Schema } from "./query/schema.ts";
 import type { PendingWrite } from "./view/screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
-import { indexedDBStorage } from "./storage/indexeddb.ts";
+import { reporter } from "./report.ts";
 import type { Settlement } from "./storage/storage.ts";
 import { MAX_BODY_BYTES } from "./sync/limits.ts";
 import { SIGNED_OUT } from "./sync/token.ts";
@@ -127,7 +127,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     });
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
-  body = { ...body, uses: usesOf(group, body), name: group.nameWrite() };
+  body = { ...body, uses: usesOf(group, body), name: group.nextName() };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));
@@ -163,7 +163,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     let over = false;
     const { replica } = group.screen;
     const rows = rowWriter(schema, replica, idsOf({ block }), (op) => {
-      if (!over) return insertedId(schema, ops[ops.push(replica.asShown(op)) - 1]!);
+      if (!over) return insertedId(schema, ops[ops.push(replica.shown(op)) - 1]!);
       tooLate?.();
       throw new TypeError(late.message);
     });

@@ -37,24 +37,21 @@ export function differ<T extends object>(record: T, fields: Partial<T>): boolean
 }
 
 /** A small record that changes. Setting and telling are apart, so that many values can change in one step. */
-export class LiveRecord<T extends object> implements Live<T> {
-  current: T;
-  readonly #listeners = new Set<(value: T) => void>();
-  #told: T;
+export function liveRecord<T extends object>(told: T) {
+  const listeners = new Set<(value: T) => void>();
+  const live = {
+    current: told,
+    subscribe: (listener: (value: T) => void) => listen(listeners, listener),
 
-  constructor(first: T) {
-    this.current = this.#told = first;
-  }
+    set(fields: Partial<T>): void {
+      if (differ(live.current, fields)) live.current = { ...live.current, ...fields };
+    },
 
-  readonly subscribe = (listener: (value: T) => void) => listen(this.#listeners, listener);
-
-  set(fields: Partial<T>): void {
-    if (differ(this.current, fields)) this.current = { ...this.current, ...fields };
-  }
-
-  tell(): void {
-    if (this.#told === this.current) return;
-    this.#told = this.current;
-    callEach(this.#listeners, () => this.current);
-  }
+    tell(): void {
+      if (told === live.current) return;
+      told = live.current;
+      callEach(listeners, () => live.current);
+    },
+  };
+  return live satisfies Live<T>;
 }

@@ -142,7 +142,7 @@ describe("storage", () => {
     await load(fresh);
     await b.evaluate(() => tab.comment(3, 100, "still ahead"));
     await setOffline(b, false);
-    await expect.poll(async () => (await outcomes(b)).sort()).toEqual(["rejected", "rejected", "unknown"]);
+    await expect.poll(async () => (await outcomes(b)).sort()).toEqual(["rejected", "rejected", "saved"]);
     await setOffline(a, false);
     await drained(a);
     expect(await applied()).toEqual(["1"]);
@@ -228,7 +228,7 @@ describe("storage", () => {
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
     expect(await page.evaluate(() => tab.failed)).toMatchObject([{ code: "forbidden" }]);
     await drained(other);
-    expect((await outcomes(other))[0]).toBe("unknown");
+    expect(await outcomes(other)).toEqual(["rejected", "saved"]);
     expect(await applied()).toEqual(["2", "3"]);
     expect((await status(await load(page, { cutOff: true }))).pendingWrites).toBe(0);
   });

@@ -21,17 +21,17 @@ export function faultyDisk(sharedByTabs: boolean, byChance: () => boolean) {
   const db = new DatabaseSync(":memory:");
   const file = sqliteStorage((sql, params) => db.prepare(sql).all(...params)).open("", () => {});
   let fault: (typeof faults)[number] | undefined;
-  let starved = 0;
   let planned: readonly [StoreName, typeof fault] | undefined;
-  const localStorage: { queued?: boolean } = {};
+  const localStorage: { queued?: boolean; certain?: boolean } = {};
 
-  /** Nothing that a page does reaches the disk once it has `crashed`. */
-  function driver(crashed: () => boolean): StorageDriver {
+  /** Nothing that a page does reaches the disk once it has `crashed`. Its transactions wait while it is `stalled`. */
+  function driver(crashed: () => boolean, stalled?: () => Promise<void> | undefined): StorageDriver {
     function failIf(fails: boolean) {
       if (fails || crashed()) throw new Error("disk I/O error");
     }
     const transaction: StorageDatabase["transaction"] = async (mode, work) => {
       await new Promise(setImmediate);
+      if (stalled) await stalled();
       const stored = await file;
       const deleted = new Set<StoreName>();
       const value = await stored.transaction(mode, async (tx) => {
@@ -42,7 +42,6 @@ export function faultyDisk(sharedByTabs: boolean, byChance: () => boolean) {
           tx.delete(store, ...range);
         };
         const done = await work({ ...tx, put, delete: fault === "only reads" ? noRoom : remove });
-        if (fault === "only deletes" && mode !== "read") starved++;
         failIf(fault === "fails before commits" && byChance());
         return done;
       });
@@ -54,7 +53,13 @@ export function faultyDisk(sharedByTabs: boolean, byChance: () => boolean) {
     const note = sharedByTabs ? localStorage : {};
     return {
       sharedByTabs,
-      queueNote: { get: () => note.queued, set: (_, queued) => crashed() || (note.queued = queued) },
+      queueNote: {
+        get: () => note.queued,
+        set(_, queued, tentative) {
+          if (crashed() || (tentative && note.certain)) return;
+          [note.queued, note.certain] = [queued, queued && !tentative && sharedByTabs];
+        },
+      },
       open: async () => (failIf(fault === "is down"), { transaction, close() {} }),
       wipe: async () => db.exec("DELETE FROM levada"),
     };
@@ -69,7 +74,5 @@ export function faultyDisk(sharedByTabs: boolean, byChance: () => boolean) {
     driver,
     set,
     afterDeleting: (...plan: NonNullable<typeof planned>) => void (planned = plan),
-    /** Counts the deletions after which there was still no room. */
-    starved: () => starved,
   };
 }

@@ -44,10 +44,8 @@ interface Made {
   readonly parent: Made | undefined;
   /** How many writes had been made when this one was reported as queued. */
   queuedAt?: number;
-  /** The count of `disk.starved` when it was made. */
-  readonly starved: number;
-  /** Its parent may have been settled by another tab, and deleted with no room for its id, before it was queued. */
-  orphan?: boolean;
+  /** Those that had been reported as queued when its page loaded. */
+  readonly found: readonly Made[];
   /** By any page. */
   readonly told: Set<Outcome["status"]>;
 }
@@ -70,6 +68,7 @@ function newDevice(user: number, shared: boolean, below: (n: number) => number) 
     const client = createClient({ ...options, schema, storage: disk.driver(() => crashed), WebSocket: Socket });
     const rejected = new Set(made.filter(({ told }) => told.has("rejected")).map(({ label }) => label));
     const saved = new Set<number>();
+    const found = made.filter(({ queuedAt }) => queuedAt);
     function tell(label: number, outcome: Outcome) {
       if (crashed) return;
       trace.push(`${name} hears that ${label} is ${outcome.status} ${"code" in outcome ? outcome.code : ""}`);
@@ -82,10 +81,7 @@ function newDevice(user: number, shared: boolean, below: (n: number) => number) 
     function look() {
       const shown = notes.current.data.map(({ label }) => label);
       for (const label of shown) if (rejected.has(label)) broken.add(`${name} shows ${label}, which was rejected`);
-      // A tab that goes on in memory deletes the stored rows, and one that loads then has none until they are synced.
-      const hasRows = !shared || notes.current.status === "complete";
-      for (const label of saved)
-        if (hasRows && !shown.includes(label)) broken.add(`${name} lacks ${label}, which it saved`);
+      for (const label of saved) if (!shown.includes(label)) broken.add(`${name} lacks ${label}, which it saved`);
       if (client.inspect().position.version < version) broken.add(`${name} goes back`);
       version = client.inspect().position.version;
     }
@@ -99,11 +95,10 @@ function newDevice(user: number, shared: boolean, below: (n: number) => number) 
       const [label, bad] = [made.length, below(8) === 0];
       const body = bad ? "bad" : "x".repeat(below(4) ? 10 : 5000);
       const { id, queued, outcome } = client.insert("note", { owner: user, label, parent: parent?.id ?? null, body });
-      made.push({ label, page: client, id, bad, parent, starved: disk.starved(), told: new Set() });
+      made.push({ label, page: client, id, bad, parent, found, told: new Set() });
       trace.push(`${name} writes ${label}${bad ? ", bad" : ""}${parent ? `, child of ${parent.label}` : ""}`);
       void queued.then((is) => {
         if (is && !crashed) made[label]!.queuedAt = made.length;
-        made[label]!.orphan = shared && parent && !parent.told.has("saved") && disk.starved() > parent.starved;
         trace.push(`${label} queued: ${is}`);
       });
       void outcome.then((how) => tell(label, how));
@@ -127,14 +122,18 @@ function* brokenPromises(made: readonly Made[], applied: readonly [number, numbe
     const times = applied.filter(([each]) => each === label).length;
     if (times > 1) yield `${label} was applied ${times} times`;
     if (told.has(times ? "rejected" : "saved")) yield `${label} had a false outcome`;
-    if (!times && write.queuedAt && !write.bad && !write.orphan && (!parent || place(parent) >= 0))
-      yield `${label} was lost`;
+    if (!times && write.queuedAt && !write.bad && (!parent || place(parent) >= 0)) yield `${label} was lost`;
     if (!times) continue;
     if (applied[place(write)]![1] !== (parent?.label ?? null)) yield `${label} has another parent`;
     // A tab that has gone on in memory does not wait for what other tabs queue afterwards.
     const before = made
       .slice(0, label)
-      .filter((each) => each.page === write.page || (each.queuedAt! <= label && (!shared || write.queuedAt)));
+      .filter(
+        (each) =>
+          each.page === write.page ||
+          write.found.includes(each) ||
+          (each.queuedAt! <= label && (!shared || write.queuedAt)),
+      );
     for (const each of before) if (place(each) > place(write)) yield `${label} overtook ${each.label}`;
   }
 }

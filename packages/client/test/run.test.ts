@@ -1,10 +1,10 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { Run } from "../src/write/run.ts";
+import { newRun } from "../src/write/run.ts";
 
 function nameAt(now: number): string {
   const clock = vi.spyOn(Date, "now").mockReturnValue(now);
   onTestFinished(() => clock.mockRestore());
-  return new Run().name();
+  return newRun().name();
 }
 
 test.for([1960, 1970, 2027, 2084])("a run's name does not look old in %i", (year) => {

@@ -58,6 +58,6 @@ test("a state that does not say which write made each id keeps the survivors", (
       [6, "memo", "9", "9"],
     ],
   };
-  newOutbox(state, {} as StoredWrites, {}).distrustRealIds(4);
+  newOutbox(state, {} as StoredWrites, {}).forgetIds(4);
   expect(blocks.map((block) => state.ids![block]?.[block])).toEqual(["7", "8", undefined, undefined]);
 });

@@ -2,7 +2,7 @@ import { deflateRawSync } from "node:zlib";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket, WebSocketServer } from "ws";
 import { createClient } from "../src/index.ts";
-import { Wire } from "../src/sync/wire.ts";
+import { newWire } from "../src/sync/wire.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 
@@ -57,7 +57,7 @@ function open() {
     }
     close() {}
   }
-  const wire = new Wire(Socket as never, "ws://a/sync", undefined, {
+  const wire = newWire(Socket as never, "ws://a/sync", undefined, {
     opened() {},
     received: (frame) => heard.push(typeof frame === "string" ? frame : Buffer.from(frame).toString()),
     closed: () => heard.push("closed"),
@@ -99,7 +99,7 @@ test("a message may be longer than the 100 MiB that ws allows by default", async
   const url = `ws://127.0.0.1:${(server.address() as { port: number }).port}`;
   const received = await new Promise((done) => {
     const listener = { opened() {}, received: done, closed: () => done("closed") };
-    const wire = new Wire(WebSocket as never, url, undefined, listener);
+    const wire = newWire(WebSocket as never, url, undefined, listener);
     onTestFinished(() => wire.close());
   });
   expect((received as ArrayBuffer).byteLength).toBe(bytes);

@@ -78,6 +78,17 @@ export class Replica {
     });
   }
 
+  /** Returns what puts the rows back as they are now. After that, the replica can be shown, but takes no more changes. */
+  undoer(): () => void {
+    const mark = this.#edits?.length;
+    return () => {
+      for (const [table, id, before] of this.#edits?.splice(mark!).reverse() ?? []) {
+        table.indexes.clear(); // a damaged row may not sort
+        table.swap(id, before);
+      }
+    };
+  }
+
   #confirm(table: Table, id: Sortable, row: Row | undefined): void {
     const old = this.#edit(table, id, row);
     if (old) table.depart(id, old, row);
@@ -127,16 +138,16 @@ export class Replica {
   }
 
   /** Runs `read` on the rows as `takeMoves` last left them: a mutator that is being replayed may be half way. */
-  asShown<T>(read: () => T): T {
+  shown<T>(read: () => T): T {
     return undone(this.#edits ?? [], read);
   }
 
   /** Runs `read` on the rows without the guesses. */
-  asConfirmed<T>(read: () => T): T {
+  confirmed<T>(read: () => T): T {
     return undone(this.#guesses, read);
   }
 
-  /** Looks up a table's rows without the guesses. Unlike `asConfirmed`, it moves no row in any index. */
+  /** Looks up a table's rows without the guesses. Unlike `confirmed`, it moves no row in any index. */
   confirmedIn(table: Table): (id: Sortable) => Row | undefined {
     const before = new Map<Sortable, Row | undefined>();
     for (const [guessed, id, row] of this.#guesses) if (guessed === table && !before.has(id)) before.set(id, row);
@@ -144,7 +155,7 @@ export class Replica {
   }
 
   forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
-    this.asConfirmed(() => {
+    this.confirmed(() => {
       for (const table of this.tables)
         for (const row of table.rows.values()) for (const bytes of table.pieces(row)) visit(table.layout.id, bytes);
     });

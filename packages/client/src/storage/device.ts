@@ -101,7 +101,7 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
     exchange,
 
     /** After a logout, opening the database again would make it anew. */
-    neverReopen: () => void (mayOpen = false),
+    stop: () => void (mayOpen = false),
 
     /** Runs `work` that only deletes. At its quota, Firefox allows that just in the transaction after one that it refused. */
     delete: <T>(work: Work<T>) =>

@@ -10,7 +10,7 @@ import { blockName, blockOf, idsIn } from "../write/ids.ts";
 import { cleared, type Device } from "./device.ts";
 import type { StorageTransaction } from "./driver.ts";
 import { dropRows, putState, readQueue, readState } from "./records.ts";
-import { inMemory, type GroupState, type News, type Request, type Settlement } from "./storage.ts";
+import { inMemory, type Commit, type GroupState, type News, type Request, type Settlement } from "./storage.ts";
 
 /** This tab cannot send the rest of the queue, however long it waits: another tab has taken it on, or the group's id is void. */
 export const superseded = new Error("the queue is left to another tab, or the next load");
@@ -43,7 +43,12 @@ function parentsOf(writes: readonly Queued[], children: readonly Queued[]): Queu
  * `state` is the one that the device has. `keepAfter` is told the number of a write. A later start could learn the ids of
  * the writes after that one only from the ledger, which must keep their results.
  */
-export function drain(device: Device, state: GroupState, keepAfter: (number: number) => void) {
+export function drain(
+  device: Device,
+  state: GroupState,
+  announce: (commit: Commit) => void,
+  keepAfter: (number: number) => void,
+) {
   const { commits, settled } = state;
   const memory = inMemory(state);
   const unrecorded = new Map<number, Settlement>();
@@ -78,6 +83,7 @@ export function drain(device: Device, state: GroupState, keepAfter: (number: num
     const after = commit?.state ?? state;
     const gone = new Map<number, undefined>();
     if (state.client && after.client !== state.client) throw superseded;
+    if (commit) announce(commit);
     try {
       const [queue, [parent]] = await device.delete((tx) => shed(tx, after, !!commit?.changes.length));
       for (const { number } of queue) {

@@ -18,7 +18,11 @@ export interface StorageDriver {
    * rejects its own writes while there are, since those would later undo them. Without a note it must assume so.
    */
   readonly queueNote?: {
-    set(name: string, queued: boolean): void;
+    /**
+     * A client calls this as `tentative` before it stores a write, and again if that fails. If tabs share the note, ignore
+     * such calls while the last call that was not tentative said `queued`.
+     */
+    set(name: string, queued: boolean, tentative?: boolean): void;
     /** `error` is why the database could not be read, if it could not at the start. Gives `undefined` if it cannot tell. */
     get(name: string, error: unknown): boolean | undefined;
   };

@@ -9,6 +9,7 @@ import { dropReserve, dropRows, markTold, readQueue, readState, takeReserve } fr
 import {
   firstState,
   inMemory,
+  unrecorded,
   type Commit,
   type GroupState,
   type News,
@@ -19,14 +20,13 @@ import {
 /** How often what the device has refused is tried again. */
 export const RETRY_MS = 1000;
 
-const unrecorded = { status: "unknown", code: "storage", message: "the device had no room for the outcome" } as const;
-
 /** With an `error` the request was done in part, without its new writes. With no `news` it was not done at all. */
 type Exchanged = readonly [news?: News, error?: unknown];
 
 export type Home = ReturnType<typeof newHome>;
 
-export function newHome(name: string, driver: StorageDriver | undefined) {
+/** `announce` is given each commit of a drain, before its writes are deleted. */
+export function newHome(name: string, driver: StorageDriver | undefined, announce: (commit: Commit) => void) {
   let device: Device | undefined;
   /** What takes the device's place: a drain of it, or memory. */
   let instead: ReturnType<typeof drain> = inMemory(firstState);
@@ -40,7 +40,7 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
   let loggedOut = false;
 
   const noted = (error?: unknown) => driver?.queueNote?.get(name, error);
-  const note = (queued: boolean) => loggedOut || driver?.queueNote?.set(name, queued);
+  const note = (queued: boolean, tentative?: boolean) => loggedOut || driver?.queueNote?.set(name, queued, tentative);
 
   /** The number of the last queued write, or 0. */
   const lastQueued = (upTo?: number) =>
@@ -59,12 +59,12 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
   async function add(request: Request): Promise<News> {
     const { adds, seen } = request;
     const sets = adds.length > 0 && !(noted() ?? seen.last > seen.settled);
-    if (adds.length > 0) note(true); // the note must never be behind the device
+    if (adds.length > 0) note(true, true); // the note must never be behind the device
     try {
       return await device!.exchange(request);
     } catch (error) {
-      // Only the tab that set the note takes it back. Another may have read it as a queue.
-      if (sets && device!.doubted.size === 0) note(false);
+      // Only the tab that set the note takes it back, unless another tab has stored a write meanwhile.
+      if (sets && device!.doubted.size === 0) note(false, true);
       throw error;
     }
   }
@@ -97,7 +97,8 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
   /** Does as much of a request as it can. `led` is the state that the tab shows, if it leads. */
   async function exchange(request: Request, led: GroupState | undefined): Promise<Exchanged> {
     const { seen, adds, given, commit } = request;
-    if (commit && gone.size > 0) request = { ...request, commit: withGone(request, commit) };
+    // A tab in memory gives its queue up with no patch, so it does not have the rows of those that were saved.
+    if (commit && gone.size > 0 && home.where !== "memory") request = { ...request, commit: withGone(request, commit) };
     let news: News | undefined;
     let error: unknown;
     try {
@@ -115,7 +116,7 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
           const deletes = refusal === cleared || (commit && isFull(refusal));
           if (!led || !deletes || device!.doubted.size > 0) throw refusal;
           error = refusal;
-          instead = drain(device!, led, (number) => (home.forgettable = number));
+          instead = drain(device!, led, announce, (number) => (home.keepAfter = number));
           news = await instead(request, led);
           home.where = "draining";
         }
@@ -130,26 +131,26 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
     }
   }
 
-  function goOnInMemory(state: GroupState, wouldOvertake: () => Promise<boolean>): void {
+  function goOnInMemory(state: GroupState, behind: () => Promise<boolean>): void {
     instead = inMemory(state);
     home.where = "memory";
-    home.forgettable = Infinity;
-    home.wouldOvertake = wouldOvertake;
+    home.keepAfter = Infinity;
+    home.behind = behind;
   }
 
   const home = {
     /** The device, then perhaps a drain of it, and then memory. There is no way back, since what is shown has moved on. */
     where: "memory" as "device" | "draining" | "memory",
     /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
-    forgettable: Infinity,
+    keepAfter: Infinity,
     /** Whether a write that this tab sent now could be undone by an earlier one, which waits on the device. */
-    wouldOvertake: async () => false,
+    behind: async () => false,
     exchange,
 
     async open(wiped: () => void): Promise<void> {
       const opened = newDevice(driver!, name, wiped);
       await opened.open();
-      if (loggedOut) opened.neverReopen();
+      if (loggedOut) opened.stop();
       device = opened;
       home.where = "device";
     },
@@ -157,14 +158,14 @@ export function newHome(name: string, driver: StorageDriver | undefined) {
     /** From now on nothing is made on the device that would outlast its wiping. */
     logout(): void {
       loggedOut = true;
-      device?.neverReopen();
+      device?.stop();
     },
 
     async close(): Promise<void> {
       await dropping;
       if (rows === "outdated") await forgetRows();
       clearTimeout(timer);
-      device?.neverReopen();
+      device?.stop();
       device?.close();
     },
 

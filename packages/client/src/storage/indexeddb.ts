@@ -33,7 +33,11 @@ const neverMade = new WeakSet<object>();
 
 /** The note is there also while nothing is queued, and keeps its length, so that it can be changed when there is no room. */
 const queueNote: NonNullable<StorageDriver["queueNote"]> = {
-  set: (name, queued) => attempt(() => localStorage.setItem(name, queued ? "1" : "0")),
+  set: (name, queued, tentative) =>
+    attempt(() => {
+      if (!tentative || localStorage.getItem(name) !== "1")
+        localStorage.setItem(name, queued ? (tentative ? "2" : "1") : "0");
+    }),
   get(name, error) {
     const note = attempt(() => localStorage.getItem(name));
     if (note) return note !== "0";

@@ -18,6 +18,12 @@ export type Failure = Exclude<Outcome, { status: "saved" }>;
 /** An outcome as it is stored. `value` is what a mutator returned, as `encodeArgs` left it. */
 export type Settlement = Outcome<{ readonly ids?: RealIds; readonly value?: Json }>;
 
+export const unrecorded: Failure = {
+  status: "unknown",
+  code: "storage",
+  message: "the device had no room for the outcome",
+};
+
 export interface GroupState {
   /** How many commits there have been. */
   commits: number;
@@ -64,6 +70,9 @@ export const firstState: Readonly<GroupState> = {
   offset: 0,
   logCost: 0,
 };
+
+/** Names the line of commits that a state is in. No row that was saved in it is lost while it lasts. */
+export const historyOf = ({ position }: GroupState): string => position.epoch + position.history;
 
 export interface Commit {
   readonly state: GroupState;

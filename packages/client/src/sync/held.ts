@@ -75,7 +75,7 @@ export class Held {
     });
     forEachItem(puts, (table, row) => this.put(table, layout ? row : detach(row), step));
     if (digest !== this.#digest) throw new Error("its digest is not the replica's");
-    if (this.#moved.size > this.#rows.size + TRACKING_SLACK) this.forgetRecord(step);
+    if (this.#moved.size > this.#rows.size + TRACKING_SLACK) this.forget(step);
   }
 
   recordStored(step: number): void {
@@ -85,7 +85,7 @@ export class Held {
     this.#recorded = true;
   }
 
-  forgetRecord(step: number): void {
+  forget(step: number): void {
     this.#moved.clear();
     this.#since = step;
     this.#recorded = false;
@@ -133,7 +133,7 @@ export class Held {
   }
 
   /** Returns the deletes by which an ordinary patch would do what one by content does, under the same layout. */
-  deletesFor(kept: Bytes, brief: boolean, puts: Bytes): Bytes {
+  deletes(kept: Bytes, brief: boolean, puts: Bytes): Bytes {
     const unkept = new Set(this.#content(brief).rows.flatMap(({ key }, place) => (hasBit(kept, place) ? [] : key)));
     forEachItem(puts, (table, row) => unkept.delete(this.#keyOf(table, row)));
     return [...unkept].join("");

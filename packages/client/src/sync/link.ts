@@ -8,7 +8,7 @@
  * client to move, and the spare takes over once the next node has opened the client's views.
  */
 import type { Problem } from "../api.ts";
-import { Wire } from "./wire.ts";
+import { newWire, type Wire } from "./wire.ts";
 import {
   DEFAULT_BEAT_MS,
   DIAL_MS,
@@ -117,7 +117,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
   function connect(at: number, query: string, hello?: string): Connection {
     if (shunned) shunned.dials--;
-    const wire = new Wire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
+    const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
       opened: () => opened(connection),
       received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
       // A node that was live may still have the group's views open, so it is tried once more.
@@ -392,7 +392,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     },
 
     /** A browser may run a hidden tab's timers only once a minute, while a tab in view waits for this one's socket. */
-    runOverdueTimer(): void {
+    runOverdue(): void {
       if (timer && timer.due <= performance.now()) wake();
     },
   };

@@ -11,12 +11,13 @@ import {
   namedBlock,
   wasGiven,
   withRealIds,
+  type HeardIds,
   type RealIds,
   type SettledIds,
 } from "../write/ids.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
-import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
+import { OUTCOMES_KEPT, historyOf, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
@@ -69,7 +70,9 @@ export interface StoredWrites {
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
   /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
-  forgettable(): number;
+  keepAfter(): number;
+  /** Real ids that the state may lack, by the block's name. */
+  readonly ids: ReadonlyMap<number, HeardIds>;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -165,7 +168,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
     /** The id up to which outcomes are on the device, so that the ledger may forget them. */
     acknowledged(stored: GroupState): number {
-      const upTo = Math.min(stored.settled, writes.forgettable());
+      const upTo = Math.min(stored.settled, writes.keepAfter());
       return stored.client === state.client ? Math.max(upTo - stored.offset, 0) : 0;
     },
 
@@ -183,14 +186,18 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const {
           json = standIn(DAMAGED),
-          body: { uses = [], ops = [], block, name } = {},
+          body: { uses = [], ops = [], block, name, heard } = {},
           sentAs,
         } = writeAt(number) ?? {};
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
         const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
         if (awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
-        const { ids, lost } = state;
+        let { ids, lost } = state;
+        uses.forEach((other, i) => {
+          const [history, real] = heard?.[i] ?? writes.ids.get(other) ?? [];
+          if (history === historyOf(state)) ids = { ...ids, [namedBlock(other)]: real! };
+        });
         const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
         const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
         // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
@@ -233,7 +240,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     },
 
     /** Takes a welcome's word on how far the ledger has come under those ids. Returns whether the state has changed. */
-    hearOfFormer(last: Readonly<Record<string, number>> = {}): boolean {
+    hear(last: Readonly<Record<string, number>> = {}): boolean {
       return keepRealIds(state, (client, write) => client === state.client || write <= (last[client] ?? 0));
     },
 
@@ -241,7 +248,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
      * Postgres lacks this id's writes from `lostFrom` on, so their rows cannot be named, by a temporary id or by a real one.
      * If the node names no such write, the ledger vouches for nothing.
      */
-    distrustRealIds(lostFrom?: number): void {
+    forgetIds(lostFrom?: number): void {
       keepRealIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
       const inserts = state.inserts?.filter(([write]) => write >= (lostFrom ?? Infinity)) ?? [];
       if (inserts.length > 0) state.lost = { inserts: [...(state.lost?.inserts ?? []), ...inserts] };

@@ -89,7 +89,7 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
 
   const syncedQueries = {
     /** Returns the open queries, unless neither they nor their verdicts can have changed since the last call. */
-    takeChanged(): string[] | undefined {
+    take(): string[] | undefined {
       if (!changed) return undefined;
       changed = false;
       return [...open.values()].filter(isAlive).map((opening) => opening.body);

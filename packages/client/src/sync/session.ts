@@ -8,12 +8,12 @@ import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
-import { newCompaction } from "./compaction.ts";
-import { Held } from "./held.ts";
 import { newLink } from "./link.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
+import { Held } from "./held.ts";
+import { newCompaction } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 import {
@@ -237,7 +237,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         return send({ type: "have", content: held?.content(link.brief(true)) });
       case "verify":
         if (held?.verify(atob(message.kept), message.digest ?? atob(message.sum!))) return send({ type: "verified" });
-        held?.forgetRecord(state.position.step);
+        held?.forget(state.position.step);
         return link.mistaken();
       case "stored":
         return message.step <= state.position.step ? held?.recordStored(message.step) : undefined;
@@ -264,7 +264,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     flush();
     const named = !state.client;
     state.client = welcome.client;
-    if (outbox.hearOfFormer(welcome.former) || named) touch();
+    if (outbox.hear(welcome.former) || named) touch();
   }
 
   function receiveError({ code, message, action, retry_ms, try: suggested, lost_from, resend_from }: NodeError): void {
@@ -275,8 +275,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       replacedAt = performance.now();
       return link.hangUp(error, false, REPLACED_WAIT_MS);
     }
-    if (code === "new_epoch") held?.forgetRecord(state.position.step);
-    if (code === "ledger_behind" || code === "client_expired") outbox.distrustRealIds(lost_from);
+    if (code === "new_epoch") held?.forget(state.position.step);
+    if (code === "ledger_behind" || code === "client_expired") outbox.forgetIds(lost_from);
     if (code === "unauthorized" && retry_ms) {
       elsewhere = true;
       if (++refusals <= 2 || refusals % REFUSALS_PER_TOKEN === 0) tokens.discard();
@@ -295,7 +295,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     const unsure = offset + resendFrom > settled ? Math.min(sent, offset + resendFrom - 1) : sent;
     if (reason) outbox.abandon(unsure, reason);
     outbox.renumber();
-    held?.forgetRecord(state.position.step);
+    held?.forget(state.position.step);
     touch();
   }
 
@@ -351,7 +351,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     }
     const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : held!.layout;
     if (layout) held = new Held(layout, fromStep + 1);
-    const change = { layout, deletes: kept === undefined ? deletes : held!.deletesFor(kept, brief, puts), puts };
+    const change = { layout, deletes: kept === undefined ? deletes : held!.deletes(kept, brief, puts), puts };
     held!.apply(change, fromStep + 1, digest);
     return change;
   }
@@ -399,7 +399,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     },
 
     retryNow: () => link.dial(true),
-    runOverdueTimer: link.runOverdueTimer,
+    runOverdue: link.runOverdue,
 
     refreshToken(): void {
       if (!stopped) return void tokens.refresh();
@@ -409,7 +409,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     },
 
     /** Has the next commit replace the stored rows, which another tab could not read. */
-    rewriteRows: compaction.demand,
+    rewrite: compaction.demand,
 
     /** Returns what is to be stored, together with so many new writes. `stored` must be called before the next. */
     take(adding: number): Commit | undefined {
@@ -417,7 +417,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       gathering = undefined;
       const reserved = link.live && outbox.reserve(adding);
       if (!reserved && !dirty) return undefined;
-      const open = queries.takeChanged();
+      const open = queries.take();
       if (open && patched) state.verdicts = queries.verdicts();
       const snapshot = compaction.snapshotFor(changes, held);
       state.commits++;

@@ -57,66 +57,66 @@ async function decompress(frame: ArrayBuffer): Promise<ArrayBuffer> {
   }
 }
 
-export class Wire {
-  #socket: WebSocket | undefined;
-  /** Unset once the wire has been closed. */
-  #listener: WireListener | undefined;
+export type Wire = ReturnType<typeof newWire>;
+
+/** If a hello is given, the wire sends it: in the upgrade request if it can, and otherwise as the first frame. */
+export function newWire(
+  Socket: typeof WebSocket,
+  url: string,
+  hello: string | undefined,
+  listener: WireListener | undefined,
+) {
+  let socket: WebSocket | undefined;
   /** Set while a patch is being decompressed, since whatever follows the patch must wait for it. */
-  #backlog: Promise<void> | undefined;
+  let backlog: Promise<void> | undefined;
 
-  /** If a hello is given, the wire sends it: in the upgrade request if it can, and otherwise as the first frame. */
-  constructor(Socket: typeof WebSocket, url: string, hello: string | undefined, listener: WireListener) {
-    this.#listener = listener;
-    const dial = (protocols?: string[]) => {
-      if (!this.#listener) return;
-      let socket: WebSocket;
-      try {
-        // Only `ws` has `terminate`. React Native warns of an option that it does not know.
-        const options = (Socket.prototype && "terminate" in Socket.prototype ? [WS_OPTIONS] : []) as [];
-        socket = this.#socket = new Socket(url, protocols, ...options);
-      } catch (error) {
-        if (hello === undefined) throw error;
-        return listener.closed(); // the next dial has no hello, and so tells the app why
-      }
-      socket.binaryType = "arraybuffer";
-      socket.onopen = () => {
-        if (hello !== undefined && socket.protocol !== PROTOCOL) socket.send(hello);
-        hello = undefined;
-        listener.opened();
-      };
-      socket.onmessage = ({ data }) => this.#receive(data);
-      socket.onerror = () => {}; // a close follows
-      socket.onclose = () => this.#inOrder(() => this.#listener?.closed());
-    };
-    if (hello === undefined) dial();
-    else offer(hello).then(dial, () => dial());
-  }
-
-  send(frame: string): void {
-    this.#socket?.send(frame);
-  }
-
-  /** The listener hears nothing more. */
-  close(): void {
-    const socket = this.#socket;
-    this.#listener = undefined;
-    if (!socket) return;
-    socket.onopen = socket.onmessage = socket.onclose = null;
-    socket.close();
-  }
-
-  #receive(frame: string | ArrayBuffer): void {
-    const deliver = (plain: string | ArrayBuffer) => this.#listener?.received(plain);
+  function receive(frame: string | ArrayBuffer): void {
+    const deliver = (plain: string | ArrayBuffer) => listener?.received(plain);
     if (typeof frame !== "string" && new Uint8Array(frame)[0] === COMPRESSED_PATCH) {
-      this.#inOrder(() => decompress(frame).then(deliver), true);
-    } else this.#inOrder(() => deliver(frame));
+      inOrder(() => decompress(frame).then(deliver), true);
+    } else inOrder(() => deliver(frame));
   }
 
-  #inOrder(step: () => void | Promise<void>, slow = false): void {
-    if (!slow && !this.#backlog) return void step();
-    const backlog = (this.#backlog ?? Promise.resolve()).then(step).finally(() => {
-      if (this.#backlog === backlog) this.#backlog = undefined;
+  function inOrder(step: () => void | Promise<void>, slow = false): void {
+    if (!slow && !backlog) return void step();
+    const last = (backlog ?? Promise.resolve()).then(step).finally(() => {
+      if (backlog === last) backlog = undefined;
     });
-    this.#backlog = backlog;
+    backlog = last;
   }
+
+  const dial = (protocols?: string[]) => {
+    if (!listener) return;
+    try {
+      // Only `ws` has `terminate`. React Native warns of an option that it does not know.
+      const options = (Socket.prototype && "terminate" in Socket.prototype ? [WS_OPTIONS] : []) as [];
+      socket = new Socket(url, protocols, ...options);
+    } catch (error) {
+      if (hello === undefined) throw error;
+      return listener.closed(); // the next dial has no hello, and so tells the app why
+    }
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      if (hello !== undefined && socket!.protocol !== PROTOCOL) socket!.send(hello);
+      hello = undefined;
+      listener!.opened();
+    };
+    socket.onmessage = ({ data }) => receive(data);
+    socket.onerror = () => {}; // a close follows
+    socket.onclose = () => inOrder(() => listener?.closed());
+  };
+  if (hello === undefined) dial();
+  else offer(hello).then(dial, () => dial());
+
+  return {
+    send: (frame: string) => socket?.send(frame),
+
+    /** The listener hears nothing more. */
+    close(): void {
+      listener = undefined;
+      if (!socket) return;
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    },
+  };
 }

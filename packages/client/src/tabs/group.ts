@@ -3,16 +3,16 @@
  * the single loop in which they trade with storage.
  */
 import type { Problem } from "../api.ts";
-import { throwLater } from "../live.ts";
-import { Run } from "../write/run.ts";
-import type { App } from "../view/app.ts";
+import { newRun } from "../write/run.ts";
 import { Screen } from "../view/screen.ts";
+import type { App } from "../view/app.ts";
+import { throwLater } from "../live.ts";
 import type { StorageDriver } from "../storage/driver.ts";
-import { newHome } from "../storage/home.ts";
-import type { SessionConfig } from "../sync/session.ts";
 import { newLead, type Lead } from "./lead.ts";
+import type { SessionConfig } from "../sync/session.ts";
 import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
 import { failedStatus, newTrader } from "./trade.ts";
+import { newHome } from "../storage/home.ts";
 
 export interface GroupConfig extends App, SessionConfig {
   /** Of the database and the locks. */
@@ -30,7 +30,7 @@ export interface Group {
   /** It has ended, and a new client of its user would not undo a logout that is still under way. */
   replaceable(): boolean;
   /** A name that no other write of the user has. Only a write that is stored needs one. */
-  nameWrite(): string | undefined;
+  nextName(): string | undefined;
   /** Has the loop trade with storage. With `look`, another tab may have stored something. */
   wake(look?: boolean): void;
   /** Writes that were made are stored first. */
@@ -40,9 +40,9 @@ export interface Group {
 
 export function joinGroup(config: GroupConfig): Group {
   const { name, driver } = config;
-  const run = new Run();
-  const home = newHome(name, driver);
-  const screen: Screen = new Screen(config, run.tab, () => lead.announceInterests());
+  const run = newRun();
+  const home = newHome(name, driver, (commit) => lead.announce(commit));
+  const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
   const logouts = logoutChannel(name);
@@ -100,7 +100,7 @@ export function joinGroup(config: GroupConfig): Group {
     await home.tidy(false, screen.heard, screen.missed);
     await home.close();
     lead.leave();
-    await screen.whenIdle(() => screen.end(reason, reason === loggedOut));
+    await screen.idle(() => screen.end(reason, reason === loggedOut));
     replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
@@ -117,7 +117,7 @@ export function joinGroup(config: GroupConfig): Group {
   logouts?.addEventListener("message", () => void close(loggedOut));
   const loaded: Promise<void> = open()
     .then(trade)
-    .then(() => screen.whenIdle(() => {})); // stored mutators are shown only once they have run again
+    .then(() => screen.idle(() => {})); // stored mutators are shown only once they have run again
   let loop: Promise<void> | undefined = loaded.then(work);
   const group: Group = {
     screen,
@@ -127,7 +127,7 @@ export function joinGroup(config: GroupConfig): Group {
     close,
     logout,
     replaceable: () => performance.now() >= replaceableAt,
-    nameWrite: () => driver && run.name(),
+    nextName: () => driver && run.name(),
   };
   return group;
 }

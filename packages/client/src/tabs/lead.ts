@@ -5,12 +5,13 @@
 import type { Problem } from "../api.ts";
 import { differ } from "../live.ts";
 import type { Screen } from "../view/screen.ts";
-import type { News } from "../storage/storage.ts";
+import { historyOf, type Commit, type News } from "../storage/storage.ts";
 import type { StoredWrites } from "../sync/outbox.ts";
 import type { Interest } from "../sync/queries.ts";
 import { newSession, type Session, type Connection, type SessionConfig } from "../sync/session.ts";
-import { newTokens } from "../sync/token.ts";
 import { joinTabs, type Tabs, type TabMessage } from "./tabs.ts";
+import { newTokens } from "../sync/token.ts";
+import { hearDrain, type Drained } from "./drained.ts";
 
 export interface LeadHost {
   readonly screen: Screen;
@@ -49,7 +50,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     cameOnline = undefined;
     if (!leading) {
       nextToken.current = undefined;
-      lead.endSession();
+      lead.hangUp();
       tabs?.post({ type: "ask" });
     }
     wake();
@@ -66,23 +67,25 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         offline = message.offline;
         return lead.session?.setOffline(message.offline);
       case "damaged":
-        return lead.session?.rewriteRows();
+        return lead.session?.rewrite();
+      case "drained":
+        return hearDrain(lead.drained, message);
       case "ask":
         if (!lead.leading) return;
         asked = true;
-        lead.session?.runOverdueTimer();
+        lead.session?.runOverdue();
         return wake(true);
       case "elected":
         askedForRowsAt = undefined;
         wake(true); // the last leader may have died between a commit and telling of it
-        return lead.announceInterests();
+        return lead.setInterests();
       case "interests":
         return lead.session && takeInterests(message.tab, message.interests);
       case "connection":
         if (lead.leading) return; // from a tab that has not yet learned that it lost the lead
-        lead.heardSettled = message.settled;
+        lead.settled = message.settled;
         wake(true); // a tab that was paused may have missed every hint
-        lead.announceInterests(); // likewise the leader
+        lead.setInterests(); // likewise the leader
         if (lastChoice) tabs?.post(lastChoice);
         if (message.connection.connection !== "online" || shown.connection === "online")
           return show(message.connection);
@@ -95,12 +98,12 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     if (!interests.has(other)) {
       tabs!.onDeath(other, () => {
         interests.delete(other);
-        lead.announceInterests();
+        lead.setInterests();
         wake(true); // it may have stored a write without living to tell of it
       });
     }
     interests.set(other, wanted);
-    lead.announceInterests();
+    lead.setInterests();
     wake(true);
   }
 
@@ -126,7 +129,8 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     /** Only a tab that leads has one, and only once it has read storage since it won. */
     session: undefined as Session | undefined,
     /** The number of the last write that the leader has said is settled. */
-    heardSettled: 0,
+    settled: 0,
+    drained: { outcomes: new Map(), ids: new Map() } as Drained,
 
     async join(name: string): Promise<void> {
       tabs = await joinTabs(name, tab, {
@@ -135,12 +139,12 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
       });
       if (offline) lead.setOffline(true);
       tabs.post({ type: "ask" });
-      lead.announceInterests();
+      lead.setInterests();
     },
 
     /** Makes this tab a group by itself. */
     leave(): void {
-      lead.endSession();
+      lead.hangUp();
       tabs?.close();
       tabs = undefined;
       interests.clear();
@@ -151,7 +155,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     stop(): void {
       lead.stopped = true;
       nextToken.stop();
-      lead.endSession();
+      lead.hangUp();
     },
 
     setOffline(offline: boolean): void {
@@ -166,15 +170,27 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
       else if (!lead.stopped) void nextToken.refresh();
     },
 
-    announceInterests(): void {
+    setInterests(): void {
       const own = screen.watches.interests;
       if (lead.session) lead.session.setInterests([own, ...interests.values()].flat());
       else tabs?.post({ type: "interests", tab, interests: own });
     },
 
     /** A tab that joins sends its interests, which leads to a commit; so a leader that knows of none need not tell of one. */
-    announceStored(what: "writes" | "commit"): void {
+    stored(what: "writes" | "commit"): void {
       if (what === "writes" || interests.size > 0) tabs?.post({ type: "stored" });
+    },
+
+    /** Tells the other tabs the outcomes of a commit that storage may have no room for. */
+    announce({ state, outcomes }: Commit): void {
+      tabs?.post({
+        type: "drained",
+        history: historyOf(state),
+        version: state.position.version,
+        outcomes: screen.pending
+          .filter((write) => write.number! <= state.settled)
+          .map((write) => [write.body.name, outcomes.get(write.number!) ?? { status: "saved" }]),
+      });
     },
 
     askForRows(): void {
@@ -213,23 +229,23 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         },
       });
       tabs?.post({ type: "elected" });
-      lead.announceInterests();
+      lead.setInterests();
       lead.session.start(nextToken.handOver());
     },
 
-    endSession(): void {
+    hangUp(): void {
       lead.session?.stop();
       lead.session = undefined;
     },
 
     /** Another tab has committed after this one, so it has taken the lead, whether or not the browser has said so yet. */
     overtaken(): void {
-      tabs?.standBack();
+      tabs?.resign();
     },
 
     /** Stops syncing until a trade with storage succeeds. A tab in view takes the lead from a leader that says this. */
     pause(error: Problem): void {
-      lead.endSession();
+      lead.hangUp();
       const connection = { connection: offline ? "offline" : "connecting", error, behindMs: 0 } as const;
       tell(connection);
       show(connection);

@@ -5,8 +5,9 @@ import { reversed, sqlWrite } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
-import { OUTCOMES_KEPT, type Failure, type News, type Settlement } from "../storage/storage.ts";
+import { OUTCOMES_KEPT, unrecorded, type Failure, type News } from "../storage/storage.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
+import type { Drained } from "./drained.ts";
 
 type Parse = (number: number, json: string | undefined) => PendingWrite;
 
@@ -26,23 +27,31 @@ function readWrite(fromSql: Schema, number: number, json: string | undefined): P
   return { number, json: undefined, body: {}, seenAt };
 }
 
-/** To be called in `whenIdle`, before `show`. Returns false if what is stored is damaged. */
-export function readNews(screen: Screen, schema: Schema, news: News, durable: boolean): boolean {
+/** To be called in `idle`, before `show`. Returns false if what is stored is damaged. */
+export function readNews(screen: Screen, schema: Schema, news: News, durable: boolean, drained: Drained): boolean {
   const { state } = news;
   let fromSql: Schema | undefined;
   const parse: Parse = (number, json) => readWrite((fromSql ??= reversed(schema)), number, json);
   takeWrites(screen, parse, news, durable);
   for (const [number, [json, logged]] of news.untold ?? []) {
     if (screen.pending.some((write) => write.number === number)) continue;
-    screen.reportMissed(number, parse(number, json).body, news.outcomes.get(number) as Failure, logged);
+    screen.miss(number, parse(number, json).body, news.outcomes.get(number) as Failure, logged);
   }
-  const outcome = ({ number }: PendingWrite): Settlement =>
-    news.outcomes.get(number!) ??
-    (number! > state.settled - OUTCOMES_KEPT
-      ? { status: "saved" }
-      : { status: "unknown", code: "storage", message: "the outcome is no longer stored" });
-  screen.settle(screen.pending.filter((write) => write.number! <= state.settled).length, outcome);
-  return screen.advance(state, news.changes) && !news.damaged;
+  const hasRows = screen.advance(state, news.changes);
+  screen.settle((write) => {
+    if (write.number! <= state.settled)
+      write.outcome ??=
+        news.outcomes.get(write.number!) ??
+        (write.number! > state.settled - OUTCOMES_KEPT ? { status: "saved" } : unrecorded);
+    const heard = write.outcome?.status === "unknown" && drained.outcomes.get(write.body.name);
+    // The guess of a saved write stays until the rows that replace it have come.
+    if (heard) {
+      if (state.position.version >= heard[1] || heard[0].status !== "saved") write.outcome = heard[0];
+      else if ((write.step ??= state.position.step) === state.position.step) return undefined;
+    }
+    return screen.sound || write.outcome?.status !== "saved" ? write.outcome : undefined;
+  });
+  return hasRows && !news.damaged;
 }
 
 /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */

@@ -2,9 +2,10 @@
  * The tabs of one user. The one that holds a Web Lock leads, and the browser hands that on when it dies. The channel
  * between them carries nothing that must not be lost: rows and writes go through storage, and this only says to look.
  * A paused tab misses what is posted, so each tab gives its interests again whenever the leader answers an ask, and
- * says again whether the app wants to be offline.
+ * says again whether the app wants to be offline. Only what a full device cannot store is told instead: see drained.ts.
  */
 import { onSleep } from "../sleep.ts";
+import type { Settlement } from "../storage/storage.ts";
 import type { Interest } from "../sync/queries.ts";
 import type { Connection } from "../sync/session.ts";
 
@@ -28,6 +29,13 @@ export type TabMessage =
   | { readonly type: "ask" | "damaged" }
   /** From the leader. */
   | { readonly type: "elected" }
+  /** It is about to delete these writes. */
+  | {
+      readonly type: "drained";
+      readonly history: string;
+      readonly version: number;
+      readonly outcomes: readonly (readonly [name: string | undefined, Settlement])[];
+    }
   /** `settled` is the state's, for a tab that cannot read that. */
   | { readonly type: "connection"; readonly connection: Connection; readonly settled: number };
 
@@ -64,7 +72,7 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
       return aborted(signal);
     };
     navigator.locks.request(`${name} leader`, steal ? { steal } : { signal }, lead).catch(() => {
-      if (leading && !signal.aborted) tabs.standBack();
+      if (leading && !signal.aborted) tabs.resign();
     });
   }
 
@@ -90,7 +98,7 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
     },
 
     /** Gives up the lead, and waits for it behind the other tabs. A tab that sleeps does not wait, lest it be chosen. */
-    standBack(): void {
+    resign(): void {
       claim.abort();
       if (leading) listener.leading((leading = false));
       if (!asleep) contend(false);
@@ -104,7 +112,7 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
     },
   };
   channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
-    if (asleep) return; // Chromium delivers messages to a frozen page, which can do nothing else
+    if (asleep && data.type !== "drained") return; // Chromium delivers messages to a frozen page, which can do nothing else
     if (data.type === "connection") {
       if (data.connection.connection === "online") tried = false;
       if (tried || !isStuck(data.connection)) unanswered = 0;
@@ -113,7 +121,7 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
   };
   const stop = onSleep((sleeps) => {
     asleep = sleeps;
-    tabs.standBack();
+    tabs.resign();
     if (!asleep) tabs.post({ type: "ask" });
   });
   void aborted(closing.signal).then(stop).then(release);

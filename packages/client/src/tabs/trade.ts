@@ -7,12 +7,13 @@ import type { Problem, Status } from "../api.ts";
 import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "../write/ids.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
+import { readNews } from "./news.ts";
 import { cleared, isFull } from "../storage/device.ts";
 import { superseded } from "../storage/drain.ts";
-import { RETRY_MS, type Home } from "../storage/home.ts";
 import type { Commit, News, Request } from "../storage/storage.ts";
+import { RETRY_MS, type Home } from "../storage/home.ts";
 import type { Lead } from "./lead.ts";
-import { readNews } from "./news.ts";
+import { withHeardIds } from "./drained.ts";
 
 const problem = (message: string): Problem => ({ code: "storage", message });
 const overtakes = problem(
@@ -88,14 +89,14 @@ export function newTrader(
   }
 
   function hasQueue(): boolean {
-    return screen.pending[0]?.number !== undefined;
+    return screen.pending.some((write) => write.number! > screen.state.settled);
   }
 
   /** Returns the new writes that are to be stored now, and rejects those that never will be. */
   async function admit(): Promise<PendingWrite[]> {
     const fresh = unstored();
     if (retry && !lead.stopped && fresh.every(({ waits }) => waits)) return [];
-    const blocked = fresh.some(({ body }) => !body.barrier) && (await home.wouldOvertake());
+    const blocked = fresh.some(({ body }) => !body.barrier) && (await home.behind());
     const reasons = await Promise.all(
       fresh.map(({ body, waits, objection }) => (blocked && !body.barrier && !waits ? overtakes : objection)),
     );
@@ -108,8 +109,9 @@ export function newTrader(
 
   async function reject(writes: readonly PendingWrite[], reasons: readonly (Problem | undefined)[]): Promise<void> {
     if (!reasons.some(Boolean)) return;
-    await screen.whenIdle(() => {
-      writes.forEach((write, i) => reasons[i] && screen.withdraw(write, reasons[i]));
+    await screen.idle(() => {
+      writes.forEach((write, i) => (write.outcome = reasons[i] && { status: "rejected", ...reasons[i] }));
+      screen.settle((write) => (write.number === undefined ? write.outcome : undefined));
       screen.show();
     });
   }
@@ -121,7 +123,7 @@ export function newTrader(
     const { commits, settled } = screen.state;
     return {
       seen: { commits: screen.sound ? commits : 0, settled, last },
-      adds: adding.map((write) => write.json!),
+      adds: adding.map((write) => withHeardIds(lead.drained, write)),
       given: resting || given === givenSpans() ? undefined : givenSpans(),
       commit: leading ? (owed ?? session?.take(adding.length)) : undefined,
       look: look || !session,
@@ -148,26 +150,26 @@ export function newTrader(
     const { commits } = screen.state;
     const added = adds.length > 0 && news.writes.size > 0;
     if (news.given) noteSpans(config.name, news.given);
-    if (home.where === "device" && (added || commit)) lead.announceStored(added ? "writes" : "commit");
-    await screen.whenIdle(() => show(news));
+    if (home.where === "device" && (added || commit)) lead.stored(added ? "writes" : "commit");
+    await screen.idle(() => show(news));
     // A session knows only its own commits. After another leader's, it would send writes by a state that is out of date.
     if (news.conflict || news.state.commits !== (commit?.state.commits ?? commits)) {
       if (lead.session && lead.session === committer) lead.overtaken();
-      lead.endSession();
+      lead.hangUp();
     } else if (commit) committer = lead.session;
     if (lead.session) lead.session.stored(news.state);
-    else if (wantQueries) await screen.whenIdle(() => startSession(news));
+    else if (wantQueries) await screen.idle(() => startSession(news));
     else if (lead.leading && !lead.stopped) wake();
     if (home.where !== "device") return;
     const told = screen.heard.splice(0);
     for (const [n, { status }] of news.outcomes) if (status !== "saved" && (news.untold?.has(n) ?? true)) told.push(n);
-    if (added || told.length > 0) await screen.whenIdle(() => home.tidy(added, told, screen.missed));
+    if (added || told.length > 0) await screen.idle(() => home.tidy(added, told, screen.missed));
   }
 
   function show(news: News): void {
     const [onDevice, hadQueue] = [home.where === "device", hasQueue()];
     last = news.last;
-    if (!readNews(screen, config.schema, news, onDevice)) {
+    if (!readNews(screen, config.schema, news, onDevice, lead.drained)) {
       if (!status.current.storageError) status.set({ storageError: damaged });
       lead.askForRows();
     }
@@ -182,7 +184,8 @@ export function newTrader(
       last: () => last,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
-      forgettable: () => home.forgettable,
+      keepAfter: () => home.keepAfter,
+      ids: lead.drained.ids,
     });
   }
 
@@ -191,7 +194,7 @@ export function newTrader(
     const refused = offered.filter((write) => write.number === undefined);
     const draining = home.where === "draining";
     if (!stalled && !draining && refused.length === 0) return retryLater();
-    const sentByOthers = !owed && !((await home.hasQueue()) ?? !(lead.heardSettled >= last));
+    const sentByOthers = !owed && !((await home.hasQueue()) ?? !(lead.settled >= last));
     const inDoubt = unstored().some(({ json }) => home.doubts(json!));
     if (error === superseded || (!inDoubt && (!hasQueue() || (stalled && sentByOthers))))
       return leave(hasQueue() && !sentByOthers);
@@ -214,7 +217,7 @@ export function newTrader(
 
   async function leave(unsettled: boolean): Promise<void> {
     owed = undefined;
-    lead.endSession();
+    lead.hangUp();
     await home.leave(screen.state, last, unsettled);
     lead.leave();
     retryNow();

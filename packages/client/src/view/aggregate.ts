@@ -136,7 +136,7 @@ function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: 
   let confirmed: { digest: number; joins: Set<Sortable> } | undefined;
   return (parent: Row | undefined): boolean => {
     if (confirmed?.digest !== replica.digest)
-      confirmed = { digest: replica.digest, joins: new Set(replica.asConfirmed(() => rowsShown(above)).map(join)) };
+      confirmed = { digest: replica.digest, joins: new Set(replica.confirmed(() => rowsShown(above)).map(join)) };
     return confirmed.joins.has(join(parent));
   };
 }
@@ -191,7 +191,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     // Nobody knows how far beyond its cap a count is, so pending writes do not move one that has reached it.
     const guessing = replica.mark > 0 && sentRows < limit;
     const shown = guessing || !answered ? matching() : new Set<Row>();
-    const before = guessing && answered ? replica.asConfirmed(matching) : new Set<Row>();
+    const before = guessing && answered ? replica.confirmed(matching) : new Set<Row>();
     if (sentRows === 0 && before.size > 0 && !isConfirmed(parent)) before.clear(); // so the held rows are aggregated
     const removed = [...before].filter((row) => !shown.has(row));
     // If every row is held, even a min whose row has gone is known.

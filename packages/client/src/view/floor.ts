@@ -44,7 +44,7 @@ export function newFloor(screen: Screen) {
   let admitted: Verdicts = {};
   let timer: ReturnType<typeof setTimeout> | undefined;
 
-  function replicaIsBefore(position: Position | undefined): boolean {
+  function isBehind(position: Position | undefined): boolean {
     return isBefore(screen.state.position, position);
   }
 
@@ -55,7 +55,7 @@ export function newFloor(screen: Screen) {
       if (status.current.connection === "online") latest = { handle: watches.probe(++probes), floor };
       keepProbing();
     };
-    if (replicaIsBefore(floor) && !screen.ended) {
+    if (isBehind(floor) && !screen.ended) {
       timer ??= setTimeout(probe, Math.min(FIRST_WAIT_MS * 2 ** probes, MAX_WAIT_MS));
     } else {
       timer = void clearTimeout(timer);
@@ -64,11 +64,11 @@ export function newFloor(screen: Screen) {
   }
 
   return {
-    replicaIsBefore,
+    isBehind,
 
     raise(to: Position): void {
-      const below = replicaIsBefore(floor);
-      if (isBefore(to, floor) || (below && !replicaIsBefore(to))) return;
+      const below = isBehind(floor);
+      if (isBefore(to, floor) || (below && !isBehind(to))) return;
       if (!below) step = screen.state.position.step;
       floor = to;
       keepProbing();
@@ -80,8 +80,8 @@ export function newFloor(screen: Screen) {
      */
     admit(verdicts: Verdicts): Verdicts {
       keepProbing();
-      if (!replicaIsBefore(floor) || screen.state.position.step === step) return (admitted = verdicts);
-      const behind = latest && verdicts[latest.handle] && replicaIsBefore(latest.floor);
+      if (!isBehind(floor) || screen.state.position.step === step) return (admitted = verdicts);
+      const behind = latest && verdicts[latest.handle] && isBehind(latest.floor);
       const isOld = ([handle, verdict]: [string, unknown]) => typeof verdict === typeof admitted[handle];
       return (admitted = behind ? {} : Object.fromEntries(Object.entries(verdicts).filter(isOld)));
     },

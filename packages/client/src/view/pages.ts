@@ -73,7 +73,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
       const { data, status } = pages.at(-1)!.current;
       moreWanted = data.length === size && status === "partial";
       if (data.length < size || moreWanted) return;
-      const confirmed = status === "complete" ? watches.confirmedRows(lastQuery) : [];
+      const confirmed = status === "complete" ? watches.confirmed(lastQuery) : [];
       const order = totalOrder(lastQuery.order, schema[lastQuery.from]!.key);
       const isCursor = (row: object) => order.every(([column]) => Object.hasOwn(row, column));
       const last = confirmed[size - 1] ?? data.findLast(isCursor) ?? confirmed.at(-1);

@@ -4,16 +4,16 @@
  */
 import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
-import { floors, newFloor } from "./floor.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
-import { LiveRecord, callEach, firstToHear, listen } from "../live.ts";
-import type { Claims } from "../write/mutators.ts";
+import { callEach, firstToHear, listen, liveRecord } from "../live.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
+import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { Replica } from "../replica/replica.ts";
-import { reportStatus } from "../report.ts";
-import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
 import { newWatches, type Watches } from "./watches.ts";
+import { reportStatus } from "../report.ts";
+import { floors, newFloor } from "./floor.ts";
+import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
 
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
@@ -24,6 +24,10 @@ export interface PendingWrite extends Guessable {
   number?: number;
   /** The client's id, if the write was marked as sent when it was first stored. */
   sentAs?: string;
+  /** Set once it is settled, which may be before it can be reported. */
+  outcome?: Settlement;
+  /** The step at which it was settled, if it waits for the next patch. */
+  step?: number;
   /** Set if the write may yet be withdrawn. It is stored only once this has given no reason for that. */
   readonly objection?: Promise<Problem | undefined> | undefined;
   /** Set if the page found it on the device when it loaded. */
@@ -34,7 +38,7 @@ export interface PendingWrite extends Guessable {
 
 export class Screen {
   readonly signedOut: boolean;
-  readonly status = new LiveRecord<Status>({
+  readonly status = liveRecord<Status>({
     connection: "connecting",
     behindMs: 0,
     pendingWrites: 0,
@@ -42,7 +46,7 @@ export class Screen {
   });
   readonly watches: Watches;
   replica: Replica;
-  /** The replica holds just the rows of `state`. Otherwise it holds none, or those of a state that was lost. */
+  /** The replica holds just the rows of `state`. Otherwise it holds none, or those of an earlier state. */
   sound = false;
   state: GroupState = firstState;
   /** Those that are stored, in order, and then this tab's that are not yet. */
@@ -56,6 +60,8 @@ export class Screen {
   /** Those of them that a listener has heard of, which storage has yet to mark. */
   readonly heard: number[] = [];
   #claims: Claims;
+  /** The real ids that guesses use. A saved row that is still shown as a guess keeps its temporary id. */
+  #ids: GroupState["ids"];
   /** So many pending writes are laid on the replica. */
   #laid = 0;
   /** Set while a mutator is running. */
@@ -84,12 +90,12 @@ export class Screen {
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
-  async whenIdle<T>(action: () => T): Promise<T> {
+  async idle<T>(action: () => T): Promise<T> {
     while (this.#replay) await this.#replay;
     return action();
   }
 
-  /** Moves to a later state. Returns false if the stored rows turn out to be damaged. */
+  /** Moves to a later state. If its stored rows are damaged or deleted, it keeps those that it shows, and returns false. */
   advance(state: GroupState, changes: readonly Change[]): boolean {
     if (state.claims && state.claims !== this.state.claims) {
       this.#claims = parseClaims(state.claims);
@@ -102,16 +108,20 @@ export class Screen {
       this.sound = false;
       return true;
     }
+    let { replica } = this;
+    const undo = replica.undoer();
     for (const change of changes) {
       try {
         this.#apply(change);
       } catch {
-        this.sound = false; // until a later change has all the rows
+        this.#empty(); // until a later change has all the rows
+        replica = this.replica;
       }
     }
     if (this.sound && this.replica.digest === state.digest) return true;
-    this.#empty();
-    return false;
+    undo();
+    this.replica = replica;
+    return (this.sound = false);
   }
 
   #apply(change: Change): void {
@@ -140,24 +150,23 @@ export class Screen {
     this.#laid = 0;
   }
 
-  /** Removes the first pending writes. Their outcomes are reported once queries no longer show the guesses. */
-  settle(count: number, outcome: (write: PendingWrite) => Settlement): void {
-    if (count > 0) this.rebase();
-    for (const write of this.pending.splice(0, count)) this.#outcomes.push([write, outcome(write)]);
-  }
-
-  /** Rejects a write that has not been stored. */
-  withdraw(write: PendingWrite, reason: Problem): void {
-    this.rebase();
-    this.pending.splice(this.pending.indexOf(write), 1);
-    write.promises?.queued(false);
-    this.#outcomes.push([write, { status: "rejected", ...reason }]);
+  /** Removes the pending writes that have outcomes. Those are reported once queries no longer show the guesses. */
+  settle(outcomeOf: (write: PendingWrite) => Settlement | undefined): void {
+    const rest = this.pending.filter((write) => {
+      const outcome = outcomeOf(write);
+      if (outcome) {
+        write.promises?.queued(false); // unless it was stored
+        this.#outcomes.push([write, outcome]);
+      }
+      return !outcome;
+    });
+    if (rest.length < this.pending.length) this.rebase();
+    this.pending = rest;
   }
 
   end(reason: Problem, wipe: boolean): void {
     this.ended = true;
-    for (const write of this.pending) write.promises?.queued(false);
-    this.settle(this.pending.length, () => ({ status: "unknown", ...reason }));
+    this.settle(() => ({ status: "unknown", ...reason }));
     this.#failureListeners.clear();
     if (wipe) this.#empty();
     this.status.set({ connection: "stopped", error: reason });
@@ -167,15 +176,14 @@ export class Screen {
   show(): void {
     const { replica } = this;
     const claims = this.#claims;
+    if (!this.pending[0]?.outcome) this.#ids = this.state.ids;
     while (!this.#replay && this.#laid < this.pending.length) {
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
-      this.#replay = guess({ ...this.#app, replica, claims, ids: this.state.ids }, this.pending[this.#laid++]!)?.then(
-        () => {
-          this.#replay = undefined;
-          this.show();
-        },
-      );
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids }, this.pending[this.#laid++]!)?.then(() => {
+        this.#replay = undefined;
+        this.show();
+      });
     }
     if (this.#replay) return;
     const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});
@@ -189,7 +197,7 @@ export class Screen {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
       if (outcome.status === "saved" || this.ended) continue;
-      if (inherited) this.reportMissed(number!, body, outcome);
+      if (inherited) this.miss(number!, body, outcome);
       else this.report(body, outcome);
     }
   }
@@ -209,7 +217,7 @@ export class Screen {
   }
 
   /** Reports the failure of an earlier page's write, which may come before this page has a listener. */
-  reportMissed(number: number, body: WriteBody, failure: Failure, logged?: boolean): void {
+  miss(number: number, body: WriteBody, failure: Failure, logged?: boolean): void {
     if (this.#failureListeners.size === 0) this.missed.set(number, { ...failure, ...contentsOf(body) });
     this.report(body, failure, logged);
   }

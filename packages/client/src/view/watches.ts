@@ -144,7 +144,7 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: bool
     if (accepted) throw error;
     return undefined;
   }
-  return replica.asShown(() => new View(plan));
+  return replica.shown(() => new View(plan));
 }
 
 export type Watches = ReturnType<typeof newWatches>;
@@ -180,9 +180,9 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
     },
 
     /** A list's rows without the pending writes, and without their related rows. */
-    confirmedRows(ast: QueryAst): readonly object[] {
+    confirmed(ast: QueryAst): readonly object[] {
       const { replica, claims } = shown;
-      const view = replica.asConfirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
+      const view = replica.confirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
       return view.answer as readonly object[];
     },
 

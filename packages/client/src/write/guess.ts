@@ -2,20 +2,20 @@
 import type { WriteContents } from "../api.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
 import type { Hints } from "./hints.ts";
-import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
+import { Plan } from "../view/plan.ts";
 import { omitted } from "./omitted.ts";
 import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
+import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds, type HeardIds } from "./ids.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
-import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
 import type { Replica } from "../replica/replica.ts";
-import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
+import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
-import { Plan } from "../view/plan.ts";
+import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
 import { View } from "../view/view.ts";
 
 export interface WriteBody {
@@ -30,6 +30,8 @@ export interface WriteBody {
   readonly tables?: readonly string[];
   /** The names of the blocks of other writes whose ids it uses. It is not sent unless their real ids are known. */
   readonly uses?: readonly number[];
+  /** The real ids for each of `uses`, if the device may have had no room for them. */
+  readonly heard?: readonly (HeardIds | null)[];
   /** Its `origin` in the protocol, should it need one. */
   readonly name?: string;
 }

@@ -61,7 +61,7 @@ function unchangedFields(
       unchanged = unchanged.filter((field) => !has(object, [field]) || same(field));
     }
   };
-  replica.asShown(() => compare((id) => table.rows.get(id)));
+  replica.shown(() => compare((id) => table.rows.get(id)));
   // What is shown may be the user's own edit, by a write that has yet to be saved.
   if (unchanged.length > 0) compare(replica.confirmedIn(table));
   return unchanged;

@@ -27,6 +27,9 @@ export type RealIds = Readonly<Record<string, string>>;
 /** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
 export type SettledIds = Readonly<Record<string, RealIds | null>>;
 
+/** Real ids that a tab has only been told of. They hold in one history of the database, since a restore may lose their rows. */
+export type HeardIds = readonly [history: string, ids: RealIds];
+
 // Tabs do not agree on their blocks. Each starts at one of two billion places.
 let lastBlock = 5e15 + Math.floor(Math.random() * 2e9) * BLOCK;
 

@@ -8,12 +8,12 @@ function randomDigits(length: number): string {
   );
 }
 
-export class Run {
-  readonly tab = randomDigits(13);
-  #writes = 0;
-
-  /** The next write's name. Its prefix tells the ledger that this is not among the runs that it once forgot. */
-  name(): string {
-    return `zz_${this.tab}.${++this.#writes}`;
-  }
+export function newRun() {
+  const tab = randomDigits(13);
+  let writes = 0;
+  return {
+    tab,
+    /** The next write's name. Its prefix tells the ledger that this is not among the runs that it once forgot. */
+    name: () => `zz_${tab}.${++writes}`,
+  };
 }
