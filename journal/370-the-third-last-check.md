@@ -98,7 +98,7 @@ above, and those of the rule that we closed, it found nothing, and no reset with
 Since `a2803e6`, two were made weaker to fit the code. **12** lost its "missed on a starved node", which is mended, but now lets a drop be late while a migration holds the group. **40** no longer
 says that an attack leaves the others within their bounds. And `client.md` now says that a pending write which names a hidden column is not shown. 46 and 61 became stronger, and 69 is new.
 
-The brief sets no time for a drop, and excepts overload, so its own promises stand through those changes. They have limits that were not all on the list, and now are: 1 s at p99 is missed during a migration
+The project's goals set no time for a drop, and except overload, so their own promises stand through those changes. They have limits that were not all on the list, and now are: 1 s at p99 is missed during a migration
 that reaches most groups (7); Postgres itself can lose a confirmed write (3); and without the event trigger, "one version" has two exceptions (4, 46). We also mended 13, 14, 54, 61 and 69.
 
 ## Today's changes to the checker and the lab

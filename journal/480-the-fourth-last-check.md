@@ -119,7 +119,7 @@ Without the two of `ca91bdb`, that is 775 injuries and steps of migrations, 29,0
 
 ## The promises
 
-The list has each promise of the brief, and every test that it names exists. It lacked TLS for clients, which is now in 51. The three limits above were not written down, and now are.
+The list has each promise of the project's goals, and every test that it names exists. It lacked TLS for clients, which is now in 51. The three limits above were not written down, and now are.
 
 ## What was not checked
 

@@ -1,6 +1,6 @@
 # A check of the new core under faults
 
-Someone who wrote none of Levada listed its promises from the brief and the documents, and then checked what real clients were sent while nodes failed under load.
+Someone who wrote none of Levada listed its promises from the project's goals and the documents, and then checked what real clients were sent while nodes failed under load.
 The check began at `9eff5ef`, just after the core had been rewritten, and was repeated at `ee0dd0e`, after the last fixes. All runs were small, on one busy machine, so they say nothing about speed.
 
 **It found one wrong answer in the server, one way in which the TypeScript client stayed offline, and three mistakes in the lab. All five are mended.** No run had a wrong row of a table,
@@ -108,7 +108,7 @@ That is 51 runs, of which 42 passed. The runs at `d64762b` had the lab's first f
 
 ## The promises
 
-[The list](../docs/promises.md) has every promise of the brief and each invariant of the design. These have no test that fails when they are broken:
+[The list](../docs/promises.md) has every promise of the project's goals and each invariant of the design. These have no test that fails when they are broken:
 
 - The three that are about scale (7, 14 and 15), as the list itself says. Nothing that `make` repeats crashes a node with 40,000 clients.
 - The TypeScript client's promises under faults, outside `make soak`. Even there its hello never travels in the upgrade request, and what it shows of an aggregate is not judged.

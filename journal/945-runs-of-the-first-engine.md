@@ -46,7 +46,7 @@ The range of three runs. The slice is at `70e80e4`, the deletes and the crash at
 ## Since then
 
 `ca91bdb` and `a213702` took turns, under the later one's lab and with 50 states compared. Between them, [private columns](410-a-hidden-value-steers-nothing.md) stopped steering plans, and
-views [wasted less](391-counting-what-views-waste.md) on other workloads. **Neither of these two moved beyond its noise.** Three runs of each were planned, and the machine's time ran out: these are all that were made.
+views [wasted less](391-counting-what-views-waste.md) on other workloads. **Neither of these two moved beyond its noise.** Three runs of each were planned, but there was time only for these.
 
 | | | commit | without the hot row | open | settle | first load | hot row | cores | clients a core | KB a client |
 |---|---|---|---|---|---|---|---|---|---|---|

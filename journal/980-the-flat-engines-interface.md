@@ -1,7 +1,7 @@
 # 980. The flat engine's interface
 
-**The problem.** A node serves 10,100 Tallyboard clients a core, in 208 KB each. The bounds are twice the clients, and 70 KB. The profile is flat, so several people must change
-the engine at once, and they need one interface first. This entry settles it. None of it is built yet.
+**The problem.** A node serves 10,100 Tallyboard clients a core, in 208 KB each. The bounds are twice the clients, and 70 KB. The profile is flat, so many parts of
+the engine must change at once, and they need one interface first. This entry settles it. None of it is built yet.
 
 **What the trials changed in the plan.**
 
@@ -10,7 +10,7 @@ the engine at once, and they need one interface first. This entry settles it. No
 - Comparing sets takes about 1 µs of a delivery's 7. So serving many groups in one task comes first, and needs no flat memory.
 - A group stores counts only for its small views.
 
-The spikes are in `lab/spike`, in the commit "Try the flat engine's riskiest choices on a real node's census". They ran on three cores of a **shared machine**, whose load was 30 to 50
+The spikes are in `lab/spike`, in commit `55defa16`. They ran on three cores of a **shared machine**, whose load was 30 to 50
 on 32 cores. Times are processor times. Compare them only within one table. `~` marks an estimate.
 
 ## What a client has today
@@ -28,7 +28,7 @@ We patched a node to write out every row, view and group, and then ten seconds o
 | cells of the distinct rows, KB | 20.1 | 4.8 | 8.6 |
 | rows in all of a group's views; in those of up to 512 rows | 935; 935 | 4,718; 400 | 623; 623 |
 
-Longview's clients share long lists. Grantham is an auction house's back office, whose rule gives each user a private view of nearly the same 500 rows.
+Longview's clients share long lists. Grantham, a workload that is not in this repository, is an auction house's back office. Its rule gives each user a private view of nearly the same 500 rows.
 
 The census holds the engine's lock while it runs, so the waits of these runs say nothing. The slice's run (at 600 commits a second) **failed the lab's check**, with 52,548 misses and
 149 violations of promise 12, on grace periods. We take the census's stall for the cause, but did not repeat the run without it. We used only its counts. Tallyboard's replays use five
@@ -315,20 +315,20 @@ A shorter hold works against all this: without today's, a node needs a tenth mor
 - **A copy on disk.** No number is an address in the copy, and the lock's holder reads no row.
 - **Patches as differences.** A term has both versions, so a delta can carry a second item. A group may use it if the merged term's `Old` is the same `Ref`.
 
-## Owners, and the order of work
+## The parts, and the order of work
 
-| owner | files, with their tests and mutants |
+| part | files, with their tests and mutants |
 |---|---|
 | **A**, rows, and this interface | `sys/slab`, `sys/cores`, `ivm/rows`, and `ivm/*.go` but for C's |
 | **B**, delivery | `engine/{group,sched,pace}`, `engine/*.go`, `engine/hub` but for D's, `follow/ticker.go`, `gateway/{hold,outbox,pace,heartbeat}.go`, `session/{resume,record}` |
 | **C**, views | `engine/registry`, `ivm/{route,access}`, `ivm/{routes,filter,plan}.go`, `lab/oracle` |
 | **D**, opening | `query`, `engine/rollover`, `hub/{compile,subscription,queries,migrate}.go`, the rest of `gateway`, `protocol` and the clients, `ops/explain` |
 
-With three people, D's work comes after C's. Each step lands with the random cases passing, deletes what it replaces, and is measured against the commit before it.
+The parts can be built side by side, or D after C. Each step ends with the random cases passing, deletes what it replaces, and is measured against the commit before it.
 
-| step | owner | after | change | measure |
+| step | part | after | change | measure |
 |--:|---|---|---|---|
-| 1 | A | | The signatures of 2 and 3, over today's memory, with opaque types. The only step that edits everybody's files. | nothing moves |
+| 1 | A | | The signatures of 2 and 3, over today's memory, with opaque types. The only step that edits every part's files. | nothing moves |
 | 2 | B | | Rounds; audits only near a limit | µs a delivery; the hot row |
 | 3 | D | | `Value` and `Trace`; then `Prepared` and `PlanID` | µs and garbage for an open |
 | 4 | C | | `Stage`, `Match`, `Publish`; freezing as a task | the lock's share; 8 cores against 2 |

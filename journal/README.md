@@ -241,15 +241,22 @@ Fixing bugs one at a time kept making new ones ([850](850-a-third-round-of-teste
 
 - **Problem.** When storage failed, a tab sent the stored writes from memory and repaired the disk later. Each way for the two to differ was a bug.
 - **Options.** Pause whenever storage fails, with a reserve of space to delete; or report an outcome only once the device has deleted that write. We tried the first in real browsers, and built the second.
-- **Numbers.** In three of five kinds of full storage, deleting a reserve made no room. The client grew by 2 KB.
+- **Numbers.** In three of five kinds of full storage, deleting a reserve made no room. The client grew by 2 KB, which [we later won back](959-the-queue-under-random-faults.md).
 - **Wrong guess.** We expected less code, and got about 500 lines more. ([905](905-a-queue-has-one-home.md))
 
 ### 31. The operator says when a restore has ended
 
 - **Problem.** Postgres says neither that the restore of a dump has begun nor that it has ended. We guessed from sessions' names, the spelling of statements and pauses, and five bugs were wrong guesses.
 - **Options.** Add further signs; or store the identities of the database and its tables, which a restore changes. We chose the second. While they differ, writes wait for `levada resume`.
-- **Numbers.** Checking them takes 31 µs with 5 tables, and 95 µs with 200. Twenty clients wrote through four kinds of restore, and no write was rejected.
-- **Wrong guess.** We thought that writes which wait cannot be lost. They waited, and then ended as `unknown` when their clients' ids expired. ([900](900-seal-the-identity.md), [901](901-move-the-sequences-on.md))
+- **Numbers.** Checking every table in each write cost up to a third of the row writes a second. Checking only a write's own tables costs under a tenth. Twenty clients wrote through four kinds of restore, and no write was rejected.
+- **Wrong guess.** We thought that writes which wait cannot be lost. They waited, and then ended as `unknown` when their clients' ids expired. We also took every dropped table for a restore, so an ordinary migration stalled all writes. ([900](900-seal-the-identity.md), [901](901-move-the-sequences-on.md), [965](965-trying-the-seal.md))
+
+### 32. No refusal is final
+
+- **Problem.** A node cannot tell a forged token from one whose key is published late. Yet a refused client stopped until a reload, and so did a query that came a minute before its migration.
+- **Options.** Retry only some refusals; retry for some minutes; have the node keep refused queries and wake them; or have clients always retry, at a bounded rate. We built the last, since any time limit guesses at how long an operator takes.
+- **Numbers.** 3,000 clients had tokens whose key was 25 s late. All their writes were saved within 9 s of its arrival.
+- **Wrong guess.** We took retries to be cheap. With 31 queries over their budget, a user's other queries waited up to 885 ms at p99. A delay that grows with their number made that 217 ms. ([970](970-no-refusal-is-final.md), [972](972-refusals-and-settings-on-trial.md))
 
 ## Glossary
 
@@ -591,8 +598,8 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [927](927-forbidden-when-the-rule-is-unsure.md) `forbidden` when the rule's result is unsure
 - [930](930-event-triggers-by-default.md) Event triggers by default, behind a relay
 - [931](931-upgrades-between-real-builds.md) Upgrades are tested between real builds, and roll only from the last release
-- [935](935-stages-on-cores-of-their-own.md) 935: CI's stages run side by side, on cores of their own
-- [936](936-installing-as-files.md) 936: A project keeps Levada's packages as files
+- [935](935-stages-on-cores-of-their-own.md) CI's stages run side by side, on cores of their own
+- [936](936-installing-as-files.md) A project keeps Levada's packages as files
 - [940](940-levadas-own-order-of-text.md) Levada's order of text is its own
 - [941](941-a-field-for-the-end-of-a-page.md) The end of a page has a field of its own
 - [942](942-rare-scripts-in-a-search.md) Letters of rare scripts match only themselves
@@ -602,3 +609,17 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [948](948-runs-under-faults-and-overload.md) Runs under faults and overload
 - [949](949-attacks-that-once-worked.md) Attacks that once worked
 - [950](950-trying-the-ledger-and-the-standbys.md) Trying the ledger and the standbys
+- [953](953-trying-columns-the-relay-and-upgrades.md) Trying waiting columns, the relay and the upgrade
+- [956](956-a-second-look-at-pending-values-hints-and-users.md) A second look at pending values, hints, savepoints and the Go client's user
+- [959](959-the-queue-under-random-faults.md) The device's queue under random faults, and 52 KB again
+- [960](960-what-a-full-device-cannot-store.md) What a full device cannot store
+- [962](962-checking-restores-and-standbys-from-outside.md) Checking restores, standbys and pending values from outside
+- [965](965-trying-the-seal.md) Trying the seal: a missing table, the cost of a write, and a restore of only rows
+- [970](970-no-refusal-is-final.md) No refusal of a token or a query is final
+- [971](971-settings-as-people-write-them.md) Settings as people write them
+- [972](972-refusals-and-settings-on-trial.md) Refusals and settings, tried under load and against other tools
+- [974](974-asking-postgres-about-the-sigma.md) Asking Postgres about the final sigma, and a trial of text
+- [977](977-reading-a-table-without-a-plan.md) Reading a table without a plan
+- [978](978-twenty-five-connections.md) Fitting a Postgres of 25 connections
+- [979](979-four-small-stalls.md) Four small stalls, and a position that is not trusted
+- [980](980-the-flat-engines-interface.md) The flat engine's interface, which is not built yet

@@ -43,7 +43,7 @@ func TestATableWhoseFunctionsSetTheirPathIsCopiedAndFilled(t *testing.T) {
 	copyAndFill(t, pgtest.Database(t, needsAppsPath, "alter function norm set search_path = public"), "insert into t values (301, 'new')")
 }
 
-// With public in its path, the planner would take the guest's lower for the better match, and call trap (G400).
+// With public in its path, the planner would take the guest's lower for the better match, and call trap.
 func TestNoCopyOrBackfillIsPlannedWithAGuestsFunction(t *testing.T) {
 	copyAndFill(t, pgtest.Database(t, `
 		create table t (id int primary key, name varchar(50), z int default 1);
