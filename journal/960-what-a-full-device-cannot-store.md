@@ -37,3 +37,5 @@ A page that loads while the log is deleted is still empty and `partial` for that
 The mends added about 700 bytes after gzip, and 249 were spare. Another order of imports gave back about 280, and three more closures and shorter internal names most of the rest.
 
 Two cases are left, each with a known test. H960 is the long queue that waits between a parent and its child. H961 is a temporary id that is used by a page which heard nothing. To end either, the ledger would have to keep chosen results.
+
+The last 150 runs with three tabs found one more, H962 (seed 2046). A tab in memory waits behind a queue on the device, and every tab that could send that queue has gone.
