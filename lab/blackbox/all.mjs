@@ -50,7 +50,7 @@ const PLANTS = {
   "late-row": "one-version", "late-aggregate": "aggregates one-version", "lost-delete": "only-needed-rows", "false-save": "saved-means-committed", zombie: "rejected-shown", "bad-digest": "no-wrong-patch",
   double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
   "needless-epoch": "keeps-the-epoch", "late-delete": "only-needed-rows", "wide-closure": "no-needless-refusal", "kept-query": "declared-only",
-  "reused-id": "fresh-ids", "forgotten-ids": "real-ids", "needless-rewind": "keeps-the-epoch",
+  "reused-id": "fresh-ids", "forgotten-ids": "real-ids", "needless-rewind": "keeps-the-epoch", "refused-token": "convergence", "refused-query": "no-needless-refusal",
 };
 // These need faults. The image of Postgres is taken first, so the restore takes the apply back.
 const RESTORED = "--overlap 2 --in-order --faults roll-back-postgres";
@@ -66,6 +66,7 @@ const SCENE_PLANTS = {
   "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
   "early-resume": ["dumps --seconds 4", "writes-wait", "17"], "old-sequence": ["dumps --seconds 4", "fresh-ids", "17"], "made-up-null": ["pending --seconds 4 --faults none", "no-made-up-values"],
   "awaited-reports": ["replicas --seconds 1 --faults pause-reports", "never-holds-up"], "unawaited-standby": ["replicas --seconds 1 --faults deafen-standby", "awaits-the-standby"], "kept-queue": ["tabs --seconds 4", "rejected-shown"],
+  "refused-token": ["words --seconds 4 --faults none", "convergence"], "refused-query": ["words --seconds 4 --faults none", "no-needless-refusal"],
   "open-diary": ["hostile --faults trespass", "only-readable-rows"], stalled: ["hostile --faults trespass", "delays-only-itself"],
 };
 

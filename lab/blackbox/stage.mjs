@@ -5,13 +5,13 @@ import { loadavg, tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { parseArgs } from "node:util";
-import { levada, need, random, sign, sleep } from "./app.mjs";
+import { PASSING, isShutOut, levada, need, random, sign, sleep } from "./app.mjs";
 import { Cluster } from "./cluster.mjs";
 import { faults, keepDisks } from "./faults.mjs";
 import { get } from "./model.mjs";
 import { everyone, stopAll, until } from "./process.mjs";
 import { say } from "./scene.mjs";
-import { PlainSocket } from "./wire.mjs";
+import { PlainSocket, spoiler } from "./wire.mjs";
 const { createClient, queries } = await levada("client");
 
 process.on("uncaughtException", (error) => (console.error("the scene could not run:", error), process.exit(2)));
@@ -33,6 +33,11 @@ const SQL = `
   call oracle.record('trace');`;
 const TRACE_RULES = { read: mine("owner"), insert: { after: mine("owner"), columns: ["owner", "device", "tag", "part"] } };
 
+const spoil = spoiler(flags.plant);
+class Socket extends PlainSocket {
+  send(frame) { super.send(spoil(frame)); }
+}
+
 class Device {
   open = new Map();
   states = [];
@@ -42,15 +47,14 @@ class Device {
 
   constructor(stage, user, options) {
     Object.assign(this, { stage, user, id: stage.devices.push(this) });
-    const token = () => sign({ sub: user, level: 0, exp: Math.floor(Date.now() / 1000) + 3600 });
-    this.client = createClient({ url: stage.c.urls, schema: stage.schema, user, token, WebSocket: PlainSocket, connectOnServer: true, log() {}, ...options });
-    const hot = this.client.watch(stage.q.vault);
-    hot.subscribe(() => (this.news = Math.max(this.news, ...hot.current.data.map(({ at }) => Number(at)))));
+    const token = () => spoil(sign({ sub: user, level: 0, exp: Math.floor(Date.now() / 1000) + 3600 }));
+    this.client = createClient({ url: stage.c.urls, schema: stage.schema, user, token, WebSocket: Socket, connectOnServer: true, log() {}, ...options });
+    this.follow("vault", stage.q.vault, ({ data }) => (this.news = Math.max(this.news, ...data.map(({ at }) => Number(at)))));
     this.client.status.subscribe(({ connection, error }) => {
       if (error && error !== this.error && !this.closed) {
         stage.ends[error.code] = (stage.ends[error.code] ?? 0) + 1;
         if (/^(bad_patch|bad_message|bad_resume|internal|client_expired|ledger_behind)$/.test(error.code) && !stage.expected.has(error.code)) this.wrong("no-wrong-patch", `${error.code}: ${error.message}`);
-        if (connection === "stopped") this.wrong("convergence", `it stopped: ${error.code}: ${error.message}`);
+        if (isShutOut(connection, error.code)) this.wrong("convergence", `it was shut out: ${error.code}: ${error.message}`);
       }
       this.error = error;
       this.look();
@@ -59,11 +63,19 @@ class Device {
 
   wrong(promise, text) { this.stage.wrong(promise, `device ${this.id} at ${new Date().toISOString().slice(11, 23)}: ${text}`); }
 
-  /** `sql` gives one text for each row, as `show` does. `mayWait` names the refusals that have a documented cause. */
+  /** Opens a query, and judges each refusal of it, also while a write is pending. `mayWait` names those that have a documented cause. */
+  follow(name, query, listener, mayWait = PASSING) {
+    const live = this.client.watch(query);
+    const judge = ({ reason }) => reason && !this.closed && !mayWait.includes(reason.code) && this.wrong("no-needless-refusal", `${name} is refused: ${reason.code}: ${reason.message}`);
+    const stop = live.subscribe(() => (judge(live.current), listener(live.current)));
+    judge(live.current);
+    return { live, stop };
+  }
+
+  /** Also has its answers compared. `sql` gives one text for each row, as `show` does. */
   watch(name, query, sql, show, mayWait = []) {
     this.open.get(name)?.stop();
-    const live = this.client.watch(query);
-    this.open.set(name, { live, sql, show, mayWait, stop: live.subscribe(() => this.look()) });
+    this.open.set(name, { sql, show, ...this.follow(name, query, () => this.look(), mayWait) });
     this.look();
   }
 
@@ -73,11 +85,8 @@ class Device {
     const answers = {};
     let changed = false;
     for (const [name, slot] of this.open) {
-      const { current } = slot.live, { data, status, reason } = current;
-      if (current !== slot.shown) {
-        (changed = true), (slot.shown = current), (slot.text = (Array.isArray(data) ? data : [data]).map(slot.show).join(";"));
-        if (reason && !slot.mayWait.includes(reason.code)) this.wrong("no-needless-refusal", `${name} is refused: ${reason.code}: ${reason.message}`);
-      }
+      const { current } = slot.live, { data, status } = current;
+      if (current !== slot.shown) (changed = true), (slot.shown = current), (slot.text = (Array.isArray(data) ? data : [data]).map(slot.show).join(";"));
       if (status === "complete") answers[slot.sql] = slot.text;
     }
     const { version } = this.client.inspect().position;

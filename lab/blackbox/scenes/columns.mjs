@@ -21,12 +21,11 @@ await stage({
       d.watch("trace", q.trace, `select tag from trace where owner = ${user} order by id`, (row) => `${row.tag}`);
       s.every(800, () => d.idle && d.rows("trace"));
       for (const t of names) {
-        const live = d.client.watch(q[t]);
-        lives.push(live);
-        live.subscribe(() => {
-          const row = live.current.data.find((row) => Object.values(row).includes(SECRET));
+        const { live } = d.follow(t, q[t], ({ data }) => {
+          const row = data.find((row) => Object.values(row).includes(SECRET));
           if (row) d.wrong("only-named-columns", `${t} has ${JSON.stringify(row)}`);
         });
+        lives.push(live);
       }
     }
     s.every(30, (rng) => s.run(`update ${rng.pick(names)} set n = n + 1 where id = $1`, [rng.int(1, 20)]));

@@ -29,9 +29,13 @@ await stage({
       const d = s.device(user);
       for (const table of TABLES) {
         const sql = `select concat_ws(' ', ${COLUMNS.map((column) => `coalesce(${column}::text, 'null')`)}) from ${table} where owner = ${user} order by id desc limit 10`;
-        const latest = s.q[table].orderBy("id", "desc").limit(10), live = d.client.watch(latest);
+        const latest = s.q[table].orderBy("id", "desc").limit(10);
         if (table === "stamped") d.watch(table, latest, sql, (row) => COLUMNS.map((column) => `${row[column]}`).join(" "));
-        live.subscribe(() => { for (const row of live.current.data) shown.set(row, table); });
+        const { live } = d.follow(table, latest, ({ data }) => {
+          for (const row of data) shown.set(row, table);
+          // The history has no inserts of drafts, so nothing else would notice one that stays in its pending form.
+          if (d.idle && data.some((row) => row.token === undefined)) d.wrong("no-made-up-values", `${table} has a pending row, and no write is pending`);
+        }, []);
         let id = user * 1e6;
         s.every(500, async (rng) => {
           d.rows("insert", (rows) => rows.insert(table, { id: ++id, owner: user, title: "new" }));

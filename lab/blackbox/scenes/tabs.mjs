@@ -58,9 +58,9 @@ await stage({
         tab.watch("latest", q.trace.orderBy("id", "desc").limit(3), `select device || ' ' || tag from trace where owner = ${user} order by id desc limit 3`, (row) => `${row.device} ${row.tag}`);
         tab.watch("count", count(q.trace), `select count(*) from trace where owner = ${user}`, String);
         // Tabs hear of a rejection one after the other, so only the writer's tab and those that open later are judged.
-        const invalid = tab.client.watch(q.trace.where("part", "<", 0)), opened = Date.now();
-        invalid.subscribe(() => {
-          for (const { device, tag } of invalid.current.data) {
+        const opened = Date.now();
+        tab.follow("invalid", q.trace.where("part", "<", 0), ({ data }) => {
+          for (const { device, tag } of data) {
             const { status, code, end } = s.devices[device - 1].writes[tag - 1];
             if (status === "rejected" && (device === tab.id || end < opened)) tab.wrong("rejected-shown", `write ${tag} of device ${device} was rejected as ${code}`);
           }

@@ -16,7 +16,7 @@ export type RecordedOptions = Pick<ClientOptions<Schema>, "url" | "schema" | "us
 
 const VERBS = ["insert", "update", "upsert", "delete"] as const;
 /** None of these is what a fault may cost. */
-const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap"];
+const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap", "unauthorized"];
 
 // A workload's queries are JSON, so no function of the builder loads this.
 enableAggregates();
