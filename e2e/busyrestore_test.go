@@ -59,6 +59,9 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 			for _, write := range waiting {
 				w.must(write.Wait(w.ctx()))
 			}
+			if w.value("SELECT count(*) FROM tally WHERE person = 9 AND n = $1", len(c.steps)-1) != "1" {
+				t.Error("the last write that waited is not in Postgres")
+			}
 		})
 	}
 }

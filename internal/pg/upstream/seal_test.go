@@ -49,9 +49,16 @@ func followSealed(t *testing.T, triggered bool) (f *fixture) {
 	return f
 }
 
-func (f *fixture) writesWait() bool {
+func (f *fixture) writesWait() bool { return f.waits(beginWrite) }
+
+// rejectionsWait reports whether a write would wait that has failed, perhaps for lack of a table.
+func (f *fixture) rejectionsWait() bool {
+	return f.waits("select levada.expect_tables(may_be_gone => false)")
+}
+
+func (f *fixture) waits(sql string) bool {
 	f.Helper()
-	_, err := pgtest.Connect(f, f.url).Exec(f.ctx, beginWrite)
+	_, err := pgtest.Connect(f, f.url).Exec(f.ctx, sql)
 	if sqlState(err) != lockNotAvailable {
 		f.must(err)
 	}
@@ -167,13 +174,17 @@ func TestRetiringATableStopsNoOtherWriteAndNeedsOnlyAnApply(t *testing.T) {
 				if f.writesWait() {
 					t.Error("other writes wait")
 				}
+				if !f.rejectionsWait() {
+					t.Error("a write that needs the table would be rejected")
+				}
 				needs, err := f.db.Needs(f.ctx)
 				if f.must(err); len(needs) != 1 || needs[0].Command != "levada apply" {
 					t.Errorf("the operator is told %v", needs)
 				}
 				_, err = newFixture(t, f.url, sealedTables()[1:]).db.Apply(f.ctx, anySchema)
-				f.must(err)
-				f.exec("select levada.expect_tables(may_be_gone => false)")
+				if f.must(err); f.writesWait() || f.rejectionsWait() {
+					t.Error("writes still wait")
+				}
 				f.wantSameEpoch()
 			})
 		}
@@ -252,15 +263,18 @@ func TestAPublicationThatWasMadeDuringARestoreGivesWayToTheDumps(t *testing.T) {
 func TestResumeRefusesWhatIsPlainlyWrong(t *testing.T) {
 	f := followSealed(t, true)
 	f.tail.Close()
-	for _, step := range []struct{ sql, says string }{
-		{"drop table item", "there is no table"},
-		{"create table item (id int)", "no primary key"},
-		{"alter table item add primary key (id); alter table levada.meta drop constraint meta_pkey", "lacks its keys"},
-		{"alter table levada.meta add primary key (one); " + replaceLedger, "leave out --migrated"},
+	for _, step := range []struct {
+		sql, says string
+		allWait   bool
+	}{
+		{"drop table item", "there is no table", false},
+		{"create table item (id int)", "no primary key", true},
+		{"alter table item add primary key (id); alter table levada.meta drop constraint meta_pkey", "lacks its keys", true},
+		{"alter table levada.meta add primary key (one); " + replaceLedger, "leave out --migrated", true},
 	} {
 		f.exec(step.sql)
 		_, err := f.resume(Resumption{Migrated: true})
-		if s, _ := ReadSeal(f.ctx, f.db); err == nil || !s.Broken() || f.writesWait() != (len(s.Gone) == 0) {
+		if s, _ := ReadSeal(f.ctx, f.db); err == nil || !s.Broken() || f.writesWait() != step.allWait || !f.rejectionsWait() {
 			t.Fatalf("it resumed after %q", step.sql)
 		}
 		f.wantError(err, err, step.says)
