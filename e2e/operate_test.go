@@ -85,7 +85,7 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 		},
 	})
 	node := w.Nodes[0]
-	u := w.connect(1, client.Options{Addrs: []string{node.Addr}})
+	u := w.connect(1, client.Options{Addrs: []string{node.Addr}, NoRetry: true}) // each retry would count as a refusal
 	u.complete(richest, u.team())
 	u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
 	if _, err := u.open(`{"from": "nothing"}`, nil).Complete(w.ctx()); codeOf(err) != protocol.BadQuery {

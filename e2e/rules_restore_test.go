@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -77,13 +78,30 @@ func TestABackupThatIsLoadedAsDataInOneTransactionBringsBackNoRule(t *testing.T)
 		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'levada' LOOP EXECUTE format('%s', t); END LOOP; END $$;`
 	each := func(sql string) string { return strings.Replace(forEachTable, "%s", sql, 1) }
 	w.exec("CREATE SCHEMA backup;" + each("CREATE TABLE backup.%I AS TABLE levada.%1$I"))
-	u := w.connect(1, client.Options{})
+	var tightened atomic.Bool
+	watched := client.Options{Observer: client.Observer{Shown: func(s *client.Snapshot, _ []uint32) {
+		for _, result := range s.Results {
+			for _, row := range result.Rows {
+				if id := row.Get("id").(int64); id >= 10 && tightened.Load() {
+					t.Errorf("note %d was shown", id)
+				}
+			}
+		}
+	}}}
+	u := w.connect(1, watched)
 	notes := u.complete(teamNotes, u.team())
 	w.apply(tightBank)
-	u.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
+	const tight = "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id"
+	u.agree(notes, tight)
+	tightened.Store(true)
 	w.exec("SET LOCAL session_replication_role = replica;" + each("TRUNCATE levada.%I CASCADE") +
 		each("INSERT INTO levada.%I OVERRIDING SYSTEM VALUE TABLE backup.%1$I"))
-	u.refused(notes, protocol.Migrating, goneBack)
+	w.untilResumeIsAskedFor()
+	newcomer := w.connect(1, watched)
+	newcomer.agree(newcomer.open(teamNotes, u.team()), tight)
+	w.resume()
+	w.exec("DELETE FROM note WHERE id = 1")
+	u.agree(notes, tight)
 }
 
 func TestANodeThatIsKilledSoonAfterAnApplyRemembersItsRules(t *testing.T) {
