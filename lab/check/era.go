@@ -67,7 +67,9 @@ func (k *checker) readEra(tx *transaction) error {
 func (k *checker) inByteOrder(tables catalog) catalog {
 	for _, t := range tables {
 		for _, c := range t.Columns {
-			c.Type.Collated = c.Type.Collated && !slices.Contains(k.config.ByteOrder[t.Name], c.Name)
+			if slices.Contains(k.config.ByteOrder[t.Name], c.Name) { // a dropped column has no name, and no type
+				c.Type.Collated = false
+			}
 		}
 	}
 	return tables

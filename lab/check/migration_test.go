@@ -143,3 +143,18 @@ func TestAChangeOfItsTableMakesAMigrationCountAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestADroppedColumnIsFollowed(t *testing.T) {
+	t.Parallel()
+	s := story{forger: newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, triggerSQL, notesSQL), notesRules)}
+	s.config.Replay = pgtest.Database(t, notesSQL)
+	s.connect(`{"sub": "ann"}`, topNotes, oneNote)
+	s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
+	for _, change := range []string{"ADD spare text", "DROP spare"} {
+		s.migrate(`ALTER TABLE "Note" `+change, "-")
+		s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
+	}
+	if r := s.finish(); !r.Passed() {
+		t.Error(r)
+	}
+}

@@ -87,7 +87,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if err := r.prepare(); err != nil {
 		return nil, err
 	}
-	defer func() { r.cleanUp(ctx.Err() == nil && (err != nil || !result.Passed)) }()
+	defer func() { r.cleanUp(ctx.Err() == nil && (err != nil || result == nil || !result.Passed)) }()
 	if _, err := r.source.Stock(ctx); err != nil {
 		return nil, err
 	}
