@@ -24,6 +24,32 @@ We timed each stage in a fresh clone, on a few cores of a 32-core machine whose 
 
 That is about 160 core-minutes, so 32 cores cannot do it in under five minutes. The longest chains above add up to between eight and nine. This is a sum of parts, not a timing of the whole.
 
+## The whole, timed
+
+One run of `c6a4eb04` took **10:04** and 174 core-minutes. It had a fresh clone, 32 cores and an empty Go build cache. Go's modules, npm's cache and the Postgres builds were already on the machine.
+
+| cores | stages, in turn | together |
+|---|---|---|
+| 32 | `prepare`, before all others | 0:36 |
+| 2 | `test-upstream` 5:56, `test-timed` 3:33 | 9:29 |
+| 2 | the build for `race` 0:53, `race-go` 5:02, `race-lab` 3:17 | 9:11 |
+| 4 | `test-go` | 7:15 |
+| 3 | `test-release` | 7:11 |
+| 4 | `test-ts` | 7:06 |
+| 5 | `test-e2e` | 6:59 |
+| 3 | the same build, `race-timed` 5:49 | 6:42 |
+| 6 | `known` (28 bugs) 5:03, `lint` 0:48, `upgrade` 0:50 | 6:41 |
+| 3 | the same build, `race-upstream` 5:36 | 6:29 |
+
+Our sum of parts was over a minute short. For the last two minutes only four cores had work, since a stage can take over cores only within its own `make`. One pool for all stages might save
+those two minutes. We left the shares alone: the bound is 12 minutes, and two chains would both have to shrink.
+
+The run found three faults, each where one change met another's test:
+
+- **The lab's checker panicked after any migration that drops a column.** It asked the gone column for its type. No test of the checker dropped a column, and only P51's "failed for another reason" showed the panic. The checker now has such a test.
+- **A test expected one refusal in the metrics, and saw four.** Clients now reopen a refused query. The test's client has `NoRetry`, and the count is still one.
+- **A test expected a closed table after a load of only rows.** That load now waits for `levada resume` ([965](965-trying-the-seal.md)). The test now checks that no snapshot shows a row of the older, looser rule, during the wait or after it.
+
 ## Options
 
 - **Start everything on all cores.** This would come nearest to five minutes. We did not take it, because many tests assert real timeouts. We tried it in small: the race tests of
