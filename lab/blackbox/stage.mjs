@@ -84,7 +84,7 @@ class Device {
     if (this.closed || this.client.status.current.pendingWrites > 0) return;
     const answers = {};
     let changed = false;
-    for (const [name, slot] of this.open) {
+    for (const slot of this.open.values()) {
       const { current } = slot.live, { data, status } = current;
       if (current !== slot.shown) (changed = true), (slot.shown = current), (slot.text = (Array.isArray(data) ? data : [data]).map(slot.show).join(";"));
       if (status === "complete") answers[slot.sql] = slot.text;
