@@ -7,6 +7,7 @@ import { availableParallelism, tmpdir } from "node:os";
 import { fileURLToPath } from "node:url";
 
 const RUN = fileURLToPath(new URL("run", import.meta.url));
+const HUNG_MS = 15 * 60000; // a run that takes so long is ended, and counts as one that could not run
 const seed = Number(process.argv[2] ?? 1), plants = process.argv[3] === "plants";
 const jobs = Number(process.env.CHECK_JOBS ?? Math.min(Math.max(availableParallelism() >> 2, 2), 8)), port = Number(process.env.CHECK_PORT ?? 22000);
 
@@ -101,7 +102,7 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => (children.f
 async function lane(k, end = runs.length) {
   while (next < end) {
     const i = next++, [flags, version = "", caughtBy] = runs[i], out = `${dir}/${i}`, args = `${flags} --seed ${seed + i}`, log = openSync(`${out}.txt`, "w");
-    const child = spawn(RUN, [...args.split(" "), "--port", port + 100 * k, "--out", out], { stdio: ["ignore", log, log], env: { ...process.env, CHECK_PG: version, CHECK_BUILT: "1" } });
+    const child = spawn(RUN, [...args.split(" "), "--port", port + 100 * k, "--out", out], { stdio: ["ignore", log, log], timeout: HUNG_MS, env: { ...process.env, CHECK_PG: version, CHECK_BUILT: "1" } });
     children.add(child);
     const status = await new Promise((resolve) => child.on("exit", resolve));
     const figures = status < 2 && status !== null ? JSON.parse(readFileSync(`${out}/result.json`)).figures : undefined, names = Object.keys(figures?.broken ?? {});
