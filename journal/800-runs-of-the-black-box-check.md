@@ -465,3 +465,7 @@ There `no-wrong-patch` was broken 35 times, and the record has only one of the e
 ## Seeds 962001 to 962111
 
 Single runs with the seal, named standbys and pending values are in [962](962-checking-restores-and-standbys-from-outside.md). One found a bug.
+
+## Seed 510108 at `b02848d4`
+
+29 runs held. One hung in the check's own setup, and held once that was mended. See [963](963-judging-refusals-that-pass.md).

@@ -80,7 +80,7 @@ const COVERS = {
   "says-so": "34 44", "majority-goes-on": "41", "whole-or-nothing": "3 31", "upsert-takes-effect": "3 21", "no-lost-update": "D9", "untouched-stays": "33", "queued-is-sent": "26 57 59 D29",
   "delays-only-itself": "40 D52", "bounded-memory": "40 68",
   "only-named-columns": "D40 83", "named-columns-arrive": "83",
-  "writes-wait": "8 26 D55", "fresh-ids": "D57", "no-made-up-values": "D60", "never-holds-up": "D63", "awaits-the-standby": "39",
+  "writes-wait": "8 26 85 D55", "fresh-ids": "86 D57", "no-made-up-values": "D60", "never-holds-up": "D63", "awaits-the-standby": "39",
   "no-crash": "B15", storage: "59", harness: "none: the check doubts its own record",
 };
 
