@@ -17,10 +17,10 @@ import { withHeardIds } from "./drained.ts";
 
 const problem = (message: string): Problem => ({ code: "storage", message });
 const overtakes = problem(
-  "the device's storage has failed, and earlier writes may wait there that would undo this one: make room or reload, or delete the storage if it is damaged",
+  "the device's storage failed, and earlier writes may wait there that would undo this one: make room or reload, or delete the storage if it is damaged",
 );
 const paused = problem(
-  "sync waits for the device's storage, which has queued writes: make room on the device, or reload",
+  "sync waits for the device's storage, which has queued writes: make room or reload",
 );
 const damaged = problem("the stored data was damaged, and is being synced anew");
 
@@ -217,6 +217,8 @@ export function newTrader(
 
   async function leave(unsettled: boolean): Promise<void> {
     owed = undefined;
+    // The tab that took over the queue may have gone, so no write can count on that queue's being sent.
+    for (const write of unstored()) write.waits &&= !unsettled;
     lead.hangUp();
     await home.leave(screen.state, last, unsettled);
     lead.leave();
