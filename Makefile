@@ -1,7 +1,7 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build packages prepare dev release lint known mutants soak check upgrade docs postgres programs
-.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab
+.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab race-write
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -74,12 +74,15 @@ RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENAB
 race: prepare
 	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
 	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
-	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-lab:0
+	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-lab:0 race-write:0
 race-go:
 	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) ./internal/store $$($(CONCURRENT) | grep -Ev '$(TIMED)')
 # The detector makes these busy too, so each gets a core.
 race-timed:
-	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway ./internal/write $$($(CONCURRENT) | grep -E '$(TIMED)')
+	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -v '/internal/write$$')
+# These bound the time to replace a connection and write again, which other packages on the same cores would use up.
+race-write:
+	$(RACE_ENV) $(GO_TEST) -race ./internal/write
 race-upstream:
 	$(RACE_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) -race $(UPSTREAM)
 race-lab:

@@ -65,6 +65,10 @@ The run found three faults, each where one change met another's test:
   which are work. We left them whole, and start the package first.
 - The end-to-end tests were said to "mostly wait". Twelve at once keep two cores fully busy. In that state `TestStallOfPostgresOrTheLogMovesNobody` failed once: 11 of 24 clients moved.
   It passed with fifteen tests on five cores. We suspect that one node recovered from the shared stall over `settledAfter` (2 s) later than the others. The test is unchanged.
+  But no node logged that it asked clients to move, so the starved clients may instead have taken their nodes for silent, as in P51.
+- Under the race detector, beside two other packages on three cores, `TestASilentConnectionToPostgresIsReplacedWithinFiveSeconds` took 5.1 s in one of two whole runs.
+  Noticing the silence takes up to 3 s of the 5, and the rest went to a write of 21 operations on a new connection. The test and the watchdog are unchanged, and that package now has its cores to itself.
+  Cheaper writes, or a shorter `suspectAfter`, would give the promise itself more slack.
 
 ## The programs that tests use
 
