@@ -614,6 +614,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [959](959-the-queue-under-random-faults.md) The device's queue under random faults, and 52 KB again
 - [960](960-what-a-full-device-cannot-store.md) What a full device cannot store
 - [962](962-checking-restores-and-standbys-from-outside.md) Checking restores, standbys and pending values from outside
+- [963](963-judging-refusals-that-pass.md) Judging refusals that pass, and two whole passes of the check
 - [965](965-trying-the-seal.md) Trying the seal: a missing table, the cost of a write, and a restore of only rows
 - [970](970-no-refusal-is-final.md) No refusal of a token or a query is final
 - [971](971-settings-as-people-write-them.md) Settings as people write them

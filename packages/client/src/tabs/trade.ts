@@ -19,9 +19,7 @@ const problem = (message: string): Problem => ({ code: "storage", message });
 const overtakes = problem(
   "the device's storage failed, and earlier writes may wait there that would undo this one: make room or reload, or delete the storage if it is damaged",
 );
-const paused = problem(
-  "sync waits for the device's storage, which has queued writes: make room or reload",
-);
+const paused = problem("sync waits for the device's storage, which has queued writes: make room or reload");
 const damaged = problem("the stored data was damaged, and is being synced anew");
 
 /** What the app is told when the device has failed with this error. */
