@@ -624,3 +624,4 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [978](978-twenty-five-connections.md) Fitting a Postgres of 25 connections
 - [979](979-four-small-stalls.md) Four small stalls, and a position that is not trusted
 - [980](980-the-flat-engines-interface.md) The flat engine's interface, which is not built yet
+- [985](985-what-the-safety-designs-cost-the-main-job.md) What the seal, the relay and the rest cost the main job
