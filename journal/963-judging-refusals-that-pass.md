@@ -73,3 +73,8 @@ Only an odd seed runs the setup, and the synchronous run of entry 962 had an eve
 The check now names the standby after the setup, and the pass ends any run after 15 minutes.
 
 In the repeated run, three of the four failovers found no slot on the standby, and so began a new epoch. The check allows that, and we did not look into why the slot was missing.
+
+## Seed 520108 at `50fe2f92`: all 30 runs held
+
+`make check SEED=520108` ran once, from a fresh clone on 32 otherwise idle cores, in 7 min 37 s. Its runs had seeds 520108 to 520137, and every verdict held in each.
+Before it, somebody who had not written them read the changes to the checker that this entry describes, and found them as strict or stricter.

@@ -21,3 +21,17 @@ The new build's second slice is not valid, as its generator fell short. Every cr
 
 **The new build was worse in nearly every pair, and these runs cannot say why.** The host took more from its runs. And `ee4c080f` itself had a p99 about seven times that on [an idle machine](../docs/figures.md#one-machine).
 Our mistake was to run both loads at once: they shared a disk and a busy host, and Postgres's own commits stalled for up to 2 s.
+
+## A smaller slice, alone
+
+`scripts/measure.sh slice --tls --scale 0.1 --commits 3000 --clients 3000 --warmup 10 --states 10` keeps the slice's commits, and about its deliveries. It had a 32-core VM on a quiet host to itself.
+
+| | `ee4c080f` | `ea8d32b7` |
+|---|--:|--:|
+| commit to client, median | 46; 44; 44 | 44; 44; 44 |
+| … p99 | 85; 76; 76 | 76; 76; 80 |
+| clients a core | 3,530; 3,920; 4,020 | 3,700; 3,930; 3,790 |
+| KB a client | 197; 197; 197 | 199; 197; 195 |
+| the generator's own writes to Postgres, p99 | 50; 7; 6 | 7; 6; 11 |
+
+No run had a miss or a wrong answer. So a commit and a delivery cost what they did. That does not clear the full slice or the crash: each must still be compared by itself, on a quiet host.
