@@ -9,3 +9,6 @@ Instead, writes take a sixth of what the server, the role and the database allow
 `levada status` asked five questions at once, each on its own connection. It now asks them in turn, and none is refused.
 
 **Cost.** `levada status` takes longer beside a distant Postgres. Each node takes its own share, so several nodes still need a higher limit. The change has 324 lines added and 52 deleted, with tests and the checks of privileges.
+
+**A sixth left too little slack.** In one of three whole runs of CI, Postgres refused the connection of `levada status`: the node had 12 lasting connections of its 14, and probably two brief ones at that moment.
+Writes now take a fifth of what is allowed beyond 12, which is 2 of 25 and still 16 of 100. The test is unchanged. Brief connections still have no common bound; one small pool for them would give that.
