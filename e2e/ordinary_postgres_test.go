@@ -40,13 +40,17 @@ func TestANodeAndItsTailerLeaveRoomAmongTwentyFiveConnections(t *testing.T) {
 	reader := w.connect(1, client.Options{})
 	accounts := reader.complete(teamAccounts, reader.team())
 	var writers sync.WaitGroup
+	var looking sync.Mutex // each look of the test's own takes one of the 25 too
 	for person := 1; person <= people; person++ {
 		u := w.connect(person, client.Options{})
 		u.complete(myTally, nil)
 		writers.Go(func() {
 			for n := 1; n <= writes; n++ {
-				u.save(client.Upsert("tally", client.Values{"person": person, "n": n}))
+				w.must(u.write(client.Upsert("tally", client.Values{"person": person, "n": n})).Wait(w.ctx()))
 			}
+			looking.Lock()
+			defer looking.Unlock()
+			u.untilVisible()
 		})
 	}
 	exec("ALTER TABLE account ALTER balance TYPE int8 USING balance + 4242")

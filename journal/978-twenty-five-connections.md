@@ -10,5 +10,5 @@ Instead, writes take a sixth of what the server, the role and the database allow
 
 **Cost.** `levada status` takes longer beside a distant Postgres. Each node takes its own share, so several nodes still need a higher limit. The change has 324 lines added and 52 deleted, with tests and the checks of privileges.
 
-**A sixth left too little slack.** In one of three whole runs of CI, Postgres refused the connection of `levada status`: the node had 12 lasting connections of its 14, and probably two brief ones at that moment.
-Writes now take a fifth of what is allowed beyond 12, which is 2 of 25 and still 16 of 100. The test is unchanged. Brief connections still have no common bound; one small pool for them would give that.
+**A wrong guess.** The test failed in one of three whole runs of CI. We blamed the node's brief connections, and gave writes one fewer. Five of 40 runs on 32 cores still failed.
+The test's own pool was the cause: after each write it looked at the ledger, on up to one connection for each core, beside the app's 8. It now looks on one connection, and we undid the change to the product.

@@ -94,7 +94,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page and /metrics")
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
 	flags.IntVar(&options.WriteConnections, "write-connections", 0,
-		"the most that clients' writes use in Postgres (default: a fifth of what Postgres allows beyond 12, from 2 to 16)")
+		"the most that clients' writes use in Postgres (default: a sixth of what Postgres allows, from 2 to 16)")
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that an idle client hears nothing (default 3s); an active one hears something in a third of that")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0,

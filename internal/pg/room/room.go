@@ -30,10 +30,7 @@ func Ask(ctx context.Context, conn *pgconn.PgConn) (Allowed, error) {
 }
 
 // ForWrites is a node's default for its clients' writes. With two, a write that is stuck cannot keep out the others.
-func (a Allowed) ForWrites() int { return min(max((int(a)-others)/5, 2), 16) }
-
-// others is what a node and its tailer need beside their writes: 9 that last, and brief ones that can coincide.
-const others = 12
+func (a Allowed) ForWrites() int { return min(max(int(a)/6, 2), 16) }
 
 // ForCopy is the most workers of a first copy.
 func (a Allowed) ForCopy() int { return min(max(int(a)/12, 1), 8) }
