@@ -1,0 +1,89 @@
+//go:build linux
+
+package main
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/client"
+)
+
+var (
+	bulkRows     = flag.Int("bulk", 1_000_000, "bulk: rows that the job updates")
+	unsyncedRows = flag.Int("unsynced", 5_000_000, "bulk: rows inserted into a table that is not synced")
+	mediumRows   = flag.Int("medium", 20_000, "bulk: rows in each of five commits that change every reader's list")
+	jobs         = flag.String("jobs", "batches,medium,unsynced,one", "bulk: the jobs to run")
+)
+
+// bulk times a client that reads none of the rows of some large jobs.
+func bulk(s *stack) {
+	s.seed()
+	log, tailer, node := s.logServer(), s.tailer(), s.clusterNode("node", 10).awaitReady()
+	lists := readers(node, 200)
+	beside := func(label string, job func()) *waits {
+		finish, used := probe(node), meter(tailer, log, node)
+		took := timed(job)
+		time.Sleep(time.Second)
+		w := finish()
+		fmt.Printf("%s (%.1f s): bystander %v%s\n", label, took, w, used())
+		return w
+	}
+	wanted := func(job string) bool { return slices.Contains(strings.Split(*jobs, ","), job) }
+	beside("idle", func() { time.Sleep(time.Second) })
+	if wanted("batches") {
+		beside("batches of 10,000", func() {
+			for from := 0; from < *bulkRows; from += 10_000 {
+				s.sql(fmt.Sprintf("update item set state = state + 1 where id > %d and id <= %d", from, from+10_000))
+			}
+		})
+	}
+	if wanted("medium") {
+		var last waits
+		beside(fmt.Sprintf("five commits of %d", *mediumRows), func() {
+			for range 5 {
+				last.add(s.changeEveryList(lists))
+				time.Sleep(time.Second)
+			}
+		})
+		fmt.Printf("  their last client had them after %v\n", &last)
+	}
+	if wanted("unsynced") {
+		s.sql("create table unsynced (id int, body text) with (autovacuum_enabled = off)")
+		beside("one transaction that is not synced", func() {
+			s.sql(fmt.Sprintf("insert into unsynced select g, md5(g::text) from generate_series(1, %d) g", *unsyncedRows))
+		})
+		s.sql("drop table unsynced")
+	}
+	if !wanted("one") {
+		s.checkAnswers(node, lists)
+		return
+	}
+	s.sql("select pg_create_logical_replication_slot('floor', 'pgoutput')")
+	wait := beside("one transaction", func() {
+		s.sql(fmt.Sprint("update item set state = state + 1 where id <= ", *bulkRows))
+		tailer.profile("bulk", 3)
+		node.profile("bulk", 3)
+	}).ms(1) / 1000
+	s.checkAnswers(node, lists)
+	floor := s.decode("floor")
+	fmt.Printf("bystander waited %.2f s / pg_recvlogical %.2f s = %.2f\n", wait, floor, wait/floor)
+}
+
+// changeEveryList updates the latest rows in one commit, and returns how long the last reader waited for it.
+func (s *stack) changeEveryList(readers []*client.Client) time.Duration {
+	lists, before := make([]*client.Query, len(readers)), make([]int64, len(readers))
+	for i, c := range readers {
+		lists[i] = open(c, "item", i+1)
+		before[i] = shown(lists[i].Result())
+	}
+	s.sql(fmt.Sprintf("update item set n = n + 1, state = state + 1 where id > %d", *rowCount-max(*mediumRows, tenants)))
+	committed := time.Now()
+	for i, list := range lists {
+		must(list.Wait(ctx, func(r client.Result) bool { return shown(r) > before[i] }))
+	}
+	return time.Since(committed)
+}

@@ -1,0 +1,161 @@
+//go:build linux
+
+package main
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/client"
+)
+
+var (
+	delay     = flag.Duration("delay", 0, "writes: added to each round trip to Postgres, by a proxy that also counts them")
+	unlimited = flag.Bool("unlimited", false, "writes: lift limits.writes_per_second")
+	mutators  = flag.Bool("mutators", false, "writes: use a named mutator in @levada/server")
+	isolation = flag.String("isolation", "repeatable read", "writes: that of the mutator")
+	writers   = flag.Int("writers", 500, "writes: users who write at once")
+	draggers  = flag.Int("draggers", 1, "writes: users who drag at once")
+	costs     = flag.Bool("costs", false, "writes, tables: list the statements that cost Postgres most")
+	queued    = flag.Int("queue", 10_000, "writes: the length of the offline queue")
+)
+
+const backendSource = `import { createServer } from "node:http";
+import { createMutatorHandler, toNodeHandler } from "@levada/server";
+import pg from "pg";
+import { schema } from "./schema.js";
+const [url, secret, port, isolation] = process.argv.slice(2);
+const mutators = { async move(tx, row) { await tx.update("item", row); } };
+const pool = new pg.Pool({ connectionString: url, max: 16 });
+createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation }))).listen(+port, "127.0.0.1");
+`
+
+// writes updates one cell in each write: in a drag, in an offline queue, and by many users at once.
+func writes(s *stack) {
+	s.seed()
+	url, counts := pgURL(0), new(proxy)
+	if *delay > 0 {
+		url, counts = pgURL(20), startProxy(20, *delay)
+	}
+	if *unlimited {
+		s.config["limits"] = object{"writes_per_second": 1_000_000}
+	}
+	if *mutators {
+		s.config["mutators"] = object{"url": "http://" + addr(22), "secret": "m" + secret}
+	}
+	node := s.levada("serve", "node", 10, "--upstream", url).awaitReady()
+	watched := []*process{node}
+	if *mutators {
+		watched = append(watched, s.backend(url))
+	}
+	clients := readers(node, *writers)
+
+	var settled waits
+	var pending sync.WaitGroup
+	stop := repeat(time.Second/60, func() {
+		for i := range *draggers {
+			began, w := time.Now(), write(clients[i], i+1)
+			pending.Go(func() { check(w.Wait(ctx)); settled.add(time.Since(began)) })
+		}
+	})
+	time.Sleep(time.Duration(*seconds) * time.Second)
+	stop()
+	pending.Wait()
+	fmt.Println(*draggers, "dragging at 60 a second settle in", &settled)
+
+	trips, statements, own := counts.roundTrips.Load(), counts.statements.Load(), cpuOf(os.Getpid())
+	savedNow := func() float64 { return numberAfter(get(node.port+1, "/stats"), "writes_saved") }
+	began, goal := time.Now(), savedNow()+float64(*queued)
+	took := timed(func() {
+		var last *client.Write
+		for range *queued {
+			last = write(clients[*writers-1], *writers)
+		}
+		made := time.Since(began)
+		until(func() bool { time.Sleep(50 * time.Millisecond); return savedNow() >= goal })
+		fmt.Printf("the queue was made in %.1f s, and was in Postgres after %.1f s\n", made.Seconds(), time.Since(began).Seconds())
+		check(last.Wait(ctx))
+	})
+	n := float64(*queued)
+	fmt.Printf("a queue of %d took %.1f s (the client's CPU: %.1f s): %.0f a second; %.2f round trips and %.2f statements each\n",
+		*queued, took, cpuOf(os.Getpid())-own, n/took, float64(counts.roundTrips.Load()-trips)/n, float64(counts.statements.Load()-statements)/n)
+	fmt.Printf("pgbench with one connection: %.0f a second\n", s.pgbench(url, 1))
+
+	listCosts := s.trackCosts()
+	postgres := s.backendsCPU()
+	var saved atomic.Int64
+	var crowd waits
+	used, end := meter(watched...), time.Now().Add(time.Duration(*seconds)*time.Second)
+	own = cpuOf(os.Getpid())
+	node.profile("writes", *seconds-1)
+	took = parallel(*writers, func(i int) {
+		for began := time.Now(); began.Before(end); began = time.Now() {
+			check(write(clients[i], i+1).Wait(ctx))
+			crowd.add(time.Since(began))
+			saved.Add(1)
+		}
+	})
+	fmt.Printf("%d users: %v%s [clients %.2f cores]\n", *writers, &crowd, used(), (cpuOf(os.Getpid())-own)/took)
+	postgres = s.backendsCPU() - postgres
+	fmt.Printf("Postgres used %.2f cores, or %.0f µs for each write\n", postgres/took, postgres*1e6/float64(saved.Load()))
+	listCosts()
+	rate, floor := float64(saved.Load())/took, s.pgbench(url, 16)
+	fmt.Printf("Levada %.0f writes/s / pgbench %.0f = %.2f\n", rate, floor, rate/floor)
+}
+
+// write changes a user's oldest row, which is in no list if the table has over 50 rows for each tenant.
+func write(c *client.Client, user int) *client.Write {
+	row := client.Values{"id": user, "n": -time.Now().UnixMicro() % 1e9}
+	if *mutators {
+		return must(c.Mutate("move", row))
+	}
+	return must(c.Write(client.Update("item", row)))
+}
+
+func (s *stack) backend(url string) *process {
+	check(os.Symlink(must(filepath.Abs("node_modules")), s.dir+"/node_modules"))
+	check(os.WriteFile(s.dir+"/package.json", []byte(`{"type": "module"}`), 0o644))
+	check(os.WriteFile(s.dir+"/backend.js", []byte(backendSource), 0o644))
+	check(pinned("", "bin/levada", "generate", "--config", s.dir+"/levada.json", "--upstream", pgURL(0), "--out", s.dir+"/schema.ts").Run())
+	check(pinned("", "node_modules/.bin/esbuild", s.dir+"/schema.ts", "--outfile="+s.dir+"/schema.js").Run())
+	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.js", url, "m"+secret, strconv.Itoa(*basePort+22), *isolation)
+	until(func() bool {
+		conn, err := net.Dial("tcp", addr(22))
+		return err == nil && conn.Close() == nil
+	})
+	return p
+}
+
+func (s *stack) pgbench(url string, connections int) float64 {
+	script := fmt.Sprintf("\\set id random(1, %d)\n\\set n random(-1000000000, 0)\nupdate item set n = :n where id = :id and tenant = :id;\n", *writers)
+	check(os.WriteFile(s.dir+"/write.sql", []byte(script), 0o644))
+	report := must(pinned(*levadaCPUs, "pgbench", "-n", "-M", "prepared", "-T", "3", "-c", strconv.Itoa(connections), "-f", s.dir+"/write.sql", url).Output())
+	return numberAfter(report, "tps")
+}
+
+func (s *stack) backendsCPU() (seconds float64) {
+	for _, pid := range scalar[[]int](s, "select array_agg(pid) from pg_stat_activity") {
+		seconds += cpuOf(pid)
+	}
+	return seconds
+}
+
+// trackCosts returns a function that lists the costliest statements since the call, if -costs is set.
+func (s *stack) trackCosts() (list func()) {
+	if !*costs {
+		return func() {}
+	}
+	s.sql("create extension if not exists pg_stat_statements; select pg_stat_statements_reset()")
+	return func() {
+		fmt.Println(scalar[string](s, `select string_agg(format('    %s calls of %s µs: %s', calls, round(mean_exec_time * 1000),
+			left(regexp_replace(query, '\s+', ' ', 'g'), 200)), E'\n')
+			from (select * from pg_stat_statements order by total_exec_time desc limit 8) s`))
+	}
+}
