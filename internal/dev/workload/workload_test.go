@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -213,4 +214,16 @@ func FuzzSplit(f *testing.F) {
 				})
 		}
 	})
+}
+
+func TestEveryExampleLoads(t *testing.T) {
+	folders, err := filepath.Glob("../../../examples/*/workload")
+	if err != nil || len(folders) == 0 {
+		t.Fatalf("found no examples: %v", err)
+	}
+	for _, folder := range folders {
+		if _, err := Load(os.DirFS(folder)); err != nil {
+			t.Errorf("%s: %v", folder, err)
+		}
+	}
 }
