@@ -145,12 +145,13 @@ func checkMayMint(ctx context.Context, conn *pgx.Conn) error {
 
 // checkInstalled fails unless the schema levada is the sealed one, and at least of this release.
 func checkInstalled(ctx context.Context, conn *pgx.Conn) error {
+	version, err := installedVersion(ctx, conn) // first, or an installation that commits between the two would pass
 	if s, err := seal.Read(ctx, conn); err != nil {
 		return explainOwnership(err)
 	} else if s.Foreign() {
 		return s.Err()
 	}
-	switch version, err := installedVersion(ctx, conn); {
+	switch {
 	case err != nil || version >= installVersion:
 		return err
 	case version == 0:

@@ -326,11 +326,27 @@ func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	if err != nil || len(notes) > 0 {
 		return notes, err
 	}
-	if _, err := c.db.describe(ctx, c.conn); err != nil {
-		return nil, err
-	}
-	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources); err != nil {
+	if err := c.storeFirstTables(ctx); err != nil {
 		return nil, err
 	}
 	return readNotes(ctx, c.conn)
+}
+
+// storeFirstTables gives a new installation this process's configuration. That is the file as it was when the process
+// started, and rules may have been tightened since. So it never replaces another, and never follows a restore.
+func (c *slotClaim) storeFirstTables(ctx context.Context) error {
+	if _, err := c.conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+		return err
+	}
+	if notes, err := readNotes(ctx, c.conn); err != nil || len(notes) > 0 {
+		return err
+	}
+	if err := checkInstalled(ctx, c.conn); err != nil {
+		return err
+	}
+	if _, err := c.db.describe(ctx, c.conn); err != nil {
+		return err
+	}
+	_, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources)
+	return err
 }
