@@ -16,7 +16,7 @@ var layers = strings.Fields(`
 	internal/pg internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/sched internal/engine/registry internal/engine/rollover internal/session/resume
 	internal/engine/group internal/engine/hub
-	internal/session/record internal/write internal/session/auth internal/session/gateway internal/engine
+	internal/session/record internal/write internal/session/auth internal/session/admit internal/session/gateway internal/engine
 	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
 
 // layer is the place of the nearest listed folder that holds the package, or -1.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -31,10 +32,7 @@ func TestArrivalsGoAtTheEnginesPace(t *testing.T) {
 		r.await("clients_waiting", 2)
 		r.greet(helloOf(6))
 		r.await("clients_waiting", 3)
-		r.admission.loadTime.Store(int64(4 * time.Second))
-		if refusal := r.greet(helloOf(7)).expectError(protocol.Overloaded); refusal.RetryMS != 3000 {
-			t.Errorf("with a line of 6 s: %+v", refusal)
-		}
+		r.greet(helloOf(7)).expectError(protocol.Overloaded)
 		if len(r.joins) > 0 {
 			t.Fatal("a third client is loading")
 		}
@@ -65,12 +63,12 @@ func TestOneUserHasOnlyAFewTurnsAtOnce(t *testing.T) {
 		for range 40 {
 			r.greet(helloOf(1))
 		}
-		if synctest.Wait(); len(r.joins) != joiningForUser {
+		if synctest.Wait(); len(r.joins) != admit.ForUser {
 			t.Fatalf("the user has %d turns", len(r.joins))
 		}
 		receive(t, r.joins).Loaded()
 		r.greet(helloOf(2))
-		if synctest.Wait(); len(r.joins) != joiningForUser+1 {
+		if synctest.Wait(); len(r.joins) != admit.ForUser+1 {
 			t.Errorf("after one of those has ended, and another user has come, %d are loading", len(r.joins))
 		}
 	}, func(cfg *Config) { cfg.patience.turn = time.Hour })
@@ -148,24 +146,6 @@ func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
 	}, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
 }
 
-func TestACrowdGivesWayToABurst(t *testing.T) {
-	simulated(t, func(t *testing.T, r *rig) {
-		looks := 0
-		a := newAdmission(r.cfg, func() bool { looks++; return looks < 3 })
-		a.giveWay(context.Background())
-		if looks > 0 {
-			t.Error("a lone arrival gave way")
-		}
-		a.waiting.Store(crowd + 1)
-		a.giveWay(context.Background())
-		if looks < 2 {
-			t.Error("a crowd did not")
-		}
-		a.backlogged = func() bool { return true }
-		a.giveWay(context.Background()) // and even a link that stays full lets it in at last
-	})
-}
-
 func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		movable := helloOf(1)
@@ -196,16 +176,10 @@ func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.greet(helloOf(0))
 		loading := receive(t, r.joins)
-		for user := range frontTurns {
+		for user := range admit.FrontTurns {
 			r.greet(helloOf(1 + user))
 		}
-		eventually(t, func() bool {
-			free := r.admission.front.TryAcquire(1)
-			if free {
-				r.admission.front.Release(1)
-			}
-			return !free
-		}, func() any { return r.Stats() })
+		synctest.Wait()
 		last := r.greet(resumerOf(100))
 		expect[*protocol.Welcome](last)
 		if r.Stats()["resumed_by_asking"] > 0 {
@@ -218,7 +192,7 @@ func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
 
 func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
-		for user := range 2 * frontTurns {
+		for user := range 2 * admit.FrontTurns {
 			p := r.greet(resumerOf(user))
 			expect[*protocol.Welcome](p)
 			expect[*protocol.NeedContent](p)

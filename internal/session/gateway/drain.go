@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -194,9 +195,9 @@ func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }
 
 // refuseOverloaded keeps a client waiting only if no node is known to be better off.
 func (s *Server) refuseOverloaded() *protocol.Error {
-	reason := s.redirect(errOverloaded)
+	reason := s.redirect(admit.ErrOverloaded)
 	if reason.Try != "" {
-		reason.RetryMS = leastRetry.Milliseconds()
+		reason.RetryMS = admit.LeastRetry.Milliseconds()
 	}
 	return reason
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -24,7 +25,7 @@ const (
 	shortFrameBytes = 1 << 10
 )
 
-var errSkimmedEnough = overloaded(fullRetry, "this node is reading many hellos with no good token; "+
+var errSkimmedEnough = admit.Overloaded(fullRetry, "this node is reading many hellos with no good token; "+
 	"to be spared the wait, send the token before any list or object")
 
 // handshake reads a socket's hello, and bounds what that can cost the node before its token has been checked.
@@ -184,7 +185,7 @@ func (h *handshake) authenticate(token string, bytes int) error {
 		return err
 	}
 	r.handshake = nil
-	h.server.connLimiter.markAuthenticated(tcpOf(r.input.socket.conn))
+	h.server.connLimiter.MarkAuthenticated(tcpOf(r.input.socket.conn))
 	switch {
 	case !r.share.moveTo(&h.server.clientBytes, &r.meter.user.large):
 		return errNoMemory()

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
@@ -63,10 +62,10 @@ func (c *arrival) run(h *handshake) (early []message, err error) {
 func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	prepared := c.prepared.covers(hello)
 	if !prepared {
-		if err := c.server.admission.enter(); err != nil {
+		if err := c.server.admission.Enter(); err != nil {
 			return resumption{}, err
 		}
-		defer c.server.admission.leave()
+		defer c.server.admission.Leave()
 	}
 	stay := func() {}
 	if c.prepared == nil { // or the client has just left another node for this one, and counts as connected
@@ -103,7 +102,7 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	if refusal != nil {
 		return resumption{}, refusal
 	}
-	defer func() { <-c.reader.meter.user.joining }()
+	defer c.reader.meter.user.line.Joined()
 	defer stepAside()
 	defer func() {
 		// Or a user could have its record read without end, by never getting as far as the engine.
@@ -116,7 +115,7 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 		return r, err
 	}
 	stopReadAhead := c.startReadAhead()
-	loaded, refusal := c.server.admission.takeTurn(line, c.reader.meter.user)
+	loaded, refusal := c.server.admission.TakeTurn(line, c.reader.meter.user.line)
 	stay()
 	stopReadAhead()
 	stepAside()
@@ -130,28 +129,17 @@ func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 // stepAside gives back.
 func (c *arrival) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
 	defer c.startReadAhead()()
-	a := c.server.admission
-	a.behindOwn.Add(1)
-	select {
-	case c.reader.meter.user.joining <- struct{}{}:
-		a.behindOwn.Add(-1)
-	case <-line.Done():
-		a.behindOwn.Add(-1)
-		return nil, a.refusal()
-	}
-	if a.front.Acquire(line, 1) != nil {
-		<-c.reader.meter.user.joining
-		return nil, a.refusal()
-	}
-	return sync.OnceFunc(func() { a.front.Release(1) }), nil
+	return c.server.admission.Approach(line, c.reader.meter.user.line)
 }
+
+const copyReview = 20 * time.Millisecond
 
 var errNotReady = unavailable("this node is not ready")
 
 // awaitCopy keeps a client waiting while the other nodes lack a copy too. It would only go from one to another, and
 // cost each a handshake and a hello. One client looks for all, since thousands would take the cores from the copy.
 func (c *arrival) awaitCopy(at protocol.Position) error {
-	cfg, looking := &c.server.cfg, c.server.admission.looking
+	cfg, looking := &c.server.cfg, c.server.looking
 	mustWait := func() bool {
 		node := cfg.Engine.State()
 		return node.Renewing || !node.Ready && at.Epoch != "" && cfg.Outage != nil && cfg.Outage()

@@ -27,7 +27,7 @@ const (
 func (s *Server) Hold() time.Duration {
 	now := time.Now()
 	hold := holdFor(max(s.outbox.pace.crowding(now), s.outbox.used.share(now)), s.outbox.bursting.Load())
-	if s.admission.competing() > stormLength {
+	if s.admission.Competing() > stormLength {
 		return max(hold, stormHold)
 	}
 	return hold

@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/session/admit"
 )
 
 // budget is the memory that large messages share.
@@ -63,5 +65,5 @@ func (s *share) handOver() (release func()) {
 }
 
 func errNoMemory() error {
-	return overloaded(fullRetry, "this node is reading too many large messages")
+	return admit.Overloaded(fullRetry, "this node is reading too many large messages")
 }

@@ -165,3 +165,10 @@ func (p *pace) state() (rate float64, stops int64) {
 	defer p.mu.Unlock()
 	return p.rate, p.stops
 }
+
+// forArrivals is an admit.Link. A rate that has sunk in a bad minute rises quickly only in a burst, and a node with few
+// clients has none.
+func (p *pace) forArrivals() (frames, used float64) {
+	rate, _ := p.state()
+	return max(rate, min(firstRate, p.most)), p.crowding(time.Now())
+}

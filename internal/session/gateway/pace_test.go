@@ -186,3 +186,11 @@ func TestThroughputIsOfBurstsAlone(t *testing.T) {
 		t.Errorf("long after the last burst it is %.0f", rate)
 	}
 }
+
+func TestArrivalsAreNotHeldToARateThatHasSunk(t *testing.T) {
+	p := newPace(firstRate)
+	p.rate = leastRate
+	if frames, used := p.forArrivals(); frames < firstRate || used > 0 {
+		t.Errorf("arrivals on an idle link have %v frames a second, less a share of %v", frames, used)
+	}
+}

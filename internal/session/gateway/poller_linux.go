@@ -40,6 +40,8 @@ func newPoller() (*poller, error) {
 func (p *poller) close() { _ = p.file.Close() }
 
 func (p *poller) run() {
+	// Go shares its cores equally among the goroutines that can run, so thousands at once would hold up the ticks.
+	const readBatch = 128
 	events := make([]unix.EpollEvent, readBatch)
 	_ = p.raw.Read(func(epoll uintptr) (done bool) { // until the file is closed
 		for {

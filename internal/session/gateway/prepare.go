@@ -30,10 +30,10 @@ type preparation struct {
 
 // prepare answers a prepare message, once the views of its queries are open.
 func (c *arrival) prepare(m *protocol.Hello) error {
-	if err := c.server.admission.enter(); err != nil {
+	if err := c.server.admission.Enter(); err != nil {
 		return err
 	}
-	defer c.server.admission.leave()
+	defer c.server.admission.Leave()
 	state, err := c.reach(m.Position)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	select {
 	case <-p.loaded:
 	case <-line.Done():
-		return c.server.admission.refusal()
+		return c.server.admission.Refusal()
 	}
 	c.server.counters.prepared.Add(1)
 	c.socket.Send(&protocol.Prepared{})
@@ -74,8 +74,8 @@ func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (placeholder 
 	if refusal != nil {
 		return nil, refusal
 	}
-	defer func() { <-c.reader.meter.user.joining }()
-	a.Loaded, refusal = c.server.admission.takeTurn(line, c.reader.meter.user)
+	defer c.reader.meter.user.line.Joined()
+	a.Loaded, refusal = c.server.admission.TakeTurn(line, c.reader.meter.user.line)
 	stay()
 	stepAside()
 	if refusal != nil {

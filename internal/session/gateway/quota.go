@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -83,27 +82,20 @@ type pools struct {
 // write of many operations would otherwise take seconds.
 const longestLoan = 300 * time.Millisecond
 
-// joiningForUser keeps a user with many sockets from filling the line ahead of everyone else, or taking all the turns to load.
-const joiningForUser = 4
-
 // userQuota is shared by all of a user's sockets.
 type userQuota struct {
 	mu               sync.Mutex
 	reading, writing sched.Bucket
 
 	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
-	turn    chan struct{}
-	joining chan struct{}       // has a place for each socket that is in line, or joining the engine
-	loading *semaphore.Weighted // has one for each that has a turn to load
-	unsent  atomic.Int64        // bytes of patches that wait for its sockets
-	large   budget              // its part of the memory for large messages
+	turn   chan struct{}
+	line   *admit.User
+	unsent atomic.Int64 // bytes of patches that wait for its sockets
+	large  budget       // its part of the memory for large messages
 }
 
 func newUserQuota() *userQuota {
-	return &userQuota{
-		turn: make(chan struct{}, 1), joining: make(chan struct{}, joiningForUser),
-		loading: semaphore.NewWeighted(joiningForUser),
-	}
+	return &userQuota{turn: make(chan struct{}, 1), line: admit.NewUser()}
 }
 
 // meter charges one socket's user. Its methods wait if they have to, and report false if the socket has closed meanwhile.

@@ -4,12 +4,14 @@ import (
 	"container/list"
 	"sync"
 	"time"
+
+	"github.com/levada-sync/levada/internal/session/admit"
 )
 
 // settledWait is how long a client must have waited to be sent on. Most lines are gone by then.
 const settledWait = time.Second
 
-var errSoonerElsewhere = overloaded(leastRetry, "another node can serve the client sooner")
+var errSoonerElsewhere = admit.Overloaded(admit.LeastRetry, "another node can serve the client sooner")
 
 // waitingList has the sockets that wait for a copy or for a turn, and for which the engine has done nothing yet. They
 // would lose only their places by going to another node. Any goroutine may use the list.

@@ -3,10 +3,10 @@
 //
 // A connection passes through it in this order:
 //
-//   - The connection limiter counts it, and may close it while it has shown no token (connlimit.go).
-//   - With TLS, it waits for a turn to have its keys computed (tls.go, tlsline.go).
+//   - The connection limiter counts it, and may close it while it has shown no token (package admit).
+//   - With TLS, it waits for a turn to have its keys computed (tls.go).
 //   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
-//   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, admission.go, resume.go).
+//   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, resume.go).
 //     Until its turn, it may be sent on to a node with a shorter queue (sendon.go).
 //   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
 //     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
@@ -30,7 +30,9 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -41,10 +43,11 @@ type Server struct {
 
 	cfg         Config
 	http        *http.Server
-	connLimiter *connLimiter
-	tlsLine     *tlsLine
+	connLimiter *admit.Conns
+	tlsLine     *admit.Handshakes
 	sessions    *sessionTable
-	admission   *admission
+	admission   *admit.Line
+	looking     *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
 	waitingList waitingList
 	epochs      *epochCheck
 	outbox      *outbox
@@ -82,10 +85,11 @@ func New(cfg Config) *Server {
 	}
 	s := &Server{
 		cfg:         cfg,
-		connLimiter: newConnLimiter(cfg.Limits.Connections, cfg.patience.unauthenticated),
-		tlsLine:     newTLSLine(cores.Most(), cfg.patience.signature),
+		connLimiter: admit.NewConns(cfg.Limits.Connections, cfg.patience.unauthenticated),
+		tlsLine:     admit.NewHandshakes(cores.Most(), cfg.patience.signature),
 		sessions:    newSessionTable(cfg.Limits),
 		epochs:      newEpochCheck(cfg),
+		looking:     semaphore.NewWeighted(1),
 	}
 	writes := float64(cfg.Limits.WritesPerSecond)
 	s.pools.reading.rate, s.pools.writing.rate, s.pools.skimming.rate = pooledReading, rate{writes, writes}, skimming
@@ -93,7 +97,13 @@ func New(cfg Config) *Server {
 	s.unfit.Store(new(string))
 	s.punctuality.notedAt.Store(int64(uptime()))
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
-	s.admission = newAdmission(cfg, s.outbox.backlogged)
+	s.admission = admit.NewLine(admit.Config{
+		Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting, Turn: cfg.patience.turn, Backlogged: s.outbox.backlogged,
+		Engine: func() admit.Engine {
+			state := cfg.Engine.State()
+			return admit.Engine{Behind: state.Behind, Overloaded: state.Overloaded, Opening: state.Opening}
+		},
+	})
 	if !cfg.portable {
 		var err error
 		if s.poller, err = newPoller(); err != nil {
@@ -136,7 +146,7 @@ func (s *Server) readmit() {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, limiter: s.connLimiter, closed: s.ctx.Done()}
+	l = admit.Listen(l, s.connLimiter, s.outbox.pace.forArrivals, s.ctx.Done())
 	if s.cfg.TLS != nil {
 		l = newTLSListener(l, s.cfg.TLS, s.tlsLine, &s.counters)
 	}
@@ -146,13 +156,18 @@ func (s *Server) Serve(l net.Listener) error {
 	return nil
 }
 
+// HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
+func (s *Server) HasCrowd() bool {
+	return s.admission.Competing()+s.tlsLine.Length() > admit.Crowd
+}
+
 // Close ends every socket at once, and returns when each group has left the engine.
 func (s *Server) Close() {
 	s.mu.Lock()
 	s.stop()
 	s.mu.Unlock()
 	_ = s.http.Close()
-	s.connLimiter.closeAll()
+	s.connLimiter.CloseAll()
 	for _, c := range s.sessions.startDraining() {
 		c.socket.close(nil)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -220,7 +221,7 @@ func (s *Server) schema() *row.Schema { return s.cfg.Engine.State().Epoch.Schema
 
 func unavailable(format string, args ...any) *protocol.Error {
 	err := protocol.Errorf(protocol.Unavailable, format, args...)
-	err.RetryMS = leastRetry.Milliseconds()
+	err.RetryMS = admit.LeastRetry.Milliseconds()
 	return err
 }
 

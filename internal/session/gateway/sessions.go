@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -61,13 +62,13 @@ func (t *sessionTable) add(c *session, user string) *protocol.Error {
 	case t.draining:
 		return c.server.redirect(errDraining)
 	case len(t.sessions) >= t.limit: // another node probably has room; if none has, the client's back-off grows
-		return c.server.redirect(overloaded(leastRetry, "this node has as many sockets as it may (%d)", t.limit))
+		return c.server.redirect(admit.Overloaded(admit.LeastRetry, "this node has as many sockets as it may (%d)", t.limit))
 	case c.credentials.who.SignedOut && t.signedOut >= t.signedOutLimit:
-		return overloaded(fullRetry, "this node has as many signed-out clients as it may (%d)", t.signedOutLimit)
+		return admit.Overloaded(fullRetry, "this node has as many signed-out clients as it may (%d)", t.signedOutLimit)
 	case u.sockets >= perUser:
-		return overloaded(fullRetry, "this user has as many sockets on this node as one may (%d)", perUser)
+		return admit.Overloaded(fullRetry, "this user has as many sockets on this node as one may (%d)", perUser)
 	case u.joinsOwed() > joinWindow:
-		return overloaded(u.joinsOwed()-joinWindow+leastRetry, "this user connects too often")
+		return admit.Overloaded(u.joinsOwed()-joinWindow+admit.LeastRetry, "this user connects too often")
 	}
 	u.sockets++
 	if c.credentials.who.SignedOut {
@@ -155,10 +156,4 @@ func (t *sessionTable) anyOne() *session {
 		}
 	}
 	return nil
-}
-
-func overloaded(retry time.Duration, format string, args ...any) *protocol.Error {
-	err := protocol.Errorf(protocol.Overloaded, format, args...)
-	err.RetryMS = retry.Milliseconds()
-	return err
 }

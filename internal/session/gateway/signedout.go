@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
 )
-
-// ipv6Bits is the prefix that a provider commonly gives to one customer, who may use any address in it.
-const ipv6Bits = 56
 
 var (
 	errNothingPublic = unauthorized("no table is public, so a client needs a token")
@@ -43,15 +41,7 @@ func (c *credentials) account() string {
 	if !c.who.SignedOut {
 		return c.who.User
 	}
-	return "signed out at " + networkOf(c.source).String()
-}
-
-// networkOf returns the same for all the addresses that one customer of a provider may use.
-func networkOf(addr netip.Addr) netip.Addr {
-	if addr.Is6() {
-		return netip.PrefixFrom(addr, ipv6Bits).Masked().Addr()
-	}
-	return addr
+	return "signed out at " + admit.NetworkOf(c.source).String()
 }
 
 // records returns where the client's record is kept, or nil. Nobody unknown must be able to make a node write to

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -70,7 +71,7 @@ type socket struct {
 
 func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	tcp := tcpOf(conn)
-	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
+	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !admit.IsLoopback(tcp)
 	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok && o.behindProxies {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}

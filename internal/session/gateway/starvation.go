@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/session/admit"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	stallCounts = 5 * time.Second // how long each stall is remembered
 )
 
-var errStarved = overloaded(overloadRetry, "this node gets too little processor time to serve its clients")
+var errStarved = admit.Overloaded(5*time.Second, "this node gets too little processor time to serve its clients")
 
 // isUnserved reports whether the node must withhold this socket's heartbeats, because they would be a lie.
 //

@@ -35,17 +35,18 @@ func (c *counters) countClose(code protocol.Code) {
 // Stats returns the Server's counters. Each error code that has closed a socket has one, called closed_CODE.
 func (s *Server) Stats() map[string]int64 {
 	c := &s.counters
-	connections, unauthenticated, evicted := s.connLimiter.counts()
+	connections, unauthenticated, evicted := s.connLimiter.Counts()
+	waiting, loading := s.admission.Counts()
 	rate, stops := s.outbox.pace.state()
 	stats := map[string]int64{
 		"connections":             connections,
 		"unauthenticated":         unauthenticated,
 		"unauthenticated_evicted": evicted,
 		"sockets":                 int64(s.sessions.size()),
-		"clients_waiting":         s.admission.waiting.Load(),
-		"handshakes_waiting":      s.tlsLine.length(),
+		"clients_waiting":         waiting,
+		"handshakes_waiting":      s.tlsLine.Length(),
 		"handshakes_skipped":      c.handshakesSkipped.Load(),
-		"clients_loading":         s.admission.loading.Load(),
+		"clients_loading":         loading,
 		"burst_pace":              int64(s.outbox.pace.bursts.rate(time.Now())),
 		"clients_steered":         c.steered.Load(),
 		"clients_sent_on":         c.sentOn.Load(),

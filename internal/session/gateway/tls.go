@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/levada-sync/levada/internal/session/admit"
 )
 
 // maxReplyBytes bounds what TLS may write by itself between two of our writes, such as answers to key updates.
@@ -18,11 +20,11 @@ var errTooManyReplies = errors.New("the client asks TLS for more answers than it
 type tlsListener struct {
 	net.Listener
 	config   *tls.Config
-	line     *tlsLine
+	line     *admit.Handshakes
 	counters *counters
 }
 
-func newTLSListener(l net.Listener, config *tls.Config, line *tlsLine, c *counters) *tlsListener {
+func newTLSListener(l net.Listener, config *tls.Config, line *admit.Handshakes, c *counters) *tlsListener {
 	secure := &tlsListener{Listener: l, config: config.Clone(), line: line, counters: c}
 	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
 	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
@@ -45,8 +47,8 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Conn.(*tlsTransport)
 	peer, _ := c.RemoteAddr().(*net.TCPAddr)
-	hasTurn := l.line.takeTurn(networkOf(peer.AddrPort().Addr().Unmap()))
-	if c.hasTurn.Store(hasTurn); !hasTurn || peerHasClosed(c.Conn.(*tcpConn)) {
+	hasTurn := l.line.TakeTurn(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
+	if c.hasTurn.Store(hasTurn); !hasTurn || peerHasClosed(c.Conn.(*admit.Conn)) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone
 	}
@@ -83,7 +85,7 @@ func tlsTransportOf(conn net.Conn) *tlsTransport {
 // endTurn comes before each read or write of a handshake, so that no turn is spent on waiting for a client.
 func (c *tlsTransport) endTurn() {
 	if c.hasTurn.Swap(false) {
-		c.listener.line.endTurn()
+		c.listener.line.EndTurn()
 	}
 }
 
@@ -151,4 +153,12 @@ func (c *tlsTransport) Write(record []byte) (int, error) {
 	}
 	c.sealed.bytes = append(c.sealed.bytes, record...)
 	return len(record), nil
+}
+
+// tcpOf returns what is under a connection that a listener accepted.
+func tcpOf(conn net.Conn) *admit.Conn {
+	if c := tlsTransportOf(conn); c != nil {
+		conn = c.Conn
+	}
+	return conn.(*admit.Conn)
 }

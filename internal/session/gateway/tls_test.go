@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/url"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -151,4 +154,43 @@ func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
 		}
 	}
 	t.Errorf("%d bytes wait for a write that may never come", len(c.sealed.bytes))
+}
+
+// The crowd is in the kernel's backlog before the node accepts anybody, as after a restart.
+func TestOnOneCoreTheNewestOfACrowdIsSignedForEarly(t *testing.T) {
+	const clients = 120 // the shortest backlog that a system gives is 128
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer tcp.Close()
+	for i := range clients {
+		conn, err := net.Dial("tcp", tcp.Addr().String())
+		must(t, err)
+		defer conn.Close()
+		must(t, conn.SetReadDeadline(time.Unix(1, 0))) // so that it only sends its first message
+		_ = tls.Client(conn, &tls.Config{ServerName: "client" + strconv.Itoa(i)}).Handshake()
+	}
+
+	names := make(chan string, clients)
+	config := &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		names <- hello.ServerName
+		return nil, errors.New("its turn is all that counts")
+	}}
+	paced := admit.Listen(tcp, admit.NewConns(clients, time.Hour), nil, nil)
+	l := newTLSListener(paced, config, admit.NewHandshakes(1, time.Hour), new(counters))
+	for range clients {
+		conn, err := l.Accept()
+		must(t, err)
+		go func() {
+			defer conn.Close()
+			_ = conn.(*tls.Conn).Handshake()
+		}()
+	}
+	var order []string
+	for range clients {
+		order = append(order, receive(t, names))
+	}
+	if place := slices.Index(order, "client"+strconv.Itoa(clients-2)); place > clients/2 {
+		t.Errorf("the newest but one was signed for after %d others", place)
+	}
 }

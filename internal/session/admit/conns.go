@@ -1,4 +1,4 @@
-package gateway
+package admit
 
 import (
 	"container/list"
@@ -11,35 +11,39 @@ import (
 	"time"
 )
 
-// connLimiter counts connections, so that the process never runs out of files. A connection is unauthenticated until it
+// MaxUnauthenticated bounds the connections that have not shown a token yet.
+const MaxUnauthenticated = 4096
+
+// Conns counts connections, so that the process never runs out of files. A connection is unauthenticated until it
 // has shown a good token. When there is no room, the oldest unauthenticated connection is closed, so connections that
 // stay silent cannot keep clients out.
-type connLimiter struct {
+type Conns struct {
 	limit    int
 	patience time.Duration
 	freed    chan struct{} // signalled when there may be room
 
 	mu              sync.Mutex
-	open            map[*tcpConn]struct{}
-	unauthenticated list.List // of *tcpConn, oldest first
+	open            map[*Conn]struct{}
+	unauthenticated list.List // of *Conn, oldest first
 	evicted         int64
 }
 
-func newConnLimiter(limit int, patience time.Duration) *connLimiter {
-	return &connLimiter{limit: limit, patience: patience, freed: make(chan struct{}, 1), open: map[*tcpConn]struct{}{}}
+// NewConns takes the most connections, and how long one may be without a token before it is closed for room.
+func NewConns(limit int, patience time.Duration) *Conns {
+	return &Conns{limit: limit, patience: patience, freed: make(chan struct{}, 1), open: map[*Conn]struct{}{}}
 }
 
 // makeRoom returns 0 if there is room for one more connection, and otherwise how long to wait before asking again.
-func (l *connLimiter) makeRoom() time.Duration {
+func (l *Conns) makeRoom() time.Duration {
 	l.mu.Lock()
-	if len(l.open) < l.limit && l.unauthenticated.Len() < maxUnauthenticated {
+	if len(l.open) < l.limit && l.unauthenticated.Len() < MaxUnauthenticated {
 		l.mu.Unlock()
 		return 0
 	}
 	wait := l.patience
-	var oldest *tcpConn
+	var oldest *Conn
 	if front := l.unauthenticated.Front(); front != nil {
-		oldest = front.Value.(*tcpConn)
+		oldest = front.Value.(*Conn)
 		wait -= time.Since(oldest.accepted)
 	}
 	if wait > 0 {
@@ -52,8 +56,8 @@ func (l *connLimiter) makeRoom() time.Duration {
 	return 0
 }
 
-func (l *connLimiter) enter(conn stream) *tcpConn {
-	c := &tcpConn{stream: conn, limiter: l, accepted: time.Now()}
+func (l *Conns) enter(conn stream) *Conn {
+	c := &Conn{stream: conn, limiter: l, accepted: time.Now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.open[c] = struct{}{}
@@ -61,8 +65,8 @@ func (l *connLimiter) enter(conn stream) *tcpConn {
 	return c
 }
 
-// markAuthenticated spares a connection from being closed to make room.
-func (l *connLimiter) markAuthenticated(c *tcpConn) {
+// MarkAuthenticated spares a connection from being closed to make room.
+func (l *Conns) MarkAuthenticated(c *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.pending != nil {
@@ -75,7 +79,8 @@ func (l *connLimiter) markAuthenticated(c *tcpConn) {
 	}
 }
 
-func (l *connLimiter) closeAll() {
+// CloseAll closes every connection.
+func (l *Conns) CloseAll() {
 	l.mu.Lock()
 	all := slices.Collect(maps.Keys(l.open))
 	l.mu.Unlock()
@@ -84,7 +89,8 @@ func (l *connLimiter) closeAll() {
 	}
 }
 
-func (l *connLimiter) counts() (connections, unauthenticated, evicted int64) {
+// Counts returns how many connections are open, how many of those have shown no token, and how many were closed for room.
+func (l *Conns) Counts() (connections, unauthenticated, evicted int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int64(len(l.open)), int64(l.unauthenticated.Len()), l.evicted
@@ -98,35 +104,28 @@ type stream interface {
 	SetLinger(seconds int) error
 }
 
-// tcpConn is a connection that the connLimiter counts.
-type tcpConn struct {
+// Conn is a connection that Conns counts.
+type Conn struct {
 	stream
-	limiter  *connLimiter
+	limiter  *Conns
 	accepted time.Time
 	pending  *list.Element // its place in limiter.unauthenticated, or nil; guarded by limiter.mu
 }
 
-func (c *tcpConn) Close() error {
+// Close also frees the connection's place.
+func (c *Conn) Close() error {
 	err := c.stream.Close()
 	c.limiter.mu.Lock()
 	delete(c.limiter.open, c)
 	c.limiter.mu.Unlock()
-	c.limiter.markAuthenticated(c)
+	c.limiter.MarkAuthenticated(c)
 	return err
 }
 
-// tcpOf returns what is under a connection that a listener accepted.
-func tcpOf(conn net.Conn) *tcpConn {
-	if c := tlsTransportOf(conn); c != nil {
-		conn = c.Conn
-	}
-	return conn.(*tcpConn)
-}
-
-// listener leaves connections in the kernel's backlog while the connLimiter has no room.
+// listener leaves connections in the kernel's backlog while Conns has no room.
 type listener struct {
 	net.Listener
-	limiter *connLimiter
+	limiter *Conns
 	closed  <-chan struct{}
 }
 

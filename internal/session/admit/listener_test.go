@@ -1,4 +1,4 @@
-package gateway
+package admit
 
 import (
 	"net"
@@ -17,8 +17,7 @@ func (endless) Accept() (net.Conn, error) {
 func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 	const gap = time.Microsecond
 	cost := func(used float64) time.Duration {
-		p := &pace{rate: float64(time.Second / gap), used: duty{mean: used, averaged: time.Now().Add(time.Hour)}}
-		l := &pacedListener{Listener: endless{}, pace: p}
+		l := &pacedListener{Listener: endless{}, link: func() (_, _ float64) { return float64(time.Second / gap), used }}
 		for {
 			before := time.Now()
 			l.paidTo = before
@@ -32,16 +31,5 @@ func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 		if got := cost(used); got != want {
 			t.Errorf("with %v of the link in use, an arrival takes %v, and should take %v", used, got, want)
 		}
-	}
-}
-
-func TestArrivalsAreNotHeldToARateThatHasSunk(t *testing.T) {
-	p := newPace(firstRate)
-	p.rate = leastRate
-	l := &pacedListener{Listener: endless{}, pace: p, paidTo: time.Now().Add(time.Millisecond)}
-	before := l.paidTo
-	_, _ = l.Accept()
-	if took := l.paidTo.Sub(before); took > framesForArrival*time.Second/firstRate && time.Since(before) < arrivalSlack {
-		t.Errorf("an arrival on an idle link takes %v", took)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package admit
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 // fewHandshakes is how many handshakes of one network may wait before its further ones go behind those of others.
 const fewHandshakes = 8
 
-// tlsLine lets only a few TLS handshakes compute their keys and signatures at once. Each takes about a millisecond, and
+// Handshakes lets only a few TLS handshakes compute their keys and signatures at once. Each takes about a millisecond, and
 // Go shares its cores equally among the goroutines that can run. So the 3,000 handshakes of a dead machine's clients
 // would keep ticks and heartbeats waiting for seconds, and the node's own clients would take it for dead too.
 //
@@ -23,7 +23,7 @@ const fewHandshakes = 8
 // few waits in a second list. Behind a load balancer that list has the whole crowd, in the same order.
 //
 // Invariant: nobody waits while a turn is free. Any goroutine may use the line.
-type tlsLine struct {
+type Handshakes struct {
 	patience time.Duration
 
 	mu           sync.Mutex
@@ -38,13 +38,13 @@ type tlsWaiter struct {
 	hasTurn chan bool
 }
 
-// newTLSLine leaves at least half of several cores to the clients that are connected.
-func newTLSLine(cores int, patience time.Duration) *tlsLine {
-	return &tlsLine{free: max(cores/2, 1), patience: patience, byNetwork: map[netip.Addr]int{}}
+// NewHandshakes leaves at least half of several cores to the clients that are connected.
+func NewHandshakes(cores int, patience time.Duration) *Handshakes {
+	return &Handshakes{free: max(cores/2, 1), patience: patience, byNetwork: map[netip.Addr]int{}}
 }
 
-// takeTurn reports false if no turn came in time. Otherwise the caller must end it.
-func (l *tlsLine) takeTurn(network netip.Addr) bool {
+// TakeTurn reports false if no turn came in time. Otherwise the caller must end it.
+func (l *Handshakes) TakeTurn(network netip.Addr) bool {
 	if !l.await(network) {
 		return false
 	}
@@ -54,14 +54,14 @@ func (l *tlsLine) takeTurn(network netip.Addr) bool {
 	return true
 }
 
-func (l *tlsLine) await(network netip.Addr) bool {
+func (l *Handshakes) await(network netip.Addr) bool {
 	l.mu.Lock()
 	if l.free > 0 {
 		l.free--
 		l.mu.Unlock()
 		return true
 	}
-	if l.few.Len()+l.further.Len() >= maxUnauthenticated { // the connection limiter has closed the oldest by now
+	if l.few.Len()+l.further.Len() >= MaxUnauthenticated { // the connection limiter has closed the oldest by now
 		l.answer(cmp.Or(l.further.Front(), l.few.Front()), false)
 	}
 	w := &tlsWaiter{network: network, list: &l.few, hasTurn: make(chan bool, 1)}
@@ -80,7 +80,7 @@ func (l *tlsLine) await(network netip.Addr) bool {
 }
 
 // answer takes a handshake off the line. Only its first answer counts. The caller holds the lock.
-func (l *tlsLine) answer(place *list.Element, hasTurn bool) {
+func (l *Handshakes) answer(place *list.Element, hasTurn bool) {
 	w := place.Value.(*tlsWaiter)
 	if w.list == nil {
 		return
@@ -93,7 +93,8 @@ func (l *tlsLine) answer(place *list.Element, hasTurn bool) {
 	w.hasTurn <- hasTurn
 }
 
-func (l *tlsLine) endTurn() {
+// EndTurn gives the turn to the next.
+func (l *Handshakes) EndTurn() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if newest := cmp.Or(l.few.Back(), l.further.Back()); newest != nil {
@@ -103,8 +104,20 @@ func (l *tlsLine) endTurn() {
 	}
 }
 
-func (l *tlsLine) length() int64 {
+// Length returns how many wait.
+func (l *Handshakes) Length() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int64(l.few.Len() + l.further.Len())
+}
+
+// ipv6Bits is the prefix that a provider commonly gives to one customer, who may use any address in it.
+const ipv6Bits = 56
+
+// NetworkOf returns the same for all the addresses that one customer of a provider may use.
+func NetworkOf(addr netip.Addr) netip.Addr {
+	if addr.Is6() {
+		return netip.PrefixFrom(addr, ipv6Bits).Masked().Addr()
+	}
+	return addr
 }

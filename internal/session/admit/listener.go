@@ -1,4 +1,4 @@
-package gateway
+package admit
 
 import (
 	"net"
@@ -20,8 +20,15 @@ const (
 	// waiting for seconds. Whatever starts them does so in batches, and then goes to the back of the queue. The rest
 	// wait in the kernel.
 	acceptBatch = 32
-	readBatch   = 128
 )
+
+// Link returns how many frames a second the node's link carries, and the share of that which its clients use.
+type Link func() (frames, used float64)
+
+// Listen returns the connections of a TCP listener as each has room, until closed is. Each is a *Conn.
+func Listen(l net.Listener, conns *Conns, link Link, closed <-chan struct{}) net.Listener {
+	return &listener{Listener: &pacedListener{Listener: l, link: link}, limiter: conns, closed: closed}
+}
 
 // pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
 // crowd out the heartbeats of those that are here, which then leave and come back too, until nobody is served.
@@ -30,7 +37,7 @@ const (
 // taken only after its client had given up. One goroutine calls Accept.
 type pacedListener struct {
 	net.Listener
-	pace *pace
+	link Link
 
 	paidTo   time.Time
 	sized    time.Time // when the backlog was
@@ -44,17 +51,15 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		runtime.Gosched()
 	}
 	conn, err := l.Listener.Accept()
-	if err != nil || isLoopback(conn) { // which crosses no link
+	if err != nil || IsLoopback(conn) { // which crosses no link
 		return conn, err
 	}
-	// A rate that has sunk in a bad minute rises quickly only in a burst, and a node with few clients has none.
-	rate, _ := l.pace.state()
-	rate = max(rate, min(firstRate, l.pace.most))
+	rate, crowding := l.link()
 	now := time.Now()
 	if earliest := now.Add(-arrivalSlack); l.paidTo.Before(earliest) {
 		l.paidTo = earliest
 	}
-	free := max(1-l.pace.crowding(now), leastFreeShare)
+	free := max(1-crowding, leastFreeShare)
 	each := time.Duration(float64(framesForArrival*time.Second) / (rate * free))
 	l.paidTo = l.paidTo.Add(each)
 	if now.Sub(l.sized) >= backlogTime/4 {
@@ -72,7 +77,8 @@ func (l *pacedListener) setBacklog(length int) {
 	}
 }
 
-func isLoopback(conn net.Conn) bool {
+// IsLoopback reports whether a connection crosses no link.
+func IsLoopback(conn net.Conn) bool {
 	peer, _ := conn.RemoteAddr().(*net.TCPAddr)
 	return peer != nil && peer.IP.IsLoopback()
 }

@@ -1,0 +1,95 @@
+package admit
+
+import (
+	"net/netip"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const patience = 8 * time.Second
+
+// Clients dial twice as fast as the node can sign, and one that is signed for after its 3 s has gone.
+func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
+	const dials, signing, dialTimeout = 4000, 10 * time.Millisecond, 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		line := NewHandshakes(1, patience)
+		var mu sync.Mutex
+		var crowd sync.WaitGroup
+		inTime, longest := 0, time.Duration(0)
+		for range dials {
+			crowd.Go(func() {
+				dialed, hasTurn := time.Now(), line.TakeTurn(netip.Addr{})
+				if hasTurn {
+					time.Sleep(signing)
+					defer line.EndTurn()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if longest = max(longest, time.Since(dialed)); hasTurn && time.Since(dialed) < dialTimeout {
+					inTime++
+				}
+			})
+			time.Sleep(signing / 2)
+		}
+		crowd.Wait()
+		if inTime < dials/2 || longest > patience+signing || line.Length() != 0 || line.free != 1 {
+			t.Errorf("%d were signed for in time, one waited %v, %d still wait, and %d turns are free",
+				inTime, longest, line.Length(), line.free)
+		}
+	})
+}
+
+// A stranger dials ten times as fast as the node can sign, and so fills the line. Others dial now and then.
+func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
+	const signing = 10 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		line := NewHandshakes(1, patience)
+		dial := func(from string) (hasTurn bool) {
+			if hasTurn = line.TakeTurn(NetworkOf(netip.MustParseAddr(from))); hasTurn {
+				time.Sleep(signing)
+				line.EndTurn()
+			}
+			return hasTurn
+		}
+		var all sync.WaitGroup
+		for i := range 2 * MaxUnauthenticated {
+			all.Go(func() { dial("2001:db8::" + strconv.Itoa(i)) })
+			if time.Sleep(signing / 20); i%499 == 498 {
+				all.Go(func() {
+					if began := time.Now(); !dial("192.0.2.1") || time.Since(began) > 2*signing {
+						t.Errorf("an honest client had its answer after %v", time.Since(began))
+					}
+				})
+			}
+			time.Sleep(signing / 20)
+		}
+		if all.Wait(); len(line.byNetwork) > 0 {
+			t.Errorf("it still counts %v", line.byNetwork)
+		}
+	})
+}
+
+func TestTheLineOfHandshakesIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := NewHandshakes(1, time.Second)
+		for range MaxUnauthenticated + 100 {
+			go line.TakeTurn(netip.Addr{})
+		}
+		if synctest.Wait(); line.Length() != MaxUnauthenticated {
+			t.Errorf("%d wait", line.Length())
+		}
+		time.Sleep(2 * time.Second)
+	})
+}
+
+// The test of a real listener has this machine's cores, and with an even number it cannot tell how half is rounded.
+func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
+	for cores, want := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 5: 2, 32: 16} {
+		if turns := NewHandshakes(cores, time.Second).free; turns != want {
+			t.Errorf("%d cores have %d turns, want %d", cores, turns, want)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
+// will not do: the client may come from an epoch that began since.
+type epochCheck struct {
+	ask      func(ctx context.Context, epoch string) (walEnd uint64, err error)
+	patience time.Duration
+
+	lock   *semaphore.Weighted // guards the rest
+	id     string
+	asked  time.Time
+	walEnd uint64
+	err    error
+}
+
+func newEpochCheck(cfg Config) *epochCheck {
+	return &epochCheck{ask: cfg.ConfirmEpoch, patience: cfg.patience.epoch, lock: semaphore.NewWeighted(1)}
+}
+
+func (e *epochCheck) confirm(ctx context.Context, id string) (walEnd uint64, err error) {
+	arrived := time.Now()
+	if err := e.lock.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer e.lock.Release(1)
+	if e.id != id || !e.asked.After(arrived) {
+		// Others will use the answer, so it must not depend on this client staying.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), e.patience)
+		defer cancel()
+		e.id, e.asked = id, time.Now()
+		e.walEnd, e.err = e.ask(ctx, id)
+	}
+	return e.walEnd, e.err
+}
