@@ -155,7 +155,7 @@ func measureSending(b *testing.B, r *rig, sockets []*socket) {
 	}), "µs/burst-frame")
 	b.ReportMetric(time.Since(start).Seconds()*1000, "ms/burst")
 	b.ReportMetric(cpuFor(frames, func() {
-		atRate(frames, perSecond, tick, func() { _, _ = sockets[rand.N(len(sockets))].conn.Write(patch) })
+		atRate(frames, perSecond, tick, func() { _, _ = sockets[rand.N(len(sockets))].Conn.TCP().Write(patch) })
 	}), "µs/bare-write")
 }
 

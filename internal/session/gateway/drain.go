@@ -45,7 +45,7 @@ func (s *Server) Drain(ctx context.Context) {
 		stopAsking()
 		span = 0
 	}
-	s.forEachSession(ctx, span, func(c *session) { c.socket.close(s.redirect(errDraining)) })
+	s.forEachSession(ctx, span, func(c *session) { c.socket.Close(s.redirect(errDraining)) })
 	for s.sessions.size() > 0 && pause(ctx, 10*time.Millisecond) {
 	}
 }

@@ -185,7 +185,7 @@ func (h *handshake) authenticate(token string, bytes int) error {
 		return err
 	}
 	r.handshake = nil
-	h.server.connLimiter.MarkAuthenticated(tcpOf(r.input.socket.conn))
+	h.server.connLimiter.MarkAuthenticated(tcpOf(r.input.socket.Conn.TCP()))
 	switch {
 	case !r.share.moveTo(&h.server.clientBytes, &r.meter.user.large):
 		return errNoMemory()

@@ -4,10 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gobwas/ws"
-
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/internal/sys/mapped"
-	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -15,11 +13,6 @@ const (
 	longestRound = 250 * time.Millisecond
 	// roundSlices spreads a round over its time, so that sockets which fell silent together are no burst.
 	roundSlices = 10
-	// farBehind is when a node says that it is behind even to clients that get patches.
-	farBehind = 2 * time.Second
-	// quickHeartbeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
-	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
-	quickHeartbeats = 3
 	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
 	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
 	idleRounds, quickRounds = 15, 7
@@ -39,7 +32,7 @@ const (
 // kernel queues those connections. If the node took them when it woke, they would overtake its heartbeats, and
 // thousands of clients would drop sockets that are sound, to load their views again on a node that is no better.
 //
-// The heartbeat loop calls note, and any goroutine may call late. Times count from processStart.
+// The heartbeat loop calls note, and any goroutine may call late. Times are uptimes.
 type punctuality struct{ notedAt, lateUntil atomic.Int64 }
 
 func (p *punctuality) note(now, delay time.Duration) {
@@ -79,67 +72,13 @@ func (p heartbeatPlan) quickMS() int64 {
 	return (time.Duration(p.quick) * p.round).Milliseconds()
 }
 
-// heartbeat is one socket's place in that plan. The socket's lock guards all but lag.
-type heartbeat struct {
-	lag       atomic.Int64 // as in an Arrival
-	rounds    int32        // the silence that the socket's last frame has promised not to exceed
-	quickLeft uint8        // heartbeats before the socket counts as idle
-	patched   bool         // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
-}
-
-// promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
-// frame, since until then the client is still waiting. The caller holds the socket's lock.
-func (s *socket) promise(idle bool) {
-	s.heartbeat.rounds = s.outbox.heartbeats.quick
-	if idle || !s.heartbeat.patched {
-		s.heartbeat.rounds = s.outbox.heartbeats.idle
-	}
-}
-
-// heard notes a message from the client, which now expects some frame within the short interval.
-func (s *socket) heard() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.heartbeat.quickLeft = quickHeartbeats
-	if quick := s.outbox.heartbeats.quick; s.heartbeat.patched && s.roundsLeft.Load() > quick {
-		s.heartbeat.rounds = quick
-		s.roundsLeft.Store(quick)
-	}
-}
-
-// sendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
-// has not been heard, and so must not be taken for idle. It reports whether a heartbeat was needed.
-//
-// The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
-// the burst itself, it serves as the heartbeat.
-func (s *socket) sendHeartbeat(behind time.Duration, listening bool) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	urgency := idle
-	if s.heartbeat.rounds < s.outbox.heartbeats.idle {
-		urgency = prompt
-	}
-	if s.queued != nil && behind <= farBehind {
-		s.priority = min(s.priority, urgency)
-		s.settle()
-		return false
-	}
-	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
-	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
-	var buffer [64]byte
-	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
-	s.promise(beat.Idle)
-	s.roundsLeft.Store(s.heartbeat.rounds)
-	return true
-}
-
 // runHeartbeats sends heartbeats, and closes sockets whose tokens have expired. A timer for each socket would do too,
 // but the runtime then walks them all whenever another timer is moved forward.
 //
 // It runs apart from the engine. An engine that is overloaded is then reported as behind, and its clients leave only
 // for a fresher node; were it silent, they would all reconnect at once and add to the load.
 func (s *Server) runHeartbeats() {
-	plan, due := s.outbox.heartbeats, time.Now()
+	plan, due := s.heartbeats, time.Now()
 	var all []*session
 	for round := 0; ; round++ {
 		clear(all)
@@ -154,25 +93,24 @@ func (s *Server) runHeartbeats() {
 				return
 			}
 			now, nodeBehind := time.Now(), s.cfg.Engine.State().Behind
-			s.punctuality.note(now.Sub(*processStart.Load()), max(now.Sub(due), s.outbox.delay()))
+			s.punctuality.note(uptime(), max(now.Sub(due), s.outbox.Delay()))
 			if slice == 0 {
-				s.outbox.cpu.noteUsage(now, s.cfg.timeUsed())
+				s.cpu.noteUsage(now, s.cfg.timeUsed())
 			}
-			s.outbox.cpu.noteWake(now)
-			s.freeUnsent()
+			s.cpu.noteWake(now)
+			s.outbox.FreeUnsent(s.sockets)
 			beats := 0
 			sessions := all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices]
 			for i, c := range sessions {
 				const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
 				mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
-				c.socket.offerAgain()
-				behind := nodeBehind + time.Duration(c.socket.heartbeat.lag.Load())
-				betweenPatches := behind > farBehind && round%int(plan.idle) == slice
-				switch left := c.socket.roundsLeft.Add(-1); {
+				behind := nodeBehind + time.Duration(c.socket.Lag().Load())
+				betweenPatches := behind > egress.FarBehind && round%int(plan.idle) == slice
+				switch left := c.socket.CountRound(); {
 				case c.credentials.expired(now):
-					c.socket.close(errTokenExpired)
+					c.socket.Close(errTokenExpired)
 				case (left <= 0 || betweenPatches) && !c.socket.Busy() && !c.isUnserved():
-					if c.socket.sendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
+					if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
 						beats++
 					}
 				case left == lookAheadRounds:
@@ -180,6 +118,14 @@ func (s *Server) runHeartbeats() {
 				}
 			}
 			s.counters.beats.Add(int64(beats))
+		}
+	}
+}
+
+func (s *Server) sockets(yield func(*egress.Socket) bool) {
+	for _, c := range s.sessions.appendAll(nil) {
+		if !yield(&c.socket.Socket) {
+			return
 		}
 	}
 }

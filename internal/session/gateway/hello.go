@@ -202,7 +202,7 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 }
 
 func (c *arrival) welcome(hello *protocol.Hello, node *standing, former map[string]uint64) {
-	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
+	cfg, state, plan := &c.server.cfg, &node.State, c.server.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
@@ -237,16 +237,16 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.server.cfg.History() != node.history {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
 	}
-	c.socket.deflate = hello.Deflate && !c.server.cfg.NoCompression
+	c.socket.Deflate = hello.Deflate && !c.server.cfg.NoCompression
 	if c.reader.share.charged() > 0 {
 		// The engine keeps what the client has said of its replica until the first patch, which may be half a minute away.
-		c.socket.releaseHello = c.reader.share.handOver()
+		c.socket.FirstPatch = c.reader.share.handOver()
 	}
 	at := hello.Position
 	if at.Epoch, _ = cutRewinds(at.Epoch); node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
-	c.socket.unsent.ofUser, c.socket.unsent.ofNode = &c.reader.meter.user.unsent, &c.server.unsent
+	c.socket.ChargeTo(&c.reader.meter.user.unsent)
 	var socket group.Socket = c.socket
 	if c.verification != nil {
 		socket = c.verification
@@ -257,7 +257,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
-		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: c.socket.unsent.ofUser, Lag: &c.socket.heartbeat.lag,
+		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: &c.reader.meter.user.unsent, Lag: c.socket.Lag(),
 	})
 	if refusal != nil {
 		return refusal
@@ -273,7 +273,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 // writes again. The copy may be stale, and cannot tell a restore from a ledger row that was collected.
 func confirmLedgerBehind(s *socket, c *credentials, settled uint64) func() {
 	retire, w := c.server.cfg.Retire, Writer{Client: c.client, User: c.who.User, Issued: c.issued}
-	return func() { s.close(retire(s.ctx, w, settled)) }
+	return func() { s.Close(retire(s.ctx, w, settled)) }
 }
 
 func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
@@ -283,7 +283,7 @@ func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
 	}
 	return func(r *group.Record) {
 		records.Put(r, fence, func() {
-			if !socket.isUnserved() { // any frame counts as a heartbeat
+			if !socket.Unserved() { // any frame counts as a heartbeat
 				socket.Send(&protocol.Stored{Step: r.Position.Step})
 			}
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -260,7 +261,7 @@ func TestWhatWaitsForABlockedSocketIsBounded(t *testing.T) {
 	p, g := r.connect(helloOf(1))
 	g.Socket.SendPatch(make([]byte, 32<<20), false)
 	r.await("blocked_writes", 1)
-	for range maxQueuedFrames + 1 {
+	for range egress.MaxQueuedFrames + 1 {
 		g.Socket.Send(&protocol.Beat{})
 	}
 	receive(t, g.left)

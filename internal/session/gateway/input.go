@@ -5,11 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/net/wire"
 )
 
-const inputBytes = 4 << 10
-
-var inputPool = sync.Pool{New: func() any { return new([inputBytes]byte) }}
+var inputPool = sync.Pool{New: func() any { return new([wire.ReadBytes]byte) }}
 
 // What a session is doing about its input.
 const (
@@ -22,7 +22,7 @@ const (
 // cannot be read without blocking.
 type input struct {
 	socket   *socket
-	buffer   *[inputBytes]byte
+	buffer   *[wire.ReadBytes]byte
 	unread   []byte
 	err      error
 	deadline time.Time // for reads that have to wait; set on the connection only when one does
@@ -50,7 +50,7 @@ func (in *input) wait() bool {
 			in.applied = in.deadline
 		}
 		in.doing.Store(listening)
-		if raw := in.socket.raw; raw == nil {
+		if raw := in.socket.Conn.Raw(); raw == nil {
 			in.readConn()
 		} else if err := raw.Read(in.readDirect); err != nil {
 			in.err = err
@@ -77,9 +77,9 @@ func (in *input) unheard() bool {
 	if doing := in.doing.Load(); doing != listening {
 		return doing == handling
 	}
-	waits := in.socket.inputWaits()
+	waits := in.socket.Conn.InputWaits()
 	if waits {
-		in.socket.wake()
+		in.socket.Wake()
 	}
 	return waits
 }
@@ -89,7 +89,7 @@ func (in *input) buffered() bool { return len(in.unread) > 0 || in.err != nil }
 
 // poll reads what has come, if it can without blocking, and returns buffered.
 func (in *input) poll() bool {
-	if raw := in.socket.raw; raw != nil && !in.buffered() {
+	if raw := in.socket.Conn.Raw(); raw != nil && !in.buffered() {
 		if err := raw.Control(func(fd uintptr) { in.readDirect(fd) }); err != nil {
 			in.err = err
 		}
@@ -110,23 +110,18 @@ func (in *input) release() {
 
 func (in *input) readConn() {
 	if in.buffer == nil {
-		in.buffer = inputPool.Get().(*[inputBytes]byte)
+		in.buffer = inputPool.Get().(*[wire.ReadBytes]byte)
 	}
 	var n int
-	n, in.err = in.socket.conn.Read(in.buffer[:])
+	n, in.err = in.socket.Conn.Read(in.buffer[:])
 	in.unread = in.buffer[:n]
 }
 
 func (in *input) readDirect(fd uintptr) (ready bool) {
 	if in.buffer == nil {
-		in.buffer = inputPool.Get().(*[inputBytes]byte)
+		in.buffer = inputPool.Get().(*[wire.ReadBytes]byte)
 	}
-	var n int
-	if c := in.socket.tls; c != nil {
-		n, ready = c.open(fd, in.buffer[:])
-	} else {
-		n, ready = readNow(fd, in.buffer[:])
-	}
+	n, ready := in.socket.Conn.ReadNow(fd, in.buffer[:])
 	in.unread = in.buffer[:n]
 	if !ready {
 		in.release()

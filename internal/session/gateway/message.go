@@ -142,7 +142,7 @@ func (r *reader) answerControl(header ws.Header) error {
 		return errGone
 	case ws.OpPing:
 		ws.Cipher(payload, header.Mask, 0)
-		r.input.socket.send(ws.OpPong, payload, prompt)
+		r.input.socket.Pong(payload)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -264,7 +265,7 @@ func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 			for i, ms := range []time.Duration{1400, 1400, 1400, 1400, 3000, 3000} {
 				var beat *protocol.Beat
 				gap := elapsed(func() { beat = expect[*protocol.Beat](p) })
-				if (gap-ms*time.Millisecond).Abs() > longestRound || beat.Idle != (i >= quickHeartbeats) {
+				if (gap-ms*time.Millisecond).Abs() > longestRound || beat.Idle != (i >= egress.QuickHeartbeats) {
 					t.Errorf("after %s, heartbeat %d took %v and was %+v", after, i, gap, beat)
 				}
 			}
@@ -315,7 +316,7 @@ func TestANodeThatCanHaveNoPeersSendsNoQuickHeartbeats(t *testing.T) {
 func TestALargePatchIsAnnounced(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloOf(1))
-		large := []byte(strings.Repeat("x", largeFrameBytes))
+		large := []byte(strings.Repeat("x", egress.LargeFrameBytes))
 		g.Socket.SendPatch(large, false) // a client waits long for its first in any case
 		g.Socket.SendPatch(large, false)
 		if first, notice := p.frame(), expect[*protocol.Large](p); len(first.Payload) != len(large) || notice.Bytes != len(large) {

@@ -5,8 +5,8 @@ import (
 	"io"
 	"runtime"
 	"testing"
-	"time"
 
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -22,7 +22,7 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 				clear(frame)
 			}
 			for i := range sizes {
-				if sizes[i] >= largeFrameBytes {
+				if sizes[i] >= egress.LargeFrameBytes {
 					expect[*protocol.Large](p)
 				}
 				if got := p.frame().Payload; !bytes.Equal(got, patch(round*len(sizes)+i)) {
@@ -38,71 +38,6 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 		p.expectError(protocol.Replaced)
 		receive(t, g.left)
 	})
-}
-
-func TestABurstIsPaced(t *testing.T) {
-	const n, perSecond = 600, 2000
-	simulated(t, func(t *testing.T, r *rig) {
-		peers, groups := r.connectMany(n)
-		start := time.Now()
-		for _, g := range groups {
-			g.Socket.SendPatch([]byte("hot"), false)
-		}
-		for _, p := range peers {
-			p.frame()
-		}
-		least := (n - maxSenders*sendBatch - savedWrites) * time.Second / perSecond
-		if took := time.Since(start); took < least || took > n*time.Second/perSecond {
-			t.Errorf("the burst left in %v, and should have taken about %v", took, least)
-		}
-	}, func(cfg *Config) { cfg.Limits.FramesPerSecond = perSecond })
-}
-
-// queueOf returns an outbox with no senders, in which so many sockets wait in a queue.
-func queueOf(n int, u priority) (*outbox, []socket) {
-	o, sockets := &outbox{awake: 1, passing: time.Hour, started: time.Now()}, make([]socket, n)
-	for i := range sockets {
-		o.push(&sockets[i], u)
-	}
-	return o, sockets
-}
-
-func TestAPromptFrameBringsItsSocketOutOfABurst(t *testing.T) {
-	o, _ := queueOf(10_000, inBurst)
-	outside, last := new(socket), new(socket)
-	o.push(last, inBurst)
-	o.push(outside, prompt)
-	o.push(last, prompt)
-	if batch, _ := o.next(nil); batch[0] != outside || batch[1] != last {
-		t.Error("ordinary frames wait behind the burst")
-	}
-}
-
-func TestPromptFramesPassABurstWhichPassesIdleOnes(t *testing.T) {
-	o, _ := queueOf(1000, idle)
-	hot, ordinary := new(socket), new(socket)
-	o.push(hot, inBurst)
-	o.push(ordinary, prompt)
-	if batch, _ := o.next(nil); batch[0] != ordinary || batch[1] != hot {
-		t.Error("they left in another order")
-	}
-}
-
-func TestNothingPassesFramesThatAreOverdue(t *testing.T) {
-	for _, u := range []priority{inBurst, idle} {
-		o, overdue := queueOf(1000, u)
-		o.started = o.started.Add(-2 * o.passing)
-		for sent := 0; overdue[len(overdue)-1].queues != 0; sent += sendBatch {
-			for range sendBatch {
-				o.push(new(socket), prompt)
-				o.push(new(socket), inBurst)
-			}
-			o.next(nil)
-			if sent > len(overdue) {
-				t.Fatalf("later frames hold queue %d back", u)
-			}
-		}
-	}
 }
 
 func TestSendingAllocatesNothing(t *testing.T) {
@@ -132,42 +67,20 @@ func TestAnIdleSocketIsSmall(t *testing.T) {
 	}
 }
 
-func TestFramesThatCrowdTheSendersAreHeldOnAnyLink(t *testing.T) {
+func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 	r := newRig(t)
 	p, g := r.connect(helloOf(1))
-	if hold := r.Hold(); hold != 0 {
-		t.Fatalf("an idle node holds changes for %v", hold)
-	}
-	g.Socket.SendPatch([]byte("one"), false)
+	s, told := g.Socket.(*socket), runtime.GOOS == "linux"
+	eventually(t, func() bool { return s.Conn.Acknowledged() == told }, func() any { return "the welcome is in flight" })
+	s.SendPatch(make([]byte, 32<<20), false)
+	eventually(t, func() bool { return !s.Conn.Acknowledged() }, func() any { return "the client has not read that" })
 	p.frame()
-	used := &r.outbox.used
-	eventually(t, func() bool { return used.share(time.Now()) > 0 }, func() any { return "the frame was not counted" })
-	used.add(crowdingSpan / 2)
-	if hold := r.Hold(); hold < crowdedHold/2 {
-		t.Errorf("with its senders half used, a node holds changes for %v", hold)
-	}
-}
+	eventually(t, func() bool { return s.Conn.Acknowledged() == told }, func() any { return "the patch is in flight" })
 
-func TestALongLaneGathersAddressesAndKeepsItsTimes(t *testing.T) {
-	const n, peers = 3*gathered + 100, 8
-	var l sendQueue
-	sockets, places := make([]socket, n), map[*socket]int{}
-	for i := range sockets {
-		sockets[i].peer, places[&sockets[i]] = uint32(1+i%peers), i
-		l.push(waiter{&sockets[i], time.Duration(i), sockets[i].peer})
-	}
-	changes, last := 0, uint32(0)
-	for i := range n {
-		due, s := l.due(), l.pop()
-		if place, waited := places[s]; due != time.Duration(i) || !waited || place/gathered != i/gathered {
-			t.Fatalf("socket %d left as number %d, due at %d", place, i, due)
-		}
-		delete(places, s)
-		if s.peer != last {
-			changes, last = changes+1, s.peer
-		}
-	}
-	if changes > 4*peers {
-		t.Errorf("the address changed %d times", changes)
+	s.SendPatch(make([]byte, 32<<20), false)
+	p.Close()
+	receive(t, g.left)
+	if _, isProbe := s.Conn.RoundTrip(); isProbe || s.Conn.Acknowledged() != told {
+		t.Error("a client that has gone is taken for a link that is backed up")
 	}
 }

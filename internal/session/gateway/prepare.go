@@ -127,6 +127,6 @@ func (p *preparation) SendPatch([]byte, bool) {
 // Send passes on only an error, such as the end of an epoch, which the client's hello would meet too.
 func (p *preparation) Send(m protocol.Message) {
 	if reason, ok := m.(*protocol.Error); ok {
-		p.socket.close(reason)
+		p.socket.Close(reason)
 	}
 }

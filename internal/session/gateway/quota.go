@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,12 +20,7 @@ import (
 // Both are limited in one way. A user has a small rate of its own. Beyond that it draws on a pool, which the users who
 // need it share in turns. A socket that has to wait is not read meanwhile, so TCP slows its client down.
 
-// processStart is atomic only because simulated tests move it to their own clock.
-var processStart atomic.Pointer[time.Time]
-
-func init() { processStart.Store(new(time.Now())) }
-
-func uptime() time.Duration { return time.Since(*processStart.Load()) }
+func uptime() time.Duration { return clock.Uptime() }
 
 // rate is the speed and the size of a token bucket. For reading, a token is a second of one core.
 type rate struct{ perSecond, burst float64 }

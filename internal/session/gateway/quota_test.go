@@ -11,6 +11,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -78,7 +79,7 @@ func TestAFloodTakesATenthOfACoreWhateverItSendsAndOnHoweverManySockets(t *testi
 	simulated(t, func(t *testing.T, r *rig) {
 		// A client with more unread pongs than a socket queues is closed as slow. So this one reads each lot's pongs, which
 		// takes no simulated time, and the rate is all that holds it back.
-		const lot, pongBytes = maxQueuedFrames / 4, 2
+		const lot, pongBytes = egress.MaxQueuedFrames / 4, 2
 		p, _ := r.connect(helloOf(1))
 		must(t, p.SetDeadline(time.Time{}))
 		go func() {
@@ -88,7 +89,7 @@ func TestAFloodTakesATenthOfACoreWhateverItSendsAndOnHoweverManySockets(t *testi
 				}
 			}
 		}()
-		about(t, "cores taken by pings", eachSecond(r.counters.sentFrames.Load)*sched.ReceivePrice.Seconds(), 0.1)
+		about(t, "cores taken by pings", eachSecond(func() int64 { return r.Stats()["sent_frames"] })*sched.ReceivePrice.Seconds(), 0.1)
 	})
 }
 

@@ -83,7 +83,7 @@ func (in *input) readAhead() {
 		ahead = slices.Clone(ahead)
 	}
 	in.release()
-	if in.socket.raw != nil {
+	if in.socket.Conn.Raw() != nil {
 		in.poll()
 	} else if in.deadline = time.Now().Add(time.Millisecond); !in.wait() && errors.Is(in.err, os.ErrDeadlineExceeded) {
 		in.err = nil

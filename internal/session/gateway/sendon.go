@@ -47,7 +47,7 @@ func (s *Server) SendOn(most int) (sent int) {
 	for _, movable := range []bool{true, false} {
 		for place := l.sockets.Back(); place != nil && sent < most; place = place.Prev() {
 			if w := place.Value.(waitingSocket); w.movable == movable && time.Since(w.since) >= settledWait && !w.isClosed() {
-				w.close(s.redirect(errSoonerElsewhere))
+				w.Close(s.redirect(errSoonerElsewhere))
 				sent++
 			}
 		}

@@ -8,8 +8,8 @@
 //   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
 //   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, resume.go).
 //     Until its turn, it may be sent on to a node with a shorter queue (sendon.go).
-//   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
-//     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
+//   - From then on its session has a goroutine only while there is input (session.go, package wire). The engine
+//     queues frames on its socket, and a few senders that all sockets share write them (package egress).
 //   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
 //   - The heartbeat loop visits it five times a second (heartbeat.go).
 //
@@ -32,6 +32,8 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/levada-sync/levada/internal/net/egress"
+	"github.com/levada-sync/levada/internal/net/wire"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/protocol"
@@ -39,8 +41,6 @@ import (
 
 // Server serves /sync, /ready and /live.
 type Server struct {
-	unsent atomic.Int64 // bytes of all patches that wait for their sockets
-
 	cfg         Config
 	http        *http.Server
 	connLimiter *admit.Conns
@@ -50,8 +50,10 @@ type Server struct {
 	looking     *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
 	waitingList waitingList
 	epochs      *epochCheck
-	outbox      *outbox
-	poller      *poller // nil where there is none
+	outbox      *egress.Outbox
+	heartbeats  heartbeatPlan
+	cpu         cpuMonitor
+	poller      *wire.Poller // nil where there is none
 	counters    counters
 	claims      claimMonitor
 	accepted    atomic.Uint64
@@ -96,9 +98,15 @@ func New(cfg Config) *Server {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.unfit.Store(new(string))
 	s.punctuality.notedAt.Store(int64(uptime()))
-	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
+	s.heartbeats = newHeartbeatPlan(cfg)
+	s.outbox = egress.New(egress.Config{
+		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
+		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(lateAfter, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
+		QuickRounds: s.heartbeats.quick, IdleRounds: s.heartbeats.idle,
+		Starved: &s.cpu.starved, MostHeld: cfg.patience.held, ErrStarved: errStarved,
+	})
 	s.admission = admit.NewLine(admit.Config{
-		Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting, Turn: cfg.patience.turn, Backlogged: s.outbox.backlogged,
+		Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting, Turn: cfg.patience.turn, Backlogged: s.outbox.Backlogged,
 		Engine: func() admit.Engine {
 			state := cfg.Engine.State()
 			return admit.Engine{Behind: state.Behind, Overloaded: state.Overloaded, Opening: state.Opening}
@@ -106,7 +114,7 @@ func New(cfg Config) *Server {
 	})
 	if !cfg.portable {
 		var err error
-		if s.poller, err = newPoller(); err != nil {
+		if s.poller, err = wire.NewPoller(); err != nil {
 			cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
 		}
 	}
@@ -138,7 +146,7 @@ func (s *Server) readmit() {
 			}
 			refusal := s.cfg.Admit(s.ctx, c.credentials.client, c.credentials.issued)
 			if refusal != nil && refusal.Code == protocol.ClientExpired {
-				c.socket.close(refusal)
+				c.socket.Close(refusal)
 			}
 		}
 	}
@@ -146,7 +154,7 @@ func (s *Server) readmit() {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = admit.Listen(l, s.connLimiter, s.outbox.pace.forArrivals, s.ctx.Done())
+	l = admit.Listen(l, s.connLimiter, s.outbox.Link.Spare, s.ctx.Done())
 	if s.cfg.TLS != nil {
 		l = newTLSListener(l, s.cfg.TLS, s.tlsLine, &s.counters)
 	}
@@ -169,12 +177,12 @@ func (s *Server) Close() {
 	_ = s.http.Close()
 	s.connLimiter.CloseAll()
 	for _, c := range s.sessions.startDraining() {
-		c.socket.close(nil)
+		c.socket.Close(nil)
 	}
 	s.running.Wait()
-	s.outbox.stop()
+	s.outbox.Stop()
 	if s.poller != nil {
-		s.poller.close()
+		s.poller.Close()
 	}
 }
 

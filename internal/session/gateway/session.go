@@ -29,14 +29,13 @@ type session struct {
 	signedOut    bool        // a copy, which any goroutine may read from then on too
 	writes       WriteQueue
 	verification *verification // as in the arrival
-	askedAt      atomic.Int64  // when it was last asked to move, since processStart; 0 if never
+	askedAt      atomic.Int64  // when it was last asked to move, as an uptime; 0 if never
 	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
 }
 
 func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
 	c := &session{server: s, credentials: credentials{server: s, source: source}}
-	c.socket.init(conn, s.outbox, !s.cfg.portable)
-	c.socket.isUnserved = c.isUnserved
+	c.socket.init(conn, c)
 	c.reader.init(s, &c.socket)
 	return c
 }
@@ -68,7 +67,7 @@ func (c *session) start(serial uint64, hello protocol.EarlyHello) {
 		return
 	}
 	c.reader.share.release()
-	c.polled = c.socket.raw != nil && c.server.poller != nil && c.server.poller.add(&c.socket)
+	c.polled = c.server.poller != nil && c.server.poller.Add(&c.socket.Conn, &c.socket)
 	go c.run() // on a new stack, since the hello has grown this one
 }
 
@@ -81,7 +80,9 @@ func (c *session) run() {
 	case err != nil:
 		c.end(err)
 	case c.socket.park(c.run):
-		c.server.poller.watch(&c.socket)
+		if !c.server.poller.Watch(&c.socket.Conn) {
+			c.socket.Close(nil)
+		}
 	default:
 		c.end(errGone)
 	}
@@ -120,7 +121,7 @@ func (c *session) receive() error {
 	if err != nil || text == nil {
 		return err
 	}
-	c.socket.heard()
+	c.socket.Heard()
 	defer c.reader.share.release()
 	return c.handle(text, c.reader.input.heardAt())
 }
@@ -210,7 +211,7 @@ func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
 		c.writes = c.server.cfg.Writes(Writer{
 			Client: c.credentials.client, User: c.credentials.who.User, Issued: c.credentials.issued,
-			Schema: c.server.schema, Fail: c.socket.close,
+			Schema: c.server.schema, Fail: c.socket.Close,
 		})
 	}
 	c.writes.Submit(w, c.credentials.who)
@@ -228,7 +229,7 @@ func unavailable(format string, args ...any) *protocol.Error {
 // end is the last thing that a session does. A cause that is a *protocol.Error goes to the client.
 func (c *session) end(cause error) {
 	reason, _ := errors.AsType[*protocol.Error](cause)
-	c.socket.close(reason)
+	c.socket.Close(reason)
 	c.reader.share.release()
 	if c.writes != nil {
 		c.writes.Close()
@@ -236,13 +237,13 @@ func (c *session) end(cause error) {
 	if c.group != nil {
 		c.group.Leave()
 	}
-	if c.socket.releaseHello != nil {
-		c.socket.releaseHello()
+	if c.socket.FirstPatch != nil {
+		c.socket.FirstPatch()
 	}
 	if c.polled {
-		c.server.poller.remove(&c.socket)
+		c.server.poller.Remove(&c.socket.Conn, &c.socket)
 	}
-	c.socket.hangUp(c.server.cfg.patience.linger)
+	c.socket.HangUp(c.server.cfg.patience.linger)
 	c.server.sessions.remove(c, c.credentials.account())
 	c.server.running.Done()
 }

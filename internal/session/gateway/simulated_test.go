@@ -11,16 +11,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 // simulated runs a test on a network in memory, and on a clock that moves only while every goroutine waits. Such a test
-// can use the real timeouts, and assert exactly when something happens. It cannot be parallel, as it moves processStart.
+// can use the real timeouts, and assert exactly when something happens. It cannot be parallel, as it moves the process's start.
 //
 // The node reads and writes as it does on systems other than Linux. Tests of the poller and of TLS use real sockets.
 func simulated(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config)) {
-	defer processStart.Store(processStart.Load())
+	undo := func() {}
+	defer func() { undo() }()
 	synctest.Test(t, func(t *testing.T) {
-		processStart.Store(new(time.Now().Add(-time.Hour)))
+		undo = clock.Simulate(time.Now().Add(-time.Hour))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for goroutines that end at their next timer
 		network := &memoryListener{conns: make(chan net.Conn, 4096), closed: make(chan struct{})}
 		defaults := func(cfg *Config) {

@@ -34,7 +34,7 @@ var errStarved = admit.Overloaded(5*time.Second, "this node gets too little proc
 // Nor does a moment's lateness count. An active client waits only three rounds for a heartbeat that is due, and on a busy
 // machine a message can wait that long for the engine's lock.
 func (c *session) isUnserved() bool {
-	if c.lateness() <= c.server.outbox.heartbeats.mayBeLate {
+	if c.lateness() <= c.server.heartbeats.mayBeLate {
 		return false
 	}
 	c.server.counters.withheld.Add(1)
@@ -44,7 +44,7 @@ func (c *session) isUnserved() bool {
 // lateness returns for how long at most the node has owed the client a drop or a hearing, going by its last look at which it
 // owed neither. It returns 0 on a node that is at work.
 func (c *session) lateness() time.Duration {
-	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() {
+	if c.server.cpu.atWork.Load() || !c.joined.Load() {
 		return 0
 	}
 	now := uptime() // before the look, in case the goroutine then stands still
@@ -53,38 +53,6 @@ func (c *session) lateness() time.Duration {
 		return 0
 	}
 	return uptime() - time.Duration(c.servedAt.Load())
-}
-
-// mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch
-// counts as a heartbeat, so an unserved socket's patches are held too, and by the very goroutine that would write them.
-// A socket whose frames have waited too long is closed.
-func (s *socket) mayWrite() bool {
-	unserved := s.isUnserved != nil && s.isUnserved()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.queued == nil || s.writing || s.flushed != nil:
-		return true
-	case s.queued.since == 0:
-		s.queued.since = uptime()
-	case uptime()-s.queued.since > s.outbox.mostHeld:
-		s.queued = nil
-		s.closeLocked(errStarved)
-		return true
-	}
-	s.held.Store(unserved)
-	return !unserved
-}
-
-// offerAgain gives the senders the frames that mayWrite has held.
-func (s *socket) offerAgain() {
-	if s.held.Load() && s.held.Swap(false) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.queued != nil && !s.writing {
-			s.outbox.push(s, s.priority)
-		}
-	}
 }
 
 // cpuMonitor tells whether the process is at work, and whether it is starved. Only the heartbeat loop may call its

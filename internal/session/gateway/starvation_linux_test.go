@@ -13,7 +13,8 @@ func TestInputThatThePollerIsLateForIsReadBeforeTheNextBeat(t *testing.T) {
 	h.send(&protocol.Close{})
 	h.awaitCalls(t, 1)
 	h.expectBeats()
-	r.poller.remove(h.Socket.(*socket))
+	s := h.Socket.(*socket)
+	r.poller.Remove(&s.Conn, s)
 	h.send(&protocol.Close{})
 	h.awaitCalls(t, 2)
 }

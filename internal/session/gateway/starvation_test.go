@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -98,7 +99,7 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 // On a busy machine, a message can wait for the engine's lock just when a heartbeat is due.
 func TestAMomentsLatenessCostsAnActiveClientNoHeartbeat(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
-		h, plan := r.hearer(1), r.outbox.heartbeats
+		h, plan := r.hearer(1), r.heartbeats
 		h.expectBeats() // so the heartbeat loop knows of the socket
 		h.Socket.SendPatch([]byte("patch"), false)
 		for h.frame().Header.OpCode != ws.OpBinary {
@@ -115,7 +116,7 @@ func TestAMomentsLatenessCostsAnActiveClientNoHeartbeat(t *testing.T) {
 
 func starved(t *testing.T, test func(*testing.T, *rig)) {
 	simulated(t, func(t *testing.T, r *rig) {
-		eventually(t, r.outbox.cpu.starved.Load, func() any { return "not starved" })
+		eventually(t, r.cpu.starved.Load, func() any { return "not starved" })
 		test(t, r)
 	}, func(cfg *Config) { // a heartbeat loop that comes so late is a stall each time
 		cfg.timeUsed = func() time.Duration { <-time.After(2 * stall); return 0 }
@@ -128,7 +129,7 @@ func TestAHeldSocketTakesTheDropThatItIsHeldFor(t *testing.T) {
 	starved(t, func(t *testing.T, r *rig) {
 		h := r.hearer(1)
 		h.overdue.Store(true)
-		h.Socket.SendPatch(make([]byte, 2*busyBytes), false)
+		h.Socket.SendPatch(make([]byte, 2*egress.BusyBytes), false)
 		eventually(t, func() bool { return !h.Socket.Busy() }, func() any { return "busy" })
 	})
 }
@@ -141,9 +142,9 @@ func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
 			h.beatsSoFar()
 			h.overdue.Store(true)
 			// A sender that looked just before may still let a frame through.
-			eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.held.Load() }, func() any { return "no hold" })
+			eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.Held() }, func() any { return "no hold" })
 			s.SendPatch([]byte("patch"), false)
-			eventually(t, s.held.Load, func() any { return "not held" })
+			eventually(t, s.Held, func() any { return "not held" })
 		}
 		holdPatch()
 		for h.overdue.Store(false); h.frame().Header.OpCode != ws.OpBinary; {

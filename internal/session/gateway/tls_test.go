@@ -66,42 +66,6 @@ func TestRecordsThatComeTogetherOrInPartsAreAllHeard(t *testing.T) {
 	}
 }
 
-func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
-	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
-		t.Fatal("crypto/tls has changed its private fields: see whether it now frees them, or else mend tlsbuffers.go")
-	}
-	r := newRig(t, withTLS)
-	_, g := r.connect(helloWithQueries(1, 0, 300))
-	s := g.Socket.(*socket)
-	if runtime.GOOS != "linux" && s.tls == nil {
-		t.Skip("on this system a session always waits in a read")
-	}
-	conn, kept := s.tls.conn, -1
-	eventually(t, func() bool {
-		s.mu.Lock() // which keeps a parked session from reading
-		defer s.mu.Unlock()
-		if s.parked != nil {
-			kept = tlsRecords(conn).Cap() + tlsHandshake(conn).Cap() + int(tlsPlaintext(conn).Size())
-		}
-		return kept >= 0
-	}, func() any { return "not parked" })
-	if kept > 0 {
-		t.Errorf("it keeps %d bytes", kept)
-	}
-}
-
-func TestTheFootprintOfATLSSocketReachesItsCipher(t *testing.T) {
-	r := newRig(t, withTLS)
-	_, g := r.connect(helloOf(1))
-	s := g.Socket.(*socket)
-	if runtime.GOOS != "linux" && s.tls == nil {
-		t.Skip("on this system a sender does not write by itself")
-	}
-	if slices.Contains(s.footprint[:], 0) {
-		t.Errorf("net or crypto/tls has changed its private fields, so mend footprint.go: %x", s.footprint)
-	}
-}
-
 // The certificate is chosen in the midst of a handshake's work, so a test can hold the handshakes up there.
 func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
 	const staying, leaving = 40, 10
@@ -144,16 +108,6 @@ func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
 	if runtime.GOOS == "linux" {
 		eventually(t, func() bool { return r.Stats()["handshakes_skipped"] == leaving }, func() any { return r.Stats() })
 	}
-}
-
-func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
-	c, reply := &tlsTransport{detached: true}, make([]byte, 27)
-	for range 2 * maxReplyBytes / len(reply) {
-		if _, err := c.Write(reply); err != nil {
-			return
-		}
-	}
-	t.Errorf("%d bytes wait for a write that may never come", len(c.sealed.bytes))
 }
 
 // The crowd is in the kernel's backlog before the node accepts anybody, as after a restart.

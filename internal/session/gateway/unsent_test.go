@@ -104,7 +104,7 @@ func TestACrowdOnSlowLinksIsGotThroughThoughItsPatchesDoNotFit(t *testing.T) {
 		for began, done := time.Now(), 0; done < phones; time.Sleep(downloadStep) {
 			if time.Since(began) > 2*time.Minute {
 				t.Fatalf("only %d of %d have their patch", done, phones)
-			} else if held := r.unsent.Load(); held > most {
+			} else if held := r.outbox.Unsent(); held > most {
 				t.Fatalf("%d bytes wait", held)
 			}
 			done = 0

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -38,24 +39,17 @@ func (v *verification) SendPatch(frame []byte, burst bool) {
 	}
 	v.waiting.Store(true)
 	v.socket.Send(question)
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.unsent.add(&v.unsent.unverified, len(frame))
-	go v.sendOnceVerified(slices.Clone(frame))
+	go v.sendOnceVerified(slices.Clone(frame), v.Withhold(len(frame)))
 }
 
-func (v *verification) sendOnceVerified(patch []byte) {
-	defer func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.unsent.release(&v.unsent.unverified)
-	}()
+func (v *verification) sendOnceVerified(patch []byte, release func()) {
+	defer release()
 	select {
 	case <-v.verified:
 		v.socket.SendPatch(patch, false)
 		v.waiting.Store(false)
 	case <-time.After(v.patience):
-		v.socket.close(errSlow)
+		v.socket.Close(egress.ErrSlow)
 	case <-v.socket.ctx.Done():
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package wire
 
 import (
 	"reflect"
@@ -6,14 +6,14 @@ import (
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-// footprint is the memory that a write to one socket reads, outside the socket itself.
+// footprint is the memory that a write to one socket reads, outside the Conn itself.
 //
 // A node writes to each socket about once a second, so none of that is in the processor's cache. With TLS it is six
 // objects, most of which are found only through another. A sender that knows their addresses fetches them for a whole
 // batch at once. They are hints: one that is missing or wrong, as after a TLS key update, costs only time.
 type footprint [6]mapped.Span
 
-func footprintOf(s *socket) footprint {
+func footprintOf(s *Conn) footprint {
 	raw := reflect.ValueOf(s.raw)
 	f := footprint{spanOf(raw), spanOf(field(raw, "fd"))}
 	if s.tls != nil {

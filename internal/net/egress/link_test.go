@@ -1,14 +1,13 @@
-package gateway
+package egress
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 )
 
-// wire is a link in simulated time, which three nodes fill as fast as their paces let them.
-type wire struct {
+// cable is a link in simulated time, which three nodes fill as fast as their paces let them.
+type cable struct {
 	now       time.Time
 	perSecond int
 	stalls    bool    // for 80 ms in each second
@@ -19,23 +18,23 @@ type wire struct {
 	carried, lost int
 }
 
-const wireQueue = 2000
+const cableQueue = 2000
 
 type packet struct {
-	*wire
+	*cable
 	trip    time.Duration
 	arrives time.Time // zero if never
 }
 
-func (p packet) roundTrip() (time.Duration, bool) { return p.trip, true }
-func (p packet) acknowledged() bool               { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
+func (p packet) RoundTrip() (time.Duration, bool) { return p.trip, true }
+func (p packet) Acknowledged() bool               { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
 
-func (w *wire) send(queued *[]time.Time, longestTrip time.Duration) packet {
+func (w *cable) send(queued *[]time.Time, longestTrip time.Duration) packet {
 	for len(*queued) > 0 && !(*queued)[0].After(w.now) {
 		*queued = (*queued)[1:]
 	}
-	p := packet{wire: w, trip: time.Duration(w.random.Int64N(int64(longestTrip)))}
-	if len(*queued) >= wireQueue {
+	p := packet{cable: w, trip: time.Duration(w.random.Int64N(int64(longestTrip)))}
+	if len(*queued) >= cableQueue {
 		w.lost++
 		return p
 	}
@@ -53,9 +52,9 @@ func (w *wire) send(queued *[]time.Time, longestTrip time.Duration) packet {
 	return p
 }
 
-func (w *wire) flood(length, longestTrip time.Duration) {
+func (w *cable) flood(length, longestTrip time.Duration) {
 	w.now, w.random = time.Unix(1000, 0), rand.New(rand.NewPCG(1, 2))
-	paces, wakes := []*pace{newPace(64_000), newPace(64_000), newPace(64_000)}, make([]time.Time, 3)
+	paces, wakes := []*Link{NewLink(64_000), NewLink(64_000), NewLink(64_000)}, make([]time.Time, 3)
 	var queued []time.Time
 	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
 		for i, p := range paces {
@@ -72,14 +71,14 @@ func (w *wire) flood(length, longestTrip time.Duration) {
 
 func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
 	for name, c := range map[string]struct {
-		wire
+		cable
 		longestTrip time.Duration
 	}{
-		"slower than the first rate": {wire{perSecond: 30_000}, 2 * time.Millisecond},
-		"faster":                     {wire{perSecond: 100_000}, 2 * time.Millisecond},
-		"that stalls":                {wire{perSecond: 60_000, stalls: true}, 2 * time.Millisecond},
-		"with distant clients":       {wire{perSecond: 50_000}, 40 * time.Millisecond},
-		"with clients that are deaf": {wire{perSecond: 100_000, deaf: 0.2}, 2 * time.Millisecond},
+		"slower than the first rate": {cable{perSecond: 30_000}, 2 * time.Millisecond},
+		"faster":                     {cable{perSecond: 100_000}, 2 * time.Millisecond},
+		"that stalls":                {cable{perSecond: 60_000, stalls: true}, 2 * time.Millisecond},
+		"with distant clients":       {cable{perSecond: 50_000}, 40 * time.Millisecond},
+		"with clients that are deaf": {cable{perSecond: 100_000, deaf: 0.2}, 2 * time.Millisecond},
 	} {
 		const seconds = 5
 		c.flood(seconds*time.Second, c.longestTrip)
@@ -90,7 +89,7 @@ func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
 }
 
 func TestClientsThatAllFallSilentDoNotStopANode(t *testing.T) {
-	w := wire{perSecond: 100_000, deaf: 1}
+	w := cable{perSecond: 100_000, deaf: 1}
 	w.flood(5*time.Second, time.Millisecond)
 	if w.carried < 3*sendBatch*int(4*time.Second/trickleEvery) {
 		t.Errorf("only %d writes left", w.carried)
@@ -98,7 +97,7 @@ func TestClientsThatAllFallSilentDoNotStopANode(t *testing.T) {
 }
 
 func TestTheRateDoesNotRiseWithoutProbes(t *testing.T) {
-	p, now := newPace(64_000), time.Now()
+	p, now := NewLink(64_000), time.Now()
 	for range 10_000 {
 		now = now.Add(max(p.charge(now, sendBatch, nil, true), 0))
 	}
@@ -107,32 +106,14 @@ func TestTheRateDoesNotRiseWithoutProbes(t *testing.T) {
 	}
 }
 
-func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
-	r := newRig(t)
-	p, g := r.connect(helloOf(1))
-	s, told := g.Socket.(*socket), runtime.GOOS == "linux"
-	eventually(t, func() bool { return s.acknowledged() == told }, func() any { return "the welcome is in flight" })
-	s.SendPatch(make([]byte, 32<<20), false)
-	eventually(t, func() bool { return !s.acknowledged() }, func() any { return "the client has not read that" })
-	p.frame()
-	eventually(t, func() bool { return s.acknowledged() == told }, func() any { return "the patch is in flight" })
-
-	s.SendPatch(make([]byte, 32<<20), false)
-	p.Close()
-	receive(t, g.left)
-	if _, isProbe := s.roundTrip(); isProbe || s.acknowledged() != told {
-		t.Error("a client that has gone is taken for a link that is backed up")
-	}
-}
-
 func TestCrowdingFollowsTheUseOfTheLink(t *testing.T) {
-	p, now := newPace(firstRate), time.Now()
+	p, now := NewLink(firstRate), time.Now()
 	for _, used := range []float64{0.8, 0} {
 		var got float64
 		for range 60 {
 			now = now.Add(time.Second)
 			p.charge(now, int(used*firstRate), nil, false)
-			got = p.crowding(now)
+			got = p.Crowding(now)
 		}
 		if got < used-0.01 || got > used+0.01 {
 			t.Errorf("%v of the link reads as %v", used, got)
@@ -141,13 +122,13 @@ func TestCrowdingFollowsTheUseOfTheLink(t *testing.T) {
 }
 
 func TestTheHoldGrowsOnlyAsTheLinkFills(t *testing.T) {
-	p, now := newPace(firstRate), time.Now()
+	p, now := NewLink(firstRate), time.Now()
 	holds := func(used float64) (calm, bursting time.Duration) {
 		var got float64
 		for range 30 {
 			now = now.Add(time.Second)
 			p.charge(now, int(used*firstRate), nil, false)
-			got = p.crowding(now)
+			got = p.Crowding(now)
 		}
 		return holdFor(got, false), holdFor(got, true)
 	}
@@ -188,9 +169,9 @@ func TestThroughputIsOfBurstsAlone(t *testing.T) {
 }
 
 func TestArrivalsAreNotHeldToARateThatHasSunk(t *testing.T) {
-	p := newPace(firstRate)
+	p := NewLink(firstRate)
 	p.rate = leastRate
-	if frames, used := p.forArrivals(); frames < firstRate || used > 0 {
+	if frames, used := p.Spare(); frames < firstRate || used > 0 {
 		t.Errorf("arrivals on an idle link have %v frames a second, less a share of %v", frames, used)
 	}
 }

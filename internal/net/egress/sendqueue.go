@@ -1,4 +1,4 @@
-package gateway
+package egress
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ type sendQueue struct {
 }
 
 type waiter struct {
-	socket *socket
+	socket *Socket
 	due    time.Duration // since the outbox started
 	peer   uint32        // the socket's
 }
@@ -29,7 +29,7 @@ func (l *sendQueue) due() time.Duration { return l.waiters[l.head].due }
 
 func (l *sendQueue) push(w waiter) { l.waiters = append(l.waiters, w) }
 
-func (l *sendQueue) pop() *socket {
+func (l *sendQueue) pop() *Socket {
 	if l.inOrder == 0 && l.length() > sendBatch && l.waiters[l.head].peer != 0 {
 		l.gather()
 	}

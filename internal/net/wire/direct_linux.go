@@ -1,9 +1,10 @@
-package gateway
+package wire
 
 import (
 	"syscall"
 	"time"
-	"unsafe"
+
+	"github.com/levada-sync/levada/internal/sys/raw"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,8 +15,8 @@ const (
 	// deadPeerMS ends a connection whose heartbeats go unacknowledged, which otherwise takes a quarter of an hour.
 	deadPeerMS = 30_000
 	// promptWithin is how far above its least a connection's usual round trip may be, if it is to tell about the link.
-	// Many clients delay their acknowledgements by 40 ms or more. It must stay well above queueTarget, or the queue
-	// that probes are to find would itself rule them out.
+	// Many clients delay their acknowledgements by 40 ms or more. It must stay well above the queue
+	// that probes are to find, or that would itself rule them out.
 	promptWithin = 30 * time.Millisecond
 )
 
@@ -32,33 +33,7 @@ func prepare(conn syscall.Conn) syscall.RawConn {
 	return raw
 }
 
-// directWriter makes writes that neither block nor allocate. It belongs to one sender.
-type directWriter struct {
-	bytes   []byte
-	written int
-	call    func(fd uintptr)
-}
-
-func newDirectWriter() *directWriter {
-	w := new(directWriter)
-	w.call = func(fd uintptr) {
-		// The call cannot block, so the scheduler need not be told of it.
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
-			uintptr(unsafe.Pointer(&w.bytes[0])), uintptr(len(w.bytes)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
-		if errno == 0 {
-			w.written = int(n)
-		}
-	}
-	return w
-}
-
-// write returns how many bytes the connection took. If it has failed, the ordinary write of the rest says how.
-func (w *directWriter) write(raw syscall.RawConn, bytes []byte) int {
-	w.bytes, w.written = bytes, 0
-	_ = raw.Control(w.call)
-	w.bytes = nil
-	return w.written
-}
+func sendNow(fd uintptr, bytes []byte) int { return raw.Send(fd, bytes) }
 
 // readNow reads what has come, without waiting. At the end of the input it returns 0 and true.
 func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
@@ -69,8 +44,8 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 	return max(n, 0), err != unix.EAGAIN
 }
 
-// peerHasClosed reports whether a connection has ended, with nothing left to read.
-func peerHasClosed(conn syscall.Conn) (closed bool) {
+// PeerHasClosed reports whether a connection has ended, with nothing left to read.
+func PeerHasClosed(conn syscall.Conn) (closed bool) {
 	raw, err := conn.SyscallConn()
 	return err == nil && raw.Control(func(fd uintptr) {
 		n, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
@@ -78,16 +53,17 @@ func peerHasClosed(conn syscall.Conn) (closed bool) {
 	}) != nil || closed
 }
 
-// inputWaits reports whether the kernel has bytes that nobody has read.
-func (s *socket) inputWaits() bool {
+// InputWaits reports whether the kernel has bytes that nobody has read.
+func (s *Conn) InputWaits() bool {
 	unread := 0
-	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
 	}
 	return unread > 0
 }
 
-func (s *socket) roundTrip() (time.Duration, bool) {
+// RoundTrip returns how soon the last write is acknowledged if it meets no queue, or false if that cannot be told.
+func (s *Conn) RoundTrip() (time.Duration, bool) {
 	info := s.established()
 	if info == nil {
 		return 0, false
@@ -96,15 +72,15 @@ func (s *socket) roundTrip() (time.Duration, bool) {
 	return least, info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
 }
 
-// acknowledged counts a connection that has ended too. When many clients leave at once, the link is not to blame.
-func (s *socket) acknowledged() bool {
+// Acknowledged counts a connection that has ended too. When many clients leave at once, the link is not to blame.
+func (s *Conn) Acknowledged() bool {
 	info := s.established()
 	return info == nil || info.Unacked+info.Notsent_bytes == 0
 }
 
 // established returns what the kernel knows of the connection, or nil if either side has closed it.
-func (s *socket) established() (info *unix.TCPInfo) {
-	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
+func (s *Conn) established() (info *unix.TCPInfo) {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
 	}
 	if info == nil || info.State != unix.BPF_TCP_ESTABLISHED {

@@ -1,4 +1,9 @@
-package gateway
+// Package egress sends what a node has for its clients. It queues each socket's frames, and writes them on a few
+// goroutines that all sockets share, at a pace that the node's link can carry.
+//
+// It promises that a socket's frames leave in order, that queuing one never blocks, and that a client which does not
+// read holds only bounded memory. Any goroutine may call an Outbox or a Socket.
+package egress
 
 import (
 	"runtime"
@@ -6,8 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/net/wire"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -17,12 +24,31 @@ const (
 	maxSenders = 4
 	// burstLength is how many waiting sockets show that the link is what holds them back.
 	burstLength = 512
-	// longestPassing is how long later frames may pass one that is not urgent. After that it goes first, so that a
-	// node which is short of frames still reaches every socket in one round, and none is taken for dead.
-	longestPassing = 600 * time.Millisecond
 	// maxProbeBytes fit one packet. A longer write may take several round trips.
 	maxProbeBytes = 1200
 )
+
+// Config is what an Outbox needs to know of its node.
+type Config struct {
+	MostWrites    int  // a second, to which the link's rate may rise
+	PaceLoopback  bool // count writes that cross no link too
+	BehindProxies bool // many sockets lead to each address, so that it pays to write to one address at a time
+	Portable      bool // write as on systems other than Linux
+
+	Patience time.Duration // for a client to read
+	// Passing is how long later frames may pass one that is not urgent. After that it goes first, so that a
+	// node which is short of frames still reaches every socket in one round, and none is taken for dead.
+	Passing    time.Duration
+	MostUnsent int64 // bytes of patches that may wait for all sockets together; 0 is no bound
+
+	// The longest silence of an active socket, and of an idle one, in rounds of the heartbeat loop.
+	QuickRounds, IdleRounds int32
+
+	// While Starved is set, an unserved socket's frames are held. After MostHeld, it is closed with ErrStarved.
+	Starved    *atomic.Bool
+	MostHeld   time.Duration
+	ErrStarved *protocol.Error
+}
 
 // priority picks one of the outbox's queues.
 type priority uint8
@@ -34,28 +60,23 @@ const (
 	priorities
 )
 
-// outbox holds the sockets that have frames to write, and runs the senders that write them at the node's pace.
+// Outbox holds the sockets that have frames to write, and runs the senders that write them at the node's pace.
 //
 // It has a queue for each priority, and senders take the socket that is due first. A prompt frame is due at once, and
 // so passes the others. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
 // same write. Invariant: a socket is in each queue at most once, which bounds the queues.
-type outbox struct {
-	pace          *pace
-	paceLoopback  bool
-	behindProxies bool          // many sockets lead to each address, so that it pays to write to one address at a time
-	patience      time.Duration // for a client to read
-	mostHeld      time.Duration
-	passing       time.Duration
-	heartbeats    heartbeatPlan
-	counters      *counters
-	compressor    *compressor
-	senders       int
-	used          duty           // of each sender, as frames are counted
-	running       sync.WaitGroup // the senders
-	compressing   sync.WaitGroup
-	started       time.Time
-	bursting      atomic.Bool
-	cpu           cpuMonitor
+type Outbox struct {
+	cfg         Config
+	Link        *Link
+	counters    counters
+	unsent      atomic.Int64 // bytes of all patches that wait for their sockets
+	compressor  *compressor
+	senders     int
+	used        duty           // of each sender, as frames are counted
+	running     sync.WaitGroup // the senders
+	compressing sync.WaitGroup
+	started     time.Time
+	bursting    atomic.Bool
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -64,14 +85,10 @@ type outbox struct {
 	stopped bool
 }
 
-func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
-	o := &outbox{
-		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
-		behindProxies: cfg.Limits.Proxies > 0,
-		mostHeld:      cfg.patience.held, heartbeats: newHeartbeatPlan(cfg),
-		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
-		senders: min(cores.Most(), maxSenders), compressor: newCompressor(c),
-	}
+// New returns an Outbox, which must be stopped.
+func New(cfg Config) *Outbox {
+	o := &Outbox{cfg: cfg, Link: NewLink(cfg.MostWrites), started: time.Now(), senders: min(cores.Most(), maxSenders)}
+	o.compressor = newCompressor(&o.counters)
 	o.compressing.Go(o.compressor.run)
 	o.work.L, o.awake = &o.mu, o.senders
 	for range o.senders {
@@ -80,7 +97,8 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	return o
 }
 
-func (o *outbox) stop() {
+// Stop ends the senders, once every socket has hung up.
+func (o *Outbox) Stop() {
 	o.mu.Lock()
 	already := o.stopped
 	o.stopped = true
@@ -93,7 +111,7 @@ func (o *outbox) stop() {
 	o.compressing.Wait()
 }
 
-func (o *outbox) push(s *socket, u priority) {
+func (o *Outbox) push(s *Socket, u priority) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if s.queues&(1<<u) != 0 {
@@ -101,7 +119,7 @@ func (o *outbox) push(s *socket, u priority) {
 	}
 	due := time.Since(o.started)
 	if u != prompt {
-		due += o.passing
+		due += o.cfg.Passing
 	}
 	s.queues |= 1 << u
 	o.queues[u].push(waiter{s, due, s.peer})
@@ -110,20 +128,21 @@ func (o *outbox) push(s *socket, u priority) {
 	}
 }
 
-func (o *outbox) length() int {
+func (o *Outbox) length() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.waiting()
 }
 
-func (o *outbox) backlogged() bool {
+// Backlogged reports whether many frames that users wait for have yet to leave.
+func (o *Outbox) Backlogged() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.queues[prompt].length()+o.queues[inBurst].length() >= burstLength
 }
 
-// delay returns for how long the socket that is next in any queue has been due.
-func (o *outbox) delay() (longest time.Duration) {
+// Delay returns for how long the socket that is next in any queue has been due.
+func (o *Outbox) Delay() (longest time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for u := range o.queues {
@@ -134,12 +153,12 @@ func (o *outbox) delay() (longest time.Duration) {
 	return longest
 }
 
-func (o *outbox) waiting() int {
+func (o *Outbox) waiting() int {
 	return o.queues[prompt].length() + o.queues[inBurst].length() + o.queues[idle].length()
 }
 
 // next waits for work and fills the batch. It returns how many sockets are left, or -1 when the outbox has stopped.
-func (o *outbox) next(batch []*socket) (_ []*socket, left int) {
+func (o *Outbox) next(batch []*Socket) (_ []*Socket, left int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for o.waiting() == 0 && !o.stopped {
@@ -161,7 +180,7 @@ func (o *outbox) next(batch []*socket) (_ []*socket, left int) {
 }
 
 // dueFirst lets a burst pass the idle frames that came just before it, most of which it will then take along.
-func (o *outbox) dueFirst() priority {
+func (o *Outbox) dueFirst() priority {
 	first, bursting := priorities, o.queues[inBurst].length() > 0
 	for u := range priorities {
 		switch l := &o.queues[u]; {
@@ -174,13 +193,13 @@ func (o *outbox) dueFirst() priority {
 	return first
 }
 
-func (o *outbox) runSender() {
-	w := newDirectWriter()
-	batch, left := o.next(make([]*socket, 0, sendBatch))
+func (o *Outbox) runSender() {
+	w := wire.NewWriter()
+	batch, left := o.next(make([]*Socket, 0, sendBatch))
 	for yieldAt := time.Now(); left >= 0; batch, left = o.next(batch) {
 		if pacedWrites, sample := o.write(w, batch); pacedWrites > 0 {
-			time.Sleep(o.pace.charge(time.Now(), pacedWrites, sample, left >= burstLength))
-			for o.pace.mustWait(time.Now()) {
+			time.Sleep(o.Link.charge(time.Now(), pacedWrites, sample, left >= burstLength))
+			for o.Link.mustWait(time.Now()) {
 				time.Sleep(time.Millisecond)
 			}
 		}
@@ -195,31 +214,31 @@ func (o *outbox) runSender() {
 	}
 }
 
-func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sample flight) {
+func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
 	for _, s := range batch {
 		mapped.Prefetch(s, 3)
 	}
 	for _, s := range batch {
-		mapped.Fetch(s.footprint[:]...)
+		s.Conn.Fetch()
 	}
 	for _, s := range batch {
-		if o.cpu.starved.Load() && !s.mayWrite() {
+		if o.cfg.Starved.Load() && !s.mayWrite() {
 			continue
 		}
-		f := s.take()
+		f, compress := s.take()
 		if f == nil {
 			continue
 		}
-		writes, count = writes+1, count+f.count
+		writes, count = writes+1, count+f.Count()
 		if s.paced {
 			pacedWrites++
-			if len(f.bytes) <= maxProbeBytes {
-				sample = s
+			if f.Len() <= maxProbeBytes {
+				sample = &s.Conn
 			}
 		}
-		if !f.compress || !o.compressor.offer(s, f) {
-			bytes += len(f.bytes)
+		if !compress || !o.compressor.offer(s, f) {
+			bytes += f.Len()
 			s.write(w, f)
 		}
 	}

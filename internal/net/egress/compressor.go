@@ -1,17 +1,18 @@
-package gateway
+package egress
 
 import (
 	"sync/atomic"
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/net/wire"
 	"github.com/levada-sync/levada/protocol"
 )
 
 const (
 	// TCP's slow start carries 43 KB in two round trips. Compressing a shorter patch seldom saves one of them, and those
 	// patches are so many that it would cost a node a twelfth of its time.
-	leastCompressedBytes = 40 << 10
+	LeastCompressedBytes = 40 << 10
 	// maxCompressingBytes take about 50 ms. While so many wait, further patches leave as they are.
 	maxCompressingBytes = 8 << 20
 )
@@ -27,17 +28,17 @@ type compressor struct {
 }
 
 type compression struct {
-	socket *socket
-	frames *frames
+	socket *Socket
+	frames *wire.Frames
 }
 
 func newCompressor(c *counters) *compressor {
-	return &compressor{queue: make(chan compression, maxCompressingBytes/leastCompressedBytes), counters: c}
+	return &compressor{queue: make(chan compression, maxCompressingBytes/LeastCompressedBytes), counters: c}
 }
 
 // offer never blocks. It reports whether the compressor has taken over the write of these frames.
-func (c *compressor) offer(s *socket, f *frames) bool {
-	size := int64(len(f.bytes))
+func (c *compressor) offer(s *Socket, f *wire.Frames) bool {
+	size := int64(f.Len())
 	if c.waiting.Add(size)-size < maxCompressingBytes {
 		select {
 		case c.queue <- compression{s, f}:
@@ -51,28 +52,28 @@ func (c *compressor) offer(s *socket, f *frames) bool {
 
 // run returns once the queue has been closed and emptied.
 func (c *compressor) run() {
-	w := newDirectWriter()
+	w := wire.NewWriter()
 	for next := range c.queue {
-		size, f := len(next.frames.bytes), c.compress(next.frames)
+		size, f := next.frames.Len(), c.compress(next.frames)
 		c.waiting.Add(-int64(size))
-		c.counters.sentBytes.Add(int64(len(f.bytes)))
-		c.counters.savedBytes.Add(int64(size - len(f.bytes)))
+		c.counters.sentBytes.Add(int64(f.Len()))
+		c.counters.savedBytes.Add(int64(size - f.Len()))
 		next.socket.write(w, f)
 	}
 }
 
 // compress exchanges frames for the same with their large patches compressed, unless that makes them no shorter.
-func (c *compressor) compress(plain *frames) (shorter *frames) {
-	defer plain.release()
-	for op, payload := range plain.all() {
-		if op == ws.OpBinary && len(payload) >= leastCompressedBytes {
+func (c *compressor) compress(plain *wire.Frames) (shorter *wire.Frames) {
+	defer plain.Release()
+	for op, payload := range plain.All() {
+		if op == ws.OpBinary && len(payload) >= LeastCompressedBytes {
 			c.scratch = c.deflater.append(protocol.AppendCompressedHeader(c.scratch[:0], len(payload)), payload)
 			if len(c.scratch) < len(payload) {
 				payload = c.scratch
 			}
 		}
-		shorter = shorter.withRoom(len(payload))
-		shorter.add(op, payload)
+		shorter = shorter.WithRoom(len(payload))
+		shorter.Add(op, payload)
 	}
 	if cap(c.scratch) > maxCompressingBytes/8 {
 		c.scratch = nil

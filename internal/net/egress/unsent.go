@@ -1,10 +1,13 @@
-package gateway
+package egress
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 // unsent charges a socket's patches to its user and to the node until they have been written. Small ones are left out, since a
@@ -14,8 +17,8 @@ type unsent struct {
 
 	// The rest is under the socket's mu.
 	unverified, queued, writing int
-	since                       time.Duration // from processStart to when they were last all 0
-	lastRead                    time.Duration // from processStart to when the client last took some of a blocked write
+	since                       time.Duration // the uptime at which they were last all 0
+	lastRead                    time.Duration // the uptime at which the client last took some of a blocked write
 }
 
 func (u *unsent) bytes() int { return u.unverified + u.queued + u.writing }
@@ -26,7 +29,7 @@ func (u *unsent) add(count *int, bytes int) {
 		return
 	}
 	if u.bytes() == 0 {
-		u.since = uptime()
+		u.since = clock.Uptime()
 	}
 	*count += bytes
 	u.ofUser.Add(int64(bytes))
@@ -41,23 +44,40 @@ func (u *unsent) release(count *int) {
 	}
 }
 
+// ChargeTo has the socket's patches counted in a user's total. It is called before the first patch.
+func (s *Socket) ChargeTo(user *atomic.Int64) {
+	s.unsent.ofUser, s.unsent.ofNode = user, &s.outbox.unsent
+}
+
+// Withhold charges for a patch that waits outside the socket, until release is called.
+func (s *Socket) Withhold(bytes int) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent.add(&s.unsent.unverified, bytes)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unsent.release(&s.unsent.unverified)
+	}
+}
+
 // holder is a socket whose patches wait, as it was at one moment.
 type holder struct {
-	*socket
+	*Socket
 	bytes, ofUser int64
 	held          time.Duration
 	isRead        bool // in the later half of that time
 }
 
-func (s *Server) holders() (all []holder) {
-	now := uptime()
-	for _, c := range s.sessions.appendAll(nil) {
-		c.socket.mu.Lock()
-		if u := &c.socket.unsent; u.bytes() > 0 {
+func holders(sockets iter.Seq[*Socket]) (all []holder) {
+	now := clock.Uptime()
+	for s := range sockets {
+		s.mu.Lock()
+		if u := &s.unsent; u.bytes() > 0 {
 			held := now - u.since
-			all = append(all, holder{&c.socket, int64(u.bytes()), u.ofUser.Load(), held, now-u.lastRead < held/2})
+			all = append(all, holder{s, int64(u.bytes()), u.ofUser.Load(), held, now-u.lastRead < held/2})
 		}
-		c.socket.mu.Unlock()
+		s.mu.Unlock()
 	}
 	return all
 }
@@ -65,19 +85,19 @@ func (s *Server) holders() (all []holder) {
 // blame goes by all that the user holds, so that spreading it over many sockets does not help.
 func (h holder) blame() float64 { return float64(h.ofUser) * h.held.Seconds() }
 
-// freeUnsent keeps all the patches that wait for their sockets within Config.MostUnsent. The engine bounds only each user's.
+// FreeUnsent keeps all the patches that wait for their sockets within Config.MostUnsent. The engine bounds only each user's.
 //
 // Holding patches back would let a few accounts that never read stop everybody's. So it closes the sockets of those who have held
 // the most for the longest, until a quarter of the room is free. In a crowd on slow links those are the nearest to their end, and
 // nobody would ever get there. So half of the room is kept for the oldest that are being read. A user who has over a quarter of
 // the room gets none of that half, and loses its sockets before any other user loses one that is being read.
-func (s *Server) freeUnsent() {
-	most := s.cfg.MostUnsent
-	if most == 0 || s.unsent.Load() <= most {
+func (o *Outbox) FreeUnsent(sockets iter.Seq[*Socket]) {
+	most := o.cfg.MostUnsent
+	if most == 0 || o.Unsent() <= most {
 		return
 	}
 	var others []holder
-	all, kept := s.holders(), int64(0)
+	all, kept := holders(sockets), int64(0)
 	slices.SortFunc(all, func(a, b holder) int { return cmp.Compare(b.held, a.held) })
 	isGreedy := func(h holder) bool { return h.ofUser > most/4 }
 	anyGreedy := slices.ContainsFunc(all, isGreedy)
@@ -89,8 +109,11 @@ func (s *Server) freeUnsent() {
 		}
 	}
 	slices.SortFunc(others, func(a, b holder) int { return cmp.Compare(b.blame(), a.blame()) })
-	for over := s.unsent.Load() - most*3/4; over > 0 && len(others) > 0; over, others = over-others[0].bytes, others[1:] {
-		others[0].close(errSlow)
-		_ = others[0].conn.SetWriteDeadline(time.Unix(1, 0)) // which ends the write that is blocked
+	for over := o.Unsent() - most*3/4; over > 0 && len(others) > 0; over, others = over-others[0].bytes, others[1:] {
+		others[0].Close(ErrSlow)
+		_ = others[0].Conn.TCP().SetWriteDeadline(time.Unix(1, 0)) // which ends the write that is blocked
 	}
 }
+
+// Unsent returns the bytes of all patches that wait for their sockets.
+func (o *Outbox) Unsent() int64 { return o.unsent.Load() }

@@ -1,4 +1,4 @@
-package gateway
+package egress
 
 import (
 	"slices"
@@ -31,9 +31,9 @@ const (
 
 // flight is a connection that has just been written to.
 type flight interface {
-	// roundTrip returns how soon the write is acknowledged if it meets no queue, or false if that cannot be told.
-	roundTrip() (time.Duration, bool)
-	acknowledged() bool
+	// RoundTrip returns how soon the write is acknowledged if it meets no queue, or false if that cannot be told.
+	RoundTrip() (time.Duration, bool)
+	Acknowledged() bool
 }
 
 type probe struct {
@@ -41,13 +41,13 @@ type probe struct {
 	due time.Time
 }
 
-// pace is congestion control for all of a node's sockets together. Any goroutine may use it.
+// Link is congestion control for all of a node's sockets together. Any goroutine may use it.
 //
 // TCP cannot do that: each socket has only a frame in flight, so there is no window to shrink, and all that lost theirs
 // retransmit together. So a few writes are watched until they are acknowledged. One that is late says little, as its
 // client may be on a train. But if all the latest are, they wait in a queue that they share, and the senders wait too.
 // That comes before any loss, and nodes that share a link need not know of each other.
-type pace struct {
+type Link struct {
 	most   float64
 	bursts throughput
 
@@ -65,15 +65,16 @@ type pace struct {
 	used duty // of the link
 }
 
-func newPace(most int) *pace { return &pace{most: float64(most), rate: min(firstRate, float64(most))} }
+// NewLink takes the most writes a second that the rate may rise to.
+func NewLink(most int) *Link { return &Link{most: float64(most), rate: min(firstRate, float64(most))} }
 
 // charge pays for a batch, of which sample may be the last, and returns how long its sender must wait.
-func (p *pace) charge(now time.Time, writes int, sample flight, burst bool) time.Duration {
+func (p *Link) charge(now time.Time, writes int, sample flight, burst bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.bursts.add(now, writes, burst)
 	if sample != nil && now.Sub(p.probed) >= probeEvery {
-		if trip, ok := sample.roundTrip(); ok {
+		if trip, ok := sample.RoundTrip(); ok {
 			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
 			p.probes, p.probed = append(p.probes, probe{sample, due}), now
 		}
@@ -91,12 +92,12 @@ func (p *pace) charge(now time.Time, writes int, sample flight, burst bool) time
 	return p.paidTo.Sub(now)
 }
 
-func (p *pace) timeOf(writes int) time.Duration {
+func (p *Link) timeOf(writes int) time.Duration {
 	return time.Duration(float64(writes) * float64(time.Second) / p.rate)
 }
 
 // adapt raises the rate only on evidence, which a node has none of if its clients all delay their acknowledgements.
-func (p *pace) adapt(passed time.Duration, burst bool) {
+func (p *Link) adapt(passed time.Duration, burst bool) {
 	switch {
 	case p.late && burst:
 		p.rate = max(p.rate/rateStep, min(leastRate, p.most))
@@ -109,7 +110,7 @@ func (p *pace) adapt(passed time.Duration, burst bool) {
 }
 
 // mustWait reports whether a sender should ask again in a moment, instead of writing.
-func (p *pace) mustWait(now time.Time) bool {
+func (p *Link) mustWait(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	backedUp := p.backedUp(now)
@@ -131,7 +132,7 @@ func (p *pace) mustWait(now time.Time) bool {
 }
 
 // backedUp asks the kernel only when enough probes are due to matter.
-func (p *pace) backedUp(now time.Time) bool {
+func (p *Link) backedUp(now time.Time) bool {
 	if p.overdue(now) < lateProbes {
 		return false
 	}
@@ -139,7 +140,7 @@ func (p *pace) backedUp(now time.Time) bool {
 		if now.Sub(probe.due) > probeLife {
 			p.probes = slices.Delete(p.probes, 0, i+1)
 			break
-		} else if probe.acknowledged() { // so the link has carried all that was written before it
+		} else if probe.Acknowledged() { // so the link has carried all that was written before it
 			p.probes, p.heard = slices.Delete(p.probes, 0, i+1), true
 			break
 		}
@@ -147,7 +148,7 @@ func (p *pace) backedUp(now time.Time) bool {
 	return p.overdue(now) >= lateProbes
 }
 
-func (p *pace) overdue(now time.Time) (n int) {
+func (p *Link) overdue(now time.Time) (n int) {
 	for _, probe := range p.probes {
 		if now.After(probe.due) {
 			n++
@@ -156,19 +157,19 @@ func (p *pace) overdue(now time.Time) (n int) {
 	return n
 }
 
-// crowding returns how much of the link's time the node has used or waited for lately, from 0 to 1.
-func (p *pace) crowding(now time.Time) float64 { return p.used.share(now) }
+// Crowding returns how much of the link's time the node has used or waited for lately, from 0 to 1.
+func (p *Link) Crowding(now time.Time) float64 { return p.used.share(now) }
 
 // state returns the present rate, and how often the senders have stopped.
-func (p *pace) state() (rate float64, stops int64) {
+func (p *Link) state() (rate float64, stops int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.rate, p.stops
 }
 
-// forArrivals is an admit.Link. A rate that has sunk in a bad minute rises quickly only in a burst, and a node with few
-// clients has none.
-func (p *pace) forArrivals() (frames, used float64) {
-	rate, _ := p.state()
-	return max(rate, min(firstRate, p.most)), p.crowding(time.Now())
+// Spare returns the writes a second that arrivals may count on, and how much of the link is in use. A rate that has sunk
+// in a bad minute rises quickly only in a burst, and a node with few clients has none.
+func (p *Link) Spare() (rate, crowding float64) {
+	rate, _ = p.state()
+	return max(rate, min(firstRate, p.most)), p.Crowding(time.Now())
 }

@@ -1,11 +1,11 @@
-package gateway
+package wire
 
 import (
 	"bytes"
 	"crypto/tls"
-	"reflect"
 	"sync"
-	"unsafe"
+
+	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // crypto/tls keeps its read buffers at the largest size that they ever had, and has no way to give them back. After a
@@ -14,22 +14,13 @@ import (
 //
 // If a later Go renames one of them or changes its type, it is left alone. That costs only memory, and a test fails.
 var (
-	tlsRecords   = privateField[bytes.Buffer]("rawInput") // bytes from the network, which are decrypted in place
-	tlsPlaintext = privateField[bytes.Reader]("input")    // points into the former
-	tlsHandshake = privateField[bytes.Buffer]("hand")
+	tlsRecords   = raw.Field[tls.Conn, bytes.Buffer]("rawInput") // bytes from the network, which are decrypted in place
+	tlsPlaintext = raw.Field[tls.Conn, bytes.Reader]("input")    // points into the former
+	tlsHandshake = raw.Field[tls.Conn, bytes.Buffer]("hand")
 )
 
-// privateField returns a function that finds a field of a connection, or nil if there is none of that name and type.
-func privateField[T any](name string) func(*tls.Conn) *T {
-	field, ok := reflect.TypeFor[tls.Conn]().FieldByName(name)
-	if !ok || field.Type != reflect.TypeFor[T]() || len(field.Index) != 1 {
-		return nil
-	}
-	return func(conn *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(conn), field.Offset)) }
-}
-
 // readBuffers are lent to connections while they have input. Each takes a usual message in one read.
-var readBuffers = sync.Pool{New: func() any { return new([inputBytes]byte) }}
+var readBuffers = sync.Pool{New: func() any { return new([ReadBytes]byte) }}
 
 // lendReadBuffer spares the connection from growing a buffer for every message. Only its reader may call it.
 func (c *tlsTransport) lendReadBuffer() {
@@ -37,7 +28,7 @@ func (c *tlsTransport) lendReadBuffer() {
 		return
 	}
 	if records := tlsRecords(c.conn); records.Cap() == 0 {
-		c.lent = readBuffers.Get().(*[inputBytes]byte)
+		c.lent = readBuffers.Get().(*[ReadBytes]byte)
 		*records = *bytes.NewBuffer(c.lent[:0])
 	}
 }

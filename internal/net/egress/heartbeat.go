@@ -1,0 +1,81 @@
+package egress
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// FarBehind is when a node says that it is behind even to clients that get patches.
+	FarBehind = 2 * time.Second
+	// QuickHeartbeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
+	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
+	QuickHeartbeats = 3
+)
+
+// heartbeat is one socket's place in the rounds of its node's heartbeat loop. The socket's lock guards all but lag.
+type heartbeat struct {
+	lag       atomic.Int64
+	rounds    int32 // the silence that the socket's last frame has promised not to exceed
+	quickLeft uint8 // heartbeats before the socket counts as idle
+	patched   bool  // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
+}
+
+// promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
+// frame, since until then the client is still waiting. The caller holds the socket's lock.
+func (s *Socket) promise(idle bool) {
+	s.heartbeat.rounds = s.outbox.cfg.QuickRounds
+	if idle || !s.heartbeat.patched {
+		s.heartbeat.rounds = s.outbox.cfg.IdleRounds
+	}
+}
+
+// Heard notes a message from the client, which now expects some frame within the short interval.
+func (s *Socket) Heard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heartbeat.quickLeft = QuickHeartbeats
+	if quick := s.outbox.cfg.QuickRounds; s.heartbeat.patched && s.roundsLeft.Load() > quick {
+		s.heartbeat.rounds = quick
+		s.roundsLeft.Store(quick)
+	}
+}
+
+// SendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
+// has not been heard, and so must not be taken for idle. It reports whether a heartbeat was needed.
+//
+// The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
+// the burst itself, it serves as the heartbeat.
+func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	urgency := idle
+	if s.heartbeat.rounds < s.outbox.cfg.IdleRounds {
+		urgency = prompt
+	}
+	if s.queued != nil && behind <= FarBehind {
+		s.priority = min(s.priority, urgency)
+		s.settle()
+		return false
+	}
+	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
+	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
+	var buffer [64]byte
+	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
+	s.promise(beat.Idle)
+	s.roundsLeft.Store(s.heartbeat.rounds)
+	return true
+}
+
+// CountRound is called once in each round of the heartbeat loop. It returns how many are left until a heartbeat is due.
+func (s *Socket) CountRound() (left int32) {
+	s.offerAgain()
+	return s.roundsLeft.Add(-1)
+}
+
+// Lag returns where the engine keeps the time.Duration by which this client is behind the node.
+func (s *Socket) Lag() *atomic.Int64 { return &s.heartbeat.lag }

@@ -1,0 +1,38 @@
+package egress
+
+import "github.com/levada-sync/levada/internal/sys/clock"
+
+// mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch
+// counts as a heartbeat, so an unserved socket's patches are held too, and by the very goroutine that would write them.
+// A socket whose frames have waited too long is closed.
+func (s *Socket) mayWrite() bool {
+	unserved := s.owner.Unserved()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.queued == nil || s.writing || s.flushed != nil:
+		return true
+	case s.since == 0:
+		s.since = clock.Uptime()
+	case clock.Uptime()-s.since > s.outbox.cfg.MostHeld:
+		s.queued = nil
+		s.closeLocked(s.outbox.cfg.ErrStarved)
+		return true
+	}
+	s.held.Store(unserved)
+	return !unserved
+}
+
+// offerAgain gives the senders the frames that mayWrite has held.
+func (s *Socket) offerAgain() {
+	if s.held.Load() && s.held.Swap(false) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.queued != nil && !s.writing {
+			s.outbox.push(s, s.priority)
+		}
+	}
+}
+
+// Held reports whether a starved node is holding the socket's frames.
+func (s *Socket) Held() bool { return s.held.Load() }
