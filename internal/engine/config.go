@@ -68,12 +68,13 @@ func (b Budget) MostUnsent() int64 {
 }
 
 func (b Budget) views(advisor *access.Advisor) registry.Config {
-	const cachedRows, routeBuckets = 1 << 16, 1 << 17
+	const routeBuckets = 1 << 17
+	hasher := rows.Hasher{Seed: rand.Uint64()}
 	// A tick's snapshot holds its rows once more, and the garbage collector needs room beside both.
 	const keptShare, leastKept = 4, 32 << 20
 	kept := registry.Kept{Bytes: max(b.limits().NodeBytes/keptShare, leastKept)}
 	return registry.Config{Buckets: routeBuckets, Kept: kept, Env: ivm.Env{
-		Hasher: rows.Hasher{Seed: rand.Uint64()}, Cache: rows.NewCache(cachedRows), Advisor: advisor,
+		Hasher: hasher, Rows: rows.NewTable(hasher), Advisor: advisor,
 		MaxRows: cmp.Or(b.QueryRows, 50_000), MaxBytes: cmp.Or(b.QueryMiB, 64) << 20,
 	}}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -200,13 +201,13 @@ func (s *stage) showTotal(w *window, t *total) {
 		if s.Spend(1); slices.Equal(cells, g.shown.Cells()) {
 			continue
 		}
-		if g.shown != nil {
-			s.deltas = append(s.deltas, s.member(g.shown, -1))
+		if !g.shown.IsZero() {
+			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: -1})
 		}
-		if g.shown = nil; cells != nil {
-			g.shown = s.env.Cache.Row(row.Aggregates, cells, unknownVersion)
+		if g.shown = (rows.Row{}); cells != nil {
+			g.shown = s.env.Rows.Intern(row.Aggregates, cells, unknownVersion)
 			s.copied += len(cells) + rowOverhead
-			s.deltas = append(s.deltas, s.member(g.shown, 1))
+			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: 1})
 		}
 	}
 	t.touched, t.filling, t.fillingBytes = nil, 0, 0

@@ -16,15 +16,15 @@ func (r *run) check() {
 		cells   string
 	}
 	counts, mentions := make(map[rowVersion]int32, r.result.Rows.Len()), map[string]int32{}
-	name := func(of *rows.Row) rowVersion { return rowVersion{of.Table(), of.Version(), string(of.Cells())} }
+	name := func(of rows.Row) rowVersion { return rowVersion{of.Table(), of.Version(), string(of.Cells())} }
 	for i := range r.lists {
 		if totals := r.lists[i].totals; totals != nil {
-			r.checkTotals(&r.lists[i], func(of *rows.Row) { counts[name(of)]++ })
+			r.checkTotals(&r.lists[i], func(of rows.Row) { counts[name(of)]++ })
 			continue
 		}
-		r.checkList(r.plan.Lists[i], func(of *rows.Row) {
+		r.checkList(r.plan.Lists[i], func(of rows.Row) {
 			if isMention(of) {
-				mentions[string(of.Key())]++
+				mentions[string(of.KeyCells())]++
 			} else {
 				counts[name(of)]++
 			}
@@ -36,7 +36,7 @@ func (r *run) check() {
 		}
 	}
 	for m := range r.result.Mentions.All() {
-		if mentions[string(m.Row.Key())] != m.Count {
+		if mentions[string(m.Row.KeyCells())] != m.Count {
 			panic("ivm: a user is not counted as often as it is mentioned")
 		}
 	}
@@ -45,7 +45,7 @@ func (r *run) check() {
 	}
 }
 
-func (r *run) checkTotals(l *list, shows func(*rows.Row)) {
+func (r *run) checkTotals(l *list, shows func(rows.Row)) {
 	for _, w := range l.windows {
 		t := l.totals.byWindow[w.id]
 		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
@@ -66,7 +66,7 @@ func (r *run) checkTotals(l *list, shows func(*rows.Row)) {
 	}
 }
 
-func (r *run) checkList(n *Node, shows func(*rows.Row)) {
+func (r *run) checkList(n *Node, shows func(rows.Row)) {
 	l, limit, entries := &r.lists[n.number], n.Query.Limit, 0
 	for i := range l.windows {
 		w, passing := &l.windows[i], 0

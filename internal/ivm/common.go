@@ -26,18 +26,18 @@ func (r *run) checkMentions(count int) {
 func (r *run) mention(n *Node, c *query.Cond, cells row.Row) {
 	if value := cells.Cell(c.Column); value != nil {
 		r.key = n.Query.Table.Type(c.Column).AppendJoinKey(r.key[:0], value)
-		r.mentions = append(r.mentions, rows.Tuple(nil, r.key))
+		r.mentions = append(r.mentions, r.env.Rows.Tuple(nil, r.key))
 		r.checkMentions(len(r.mentions))
 	}
 }
 
 // isMention tells a mention from a row. No query reads the table that tuples claim to be of.
-func isMention(of *rows.Row) bool { return of.Table() == row.LedgerTable }
+func isMention(of rows.Row) bool { return of.Table() == row.LedgerTable }
 
 // keepMentions drops the mentions from start on, but for those from mark on.
 func (r *run) keepMentions(start, mark int) { r.mentions = slices.Delete(r.mentions, start, mark) }
 
 // Mentioned reports whether a common view's result may be wrong for a user, who is given as query.Common.User.
-func (r *Result) Mentioned(h rows.Hasher, user []byte) bool {
-	return r.Fact == query.Holds || r.Mentions.Find(h.Key(0, user), 0, user) != nil
+func (r *Result) Mentioned(user []byte) bool {
+	return r.Fact == query.Holds || !r.Mentions.Find(0, user).IsZero()
 }

@@ -23,7 +23,7 @@ type exists struct{ node *Node }
 // the mentions of the users for whom the verdict may be another (common.go).
 type verdict struct {
 	passes   bool
-	evidence []*rows.Row
+	evidence []rows.Row
 }
 
 // matters reports whether a list has to keep a row with this verdict.
@@ -34,14 +34,14 @@ type witness struct {
 	node   *Node
 	stored store.Stored
 	// copies is set once a finding has the witness, so that all the rows which need it share one copy.
-	copies *[]*rows.Row
+	copies *[]rows.Row
 }
 
 // finding is what a run remembers of a subquery for one join value.
 type finding struct {
 	found     bool
 	witnesses []witness
-	mentions  []*rows.Row
+	mentions  []rows.Row
 }
 
 // judge decides the subqueries of a node's condition, for a row that passes its other tests.
@@ -51,7 +51,7 @@ func (r *run) judge(n *Node, cells row.Row) verdict {
 	}
 	v := verdict{passes: r.decideParts(n, n.Source.Rest, false, cells)}
 	if size := len(r.evidence) + len(r.mentions); size > 0 {
-		v.evidence = make([]*rows.Row, 0, size)
+		v.evidence = make([]rows.Row, 0, size)
 		for _, w := range r.evidence {
 			v.evidence = r.appendCopies(v.evidence, w)
 			r.Spend(0) // copying is work, and may call for a pause
@@ -64,7 +64,7 @@ func (r *run) judge(n *Node, cells row.Row) verdict {
 	return v
 }
 
-func (r *run) appendCopies(evidence []*rows.Row, w witness) []*rows.Row {
+func (r *run) appendCopies(evidence []rows.Row, w witness) []rows.Row {
 	if w.copies == nil {
 		return r.appendWitness(evidence, w.node, w.stored)
 	}
@@ -133,14 +133,14 @@ func (r *run) lookUp(n *Node, parent row.Row) bool {
 	return found
 }
 
-func (r *run) remember(key string, found bool, witnesses []witness, mentions []*rows.Row) {
+func (r *run) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
 	const mostRemembered, perFinding = 1 << 14, 128
 	if r.findings == nil || len(r.findings) >= mostRemembered || r.remembered > r.env.MaxBytes {
 		r.findings, r.remembered = map[string]finding{}, 0
 	}
 	for i := range witnesses {
 		if witnesses[i].copies == nil {
-			witnesses[i].copies = new([]*rows.Row)
+			witnesses[i].copies = new([]rows.Row)
 		}
 	}
 	r.findings[key] = finding{found, slices.Concat(witnesses), slices.Concat(mentions)}
@@ -201,17 +201,17 @@ func (n *Node) toOneListRow() bool { return n == n.list || n.toOneParent && n.Pa
 
 // replaceEvidence puts the new version of a row wherever the list has an older one as evidence.
 func (s *stage) replaceEvidence(of *row.Table, now store.Stored) {
-	var fresh *rows.Row
+	var fresh rows.Row
 	s.key = of.AppendKey(s.key[:0], now.Row)
 	s.Spend(len(s.entries) / 8)
 	for i, evidence := range s.list.evidence {
 		for j, old := range evidence {
-			if old.Table() != of.ID || !bytes.HasPrefix(old.Key(), s.key) { // the key of a piece goes on with its family
+			if old.Table() != of.ID || !bytes.HasPrefix(old.KeyCells(), s.key) { // the key of a piece goes on with its family
 				continue
 			}
 			if of.Families() != 0 {
 				fresh = s.keep(of, now, of.FamiliesIn(old.Cells()))
-			} else if fresh == nil {
+			} else if fresh.IsZero() {
 				fresh = s.keep(of, now, 0)
 			}
 			if evidence[j] = fresh; s.entries[i].shown {

@@ -20,15 +20,18 @@ func (feed) apply(s *stage, changes []*store.Change) {
 		return
 	}
 	number := s.node.Query.Feed
-	rows.Diff(s.feeds[number], s.in.Feeds[number], func(hash uint32, old, new *rows.Row) {
+	rows.Diff(s.feeds[number], s.in.Feeds[number], func(old, new rows.Row) {
 		switch {
-		case old == nil:
-			s.demands[s.node.number] = append(s.demands[s.node.number], demand{hash, 1, new})
-		case new == nil:
-			s.demands[s.node.number] = append(s.demands[s.node.number], demand{hash, -1, old})
+		case old.IsZero():
+			s.demands[s.node.number] = append(s.demands[s.node.number], demand{s.hashOf(new), 1, new})
+		case new.IsZero():
+			s.demands[s.node.number] = append(s.demands[s.node.number], demand{s.hashOf(old), -1, old})
 		}
 	})
 }
+
+// hashOf returns the hash of the window for an exported join value.
+func (r *run) hashOf(export rows.Row) uint32 { return r.env.Hasher.Key(0, export.KeyCells()) }
 
 // startFeed makes the windows for the parents that the view had before this tick. It goes through the user's rows if
 // those are fewer, and otherwise through the parents.
@@ -42,7 +45,7 @@ func (s *stage) startFeed() {
 		s.Regret(own, 3*parents.Len())
 	}
 	for m := range parents.All() {
-		s.feedParent(m.Hash, m.Row)
+		s.feedParent(s.hashOf(m.Row), m.Row)
 	}
 }
 
@@ -52,13 +55,13 @@ func (s *stage) feedRow(cells row.Row) {
 		return
 	}
 	if hash, ok := s.hashJoin(s.node, cells, false); ok {
-		if parent := s.feeds[s.node.Query.Feed].Find(hash, 0, s.key); parent != nil {
+		if parent := s.feeds[s.node.Query.Feed].Find(0, s.key); !parent.IsZero() {
 			s.feedParent(hash, parent)
 		}
 	}
 }
 
-func (s *stage) feedParent(hash uint32, parent *rows.Row) {
+func (s *stage) feedParent(hash uint32, parent rows.Row) {
 	if i, found := s.findParent(hash, parent.Cells()); !found {
 		s.addWindow(i, hash, parent).parents = 1
 	}
@@ -76,6 +79,6 @@ func (s *stage) countExport(number int, columns []int, cells row.Row, count int3
 		}
 		values, s.key = values.Append(value), s.node.Query.Table.Type(column).AppendJoinKey(s.key, value)
 	}
-	member := rows.Member{Hash: s.env.Hasher.Key(0, s.key), Count: count, Row: rows.Tuple(values, s.key)}
+	member := rows.Member{Count: count, Row: s.env.Rows.Tuple(values, s.key)}
 	s.exports[number] = append(s.exports[number], member)
 }

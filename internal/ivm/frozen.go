@@ -23,8 +23,8 @@ type Frozen struct {
 
 // unserialized is what a Frozen keeps as it is. Many have none of it.
 type unserialized struct {
-	rows   []*rows.Row
-	feeds  []*rows.Set
+	rows   []rows.Row
+	feeds  []rows.Set
 	own    *ownJoins
 	driven []drivenSite
 	totals []*totals // for each list, if any has them
@@ -97,7 +97,7 @@ type freezer struct {
 	out       []byte
 	block     rows.Block
 	usesBlock bool
-	others    []*rows.Row
+	others    []rows.Row
 }
 
 type thawer struct {
@@ -137,24 +137,24 @@ func withFlag(n int, set bool) int {
 func flagOf(n int) (int, bool) { return n >> 1, n&1 != 0 }
 
 // name returns a number for a row, which is 0 for nil.
-func (f *freezer) name(r *rows.Row) int {
+func (f *freezer) name(r rows.Row) int {
 	if offset, ok := f.block.Offset(r); ok {
 		f.usesBlock = true
 		return withFlag(offset, true)
-	} else if r == nil {
+	} else if r.IsZero() {
 		return 0
 	}
 	f.others = append(f.others, r)
 	return withFlag(len(f.others), false)
 }
 
-func (t *thawer) named(name int) *rows.Row {
+func (t *thawer) named(name int) rows.Row {
 	if n, inBlock := flagOf(name); inBlock {
 		return t.block.Row(n)
 	} else if n > 0 {
 		return t.rows[n-1]
 	}
-	return nil
+	return rows.Row{}
 }
 
 func (f *freezer) routes(s *routeState) {
@@ -208,7 +208,7 @@ func (t *thawer) list(l *list, n *Node) {
 		w.parents, w.complete = int32(parents), complete
 	}
 	if n.hasEvidence {
-		l.evidence = make([][]*rows.Row, len(l.entries))
+		l.evidence = make([][]rows.Row, len(l.entries))
 	}
 	window := uint32(0)
 	for i := range l.entries {
@@ -219,7 +219,7 @@ func (t *thawer) list(l *list, n *Node) {
 		if e.row, e.window = t.named(name), window; !n.hasEvidence {
 			continue
 		}
-		l.evidence[i] = make([]*rows.Row, t.number())
+		l.evidence[i] = make([]rows.Row, t.number())
 		for j := range l.evidence[i] {
 			l.evidence[i][j] = t.named(t.number())
 		}

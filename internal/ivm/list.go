@@ -41,12 +41,12 @@ type stage struct {
 type demand struct {
 	hash   uint32 // of its join value
 	count  int32
-	parent *rows.Row
+	parent rows.Row
 }
 
 // candidate is a row that has been judged, and is to be kept.
 type candidate struct {
-	row *rows.Row
+	row rows.Row
 	verdict
 }
 
@@ -100,7 +100,7 @@ func (s *stage) start() {
 		s.startFeed()
 	case s.fresh:
 		hash, _ := s.hashJoin(s.node, nil, true)
-		s.addWindow(0, hash, nil).parents = 1
+		s.addWindow(0, hash, rows.Row{}).parents = 1
 	}
 }
 
@@ -193,7 +193,7 @@ func (s *stage) remove(w *window, i int) {
 }
 
 // replace gives an entry the new version of its row.
-func (s *stage) replace(i int, r *rows.Row) {
+func (s *stage) replace(i int, r rows.Row) {
 	shown := s.entries[i].shown
 	s.setShown(i, false)
 	s.entries[i].row = r
@@ -228,16 +228,12 @@ func (s *stage) setShown(i int, shown bool) {
 	}
 }
 
-func (r *run) countRow(of *rows.Row, count int32) {
-	if member := r.member(of, count); isMention(of) {
+func (r *run) countRow(of rows.Row, count int32) {
+	if member := (rows.Member{Row: of, Count: count}); isMention(of) {
 		r.mentionDeltas = append(r.mentionDeltas, member)
 	} else {
 		r.deltas = append(r.deltas, member)
 	}
-}
-
-func (r *run) member(of *rows.Row, count int32) rows.Member {
-	return rows.Member{Hash: r.env.Hasher.Key(of.Table(), of.Key()), Count: count, Row: of}
 }
 
 // hashJoin hashes the join value of a node's parent row, or of its own row, and leaves that value in r.key. It reports
@@ -328,7 +324,7 @@ func countHashes(sorted []demand) (n int) {
 	return n
 }
 
-func (s *stage) addWindow(i int, hash uint32, parent *rows.Row) *window {
+func (s *stage) addWindow(i int, hash uint32, parent rows.Row) *window {
 	s.windows = openGap(s.windows, i, 1)
 	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}
 	s.nextID++

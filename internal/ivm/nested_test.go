@@ -75,7 +75,7 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		check(err)
 		parts, _ := compiled.Parts(nil)
 		form := parts[0]
-		plan, env := ivm.NewPlan(form), &ivm.Env{Cache: rows.NewCache(64), Advisor: new(access.Advisor), MaxRows: posts, MaxBytes: 1 << 30}
+		plan, env := ivm.NewPlan(form), &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), Advisor: new(access.Advisor), MaxRows: posts, MaxBytes: 1 << 30}
 		hydrate := func(s store.Snapshot) ivm.Output {
 			view, reader := ivm.NewView(plan, form.Key.ArgsRow()), s.Reader()
 			out := view.Hydrate(env, ivm.Input{Snapshot: reader})

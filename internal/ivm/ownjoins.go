@@ -1,6 +1,7 @@
 package ivm
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -87,20 +88,20 @@ func (s *stage) noteOwnJoins(changes []*store.Change) {
 
 // FeedChange is how the exports of a shared part have changed.
 type FeedChange struct {
-	after   []*rows.Set
+	after   []rows.Set
 	feeds   uint64   // has the bit of each export that has changed, modulo 64
 	prints  []uint16 // of the join values that came or went
 	tooMany bool     // to be worth looking for
 }
 
 // DiffFeeds compares two results of one shared part.
-func DiffFeeds(before, after []*rows.Set) *FeedChange {
+func DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
 	const mostPrints = 64
 	c := &FeedChange{after: after, tooMany: len(before) != len(after)}
 	for feed := 0; feed < len(after) && !c.tooMany; feed++ {
-		rows.Diff(before[feed], after[feed], func(hash uint32, old, new *rows.Row) {
-			if c.tooMany = len(c.prints) == mostPrints; (old == nil || new == nil) && !c.tooMany {
-				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, hash))
+		rows.Diff(before[feed], after[feed], func(old, new rows.Row) {
+			if c.tooMany = len(c.prints) == mostPrints; (old.IsZero() || new.IsZero()) && !c.tooMany {
+				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, h.Key(0, cmp.Or(old, new).KeyCells())))
 			}
 		})
 	}

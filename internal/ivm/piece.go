@@ -15,7 +15,7 @@ import (
 func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Several() }
 
 // keep returns a copy of a stored row, with only some of its families unless those are none.
-func (r *run) keep(t *row.Table, found store.Stored, families row.Families) *rows.Row {
+func (r *run) keep(t *row.Table, found store.Stored, families row.Families) rows.Row {
 	if families == 0 {
 		return r.copyOf(t, found)
 	}
@@ -24,12 +24,12 @@ func (r *run) keep(t *row.Table, found store.Stored, families row.Families) *row
 }
 
 // entryOf returns what the list keeps of a stored row.
-func (s *stage) entryOf(found store.Stored) *rows.Row {
+func (s *stage) entryOf(found store.Stored) rows.Row {
 	return s.keep(s.node.Query.Table, found, s.node.Query.Families)
 }
 
 // appendWitness adds what a client needs of a row that satisfies a subquery: the row, or each piece that the subquery uses.
-func (r *run) appendWitness(evidence []*rows.Row, n *Node, found store.Stored) []*rows.Row {
+func (r *run) appendWitness(evidence []rows.Row, n *Node, found store.Stored) []rows.Row {
 	if n.Query.Families == 0 {
 		return append(evidence, r.keep(n.Query.Table, found, 0))
 	}

@@ -125,7 +125,7 @@ func (s *script) define(text string) {
 
 func (s *script) open(text string, user, spare int, common bool) {
 	s.env = Env{
-		Cache: rows.NewCache(64), MaxRows: 100, MaxBytes: 1 << 20, Tuning: Tuning{Spare: 1 + spare, Gathered: 3},
+		Rows: rows.NewTable(rows.Hasher{}), MaxRows: 100, MaxBytes: 1 << 20, Tuning: Tuning{Spare: 1 + spare, Gathered: 3},
 		Trace: func(*access.Source, access.Path) { s.lookups++ },
 	}
 	request, err := s.compiler.Request([]byte(text), nil)
@@ -165,7 +165,7 @@ func (s *script) chooseParts() {
 	}
 }
 
-func (s *script) hydrate(name string, form query.Form, feeds []*rows.Set) *scriptView {
+func (s *script) hydrate(name string, form query.Form, feeds []rows.Set) *scriptView {
 	v := &scriptView{View: NewView(NewPlan(form), form.Key.ArgsRow()), name: name}
 	s.index.AddTemplates(v.plan.Templates)
 	s.run(v, "hydrated", v.Hydrate, Input{Feeds: feeds})
@@ -198,7 +198,7 @@ func (s *script) commit(text string) {
 		return
 	}
 	s.index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, s)
-	repair := func(v *scriptView, feeds []*rows.Set) (out Output) {
+	repair := func(v *scriptView, feeds []rows.Set) (out Output) {
 		in := Input{Feeds: feeds}
 		for _, change := range slices.Compact(v.hits) {
 			in.Changes = append(in.Changes, &tick.Changes[change])
@@ -216,7 +216,7 @@ func (s *script) commit(text string) {
 		s.chooseParts()
 		return
 	}
-	var feeds []*rows.Set
+	var feeds []rows.Set
 	for _, part := range s.parts {
 		if out := repair(part, feeds); out.ExportsChanged {
 			feeds = out.Exports
@@ -246,11 +246,11 @@ func (s *script) run(v *scriptView, verb string, f func(*Env, Input) Output, in 
 		verb += " without a lookup"
 	}
 	var lines []string
-	rows.Diff(before.Rows, out.Rows, func(_ uint32, old, new *rows.Row) {
+	rows.Diff(before.Rows, out.Rows, func(old, new rows.Row) {
 		switch {
-		case old == nil:
+		case old.IsZero():
 			lines = append(lines, s.row(new)+" enters")
-		case new == nil:
+		case new.IsZero():
 			lines = append(lines, s.row(old)+" leaves")
 		case !old.SameCells(new):
 			lines = append(lines, s.row(old)+" becomes "+s.row(new))
@@ -273,7 +273,7 @@ func (s *script) findings(v *scriptView) (lines []string) {
 		var users []int
 		for user := range 100 {
 			key := v.plan.Lists[0].Query.Table.Type(0).AppendJoinKey(nil, storetest.IntRow(user).Cell(0))
-			if v.result.Mentioned(s.env.Hasher, key) {
+			if v.result.Mentioned(key) {
 				users = append(users, user)
 			}
 		}
@@ -297,7 +297,7 @@ func (s *script) findings(v *scriptView) (lines []string) {
 	return lines
 }
 
-func (s *script) row(r *rows.Row) string {
+func (s *script) row(r rows.Row) string {
 	return s.compiler.Schema().Tables[r.Table()].Name + cells(r.Cells())
 }
 

@@ -49,7 +49,7 @@ func newNotes(t *testing.T, all []row.Row) *notes {
 	rules, err := query.ParseRules(schema, []byte(`{"note": {"read": true}}`))
 	n.check(err)
 	n.db, n.compiler = storetest.Open(t, schema), query.NewCompiler(schema, rules)
-	n.env = &ivm.Env{Cache: rows.NewCache(64), Advisor: new(access.Advisor), MaxRows: len(all), MaxBytes: 1 << 30}
+	n.env = &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), Advisor: new(access.Advisor), MaxRows: len(all), MaxBytes: 1 << 30}
 	var inserts []row.Op
 	for _, r := range all {
 		inserts = append(inserts, row.Op{Kind: row.Insert, Table: n.table.ID, Row: r})

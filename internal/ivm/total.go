@@ -61,7 +61,7 @@ type group struct {
 	clipped      bool // it may lack some
 
 	touched bool
-	shown   *rows.Row
+	shown   rows.Row
 }
 
 type extreme struct {

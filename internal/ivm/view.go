@@ -19,7 +19,7 @@ import (
 // Env is what all the views of a node have in common.
 type Env struct {
 	Hasher  rows.Hasher
-	Cache   *rows.Cache
+	Rows    *rows.Table
 	Advisor *access.Advisor // may be nil
 	// MaxRows and MaxBytes bound the rows that one view sends. Only rows that the user may read count, so a refusal says
 	// nothing about hidden ones.
@@ -55,8 +55,8 @@ type View struct {
 	args   row.Row
 	lists  []list // by Node.number
 	result Result
-	feeds  []*rows.Set // of a personal part: the exports of its shared part, as of its last run
-	own    *ownJoins   // of a personal part whose parents have changed
+	feeds  []rows.Set // of a personal part: the exports of its shared part, as of its last run
+	own    *ownJoins  // of a personal part whose parents have changed
 	routes routeState
 	block  rows.Block // has the rows of its hydration that no other view had asked for
 	active *run       // the run that is under way, if any
@@ -64,17 +64,17 @@ type View struct {
 
 // Result is what a view has found at one tick. Nothing in it ever changes.
 type Result struct {
-	Rows     *rows.Set   // that a client needs; none for a gate
-	Exports  []*rows.Set // the join values that personal parts need, by query.Query.Feed
-	Fact     query.Fact  // of a gate; Holds for a common view that has given up
-	Mentions *rows.Set   // of a common view: the users for whom its rows may be wrong
+	Rows     rows.Set   // that a client needs; none for a gate
+	Exports  []rows.Set // the join values that personal parts need, by query.Query.Feed
+	Fact     query.Fact // of a gate; Holds for a common view that has given up
+	Mentions rows.Set   // of a common view: the users for whom its rows may be wrong
 }
 
 // Input is what one run of a view is given.
 type Input struct {
 	Snapshot store.Reader    // after the tick
 	Changes  []*store.Change // of the tick, each once; only for Repair
-	Feeds    []*rows.Set     // for a personal part: its shared part's Exports at that tick, or nil if they are the same
+	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the run.
 	Pause func(work int) bool
 }
@@ -141,7 +141,7 @@ type run struct {
 	exports       [][]rows.Member // likewise, for each export
 	demands       [][]demand      // by Node.number
 	evidence      []witness       // a stack, for the conditions that are being judged
-	mentions      []*rows.Row     // likewise
+	mentions      []rows.Row      // likewise
 	mentionDeltas []rows.Member
 	findings      map[string]finding // by join value and subquery
 	remembered    int                // the bytes of the findings
@@ -255,12 +255,12 @@ func (r *run) hydrate() {
 }
 
 // copyOf returns a copy of a stored row that the view can keep.
-func (r *run) copyOf(of *row.Table, found store.Stored) *rows.Row {
+func (r *run) copyOf(of *row.Table, found store.Stored) rows.Row {
 	r.Work, r.copied = r.Work+len(found.Row)/bytesPerWork, r.copied+len(found.Row)+rowOverhead
 	if r.fresh {
-		return r.env.Cache.PackedRow(&r.packer, of, found.Row, found.Version)
+		return r.env.Rows.PackedRow(&r.packer, of, found.Row, found.Version)
 	}
-	return r.env.Cache.Row(of, found.Row, found.Version)
+	return r.env.Rows.Intern(of, found.Row, found.Version)
 }
 
 // rowOverhead is about what a row takes besides its cells.
@@ -270,7 +270,7 @@ const rowOverhead = 44
 const bytesPerWork = 512
 
 // eachRow visits every pointer to a row that outlasts runLists.
-func (r *run) eachRow(visit func(**rows.Row)) {
+func (r *run) eachRow(visit func(*rows.Row)) {
 	for i := range r.deltas {
 		visit(&r.deltas[i].Row)
 	}
@@ -340,23 +340,23 @@ func (r *run) runLists() {
 // publish makes the run's result.
 func (r *run) publish() {
 	var changed bool
-	r.result.Rows, changed = r.result.Rows.Apply(r.deltas)
+	r.result.Rows, changed = r.env.Rows.Apply(r.result.Rows, r.deltas)
 	r.out.RowsChanged = r.out.RowsChanged || changed
 	r.Work += len(r.deltas) / 2
 	r.checkBudget(r.result.Rows.Len(), r.result.Rows.Bytes())
 
 	if r.fresh && r.plan.exports > 0 {
-		r.result.Exports = make([]*rows.Set, r.plan.exports)
+		r.result.Exports = make([]rows.Set, r.plan.exports)
 	}
 	for i, deltas := range r.exports[:min(r.plan.exports, len(r.exports))] {
-		if next, changed := r.result.Exports[i].Apply(deltas); next != r.result.Exports[i] {
+		if next, changed := r.env.Rows.Apply(r.result.Exports[i], deltas); next != r.result.Exports[i] {
 			r.result.Exports = slices.Clone(r.result.Exports)
 			r.result.Exports[i], r.out.ExportsChanged = next, r.out.ExportsChanged || changed
 		}
 		clear(deltas)
 		r.exports[i] = deltas[:0]
 	}
-	r.result.Mentions, _ = r.result.Mentions.Apply(r.mentionDeltas)
+	r.result.Mentions, _ = r.env.Rows.Apply(r.result.Mentions, r.mentionDeltas)
 	r.checkMentions(r.result.Mentions.Len())
 	clear(r.mentionDeltas)
 	r.mentionDeltas = r.mentionDeltas[:0]

@@ -17,7 +17,7 @@ type list struct {
 	entries []entry  // sorted by window id, and within a window in the node's order
 	// evidence has, for each entry, the rows that a client needs to judge that entry as we did. It stays nil for a list
 	// that has no visible subquery.
-	evidence [][]*rows.Row
+	evidence [][]rows.Row
 
 	// totals takes the place of the entries if the node is an aggregate.
 	totals *totals
@@ -32,8 +32,8 @@ type list struct {
 // last entry. If it is complete, that also holds past the last entry. Between runs, a window that is not complete has
 // at least as many passing entries as the limit.
 type window struct {
-	parent   *rows.Row // some version of a parent row with that join value; nil at the root
-	hash     uint32    // of the join value
+	parent   rows.Row // some version of a parent row with that join value; nil at the root
+	hash     uint32   // of the join value
 	id       uint32
 	parents  int32 // how many shown parent rows have that join value
 	complete bool  // the copy has no further row for it
@@ -41,7 +41,7 @@ type window struct {
 }
 
 type entry struct {
-	row    *rows.Row
+	row    rows.Row
 	window uint32
 	passes bool // the row is in the query's answer, if the limit allows; otherwise it is kept only for its evidence
 	shown  bool // the row, its evidence and its relations are counted in the view's result
@@ -108,7 +108,7 @@ func (l *list) locate(n *Node, w *window, cells row.Row) position {
 	return position{index: from + i, found: found, inside: true}
 }
 
-func (l *list) evidenceAt(i int) []*rows.Row {
+func (l *list) evidenceAt(i int) []rows.Row {
 	if l.evidence == nil {
 		return nil
 	}

@@ -45,7 +45,7 @@ func readIssues(t *testing.T, text string, paused func(charged, remembered int))
 	s.must(err)
 	parts, _ := compiled.Parts(nil)
 	view, reader := NewView(NewPlan(parts[0]), parts[0].Key.ArgsRow()), tick.Snapshot.Reader()
-	env := &Env{Cache: rows.NewCache(64), MaxRows: people, MaxBytes: queryBytes}
+	env := &Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: people, MaxBytes: queryBytes}
 	out := view.Hydrate(env, Input{Snapshot: reader, Pause: func(int) bool {
 		remembered := 0
 		for _, f := range view.active.findings {
@@ -118,7 +118,7 @@ func TestAListCopiesNoWitnessAgainAndAgain(t *testing.T) {
 	parts, _ := compiled.Parts(nil)
 	work := func(maxBytes int) (sum int) {
 		view, reader := NewView(NewPlan(parts[0]), parts[0].Key.ArgsRow()), tick.Snapshot.Reader()
-		env := &Env{Cache: rows.NewCache(64), MaxRows: authors * rounds, MaxBytes: maxBytes}
+		env := &Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: authors * rounds, MaxBytes: maxBytes}
 		out := view.Hydrate(env, Input{Snapshot: reader, Pause: func(int) bool { sum++; return true }})
 		s.must(cmp.Or(out.Err, reader.Close()))
 		return sum

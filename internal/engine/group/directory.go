@@ -109,10 +109,10 @@ func (d *Directory) fits(more int) bool {
 	return buckets > 0 && leastLoad*(buckets-1) <= count && count <= mostLoad*buckets && int(d.overflowed) <= buckets/8
 }
 
-func isLarge(set *rows.Set) bool { return set.Len() > largestListed }
+func isLarge(set rows.Set) bool { return set.Len() > largestListed }
 
 // List makes the directory of a replica that is the union of some sets. Diff does that by itself when it is needed.
-func (m *Maker) List(d *Directory, sets []*rows.Set) {
+func (m *Maker) List(d *Directory, sets []rows.Set) {
 	*d = Directory{}
 	count := 0
 	for i, set := range sets {
@@ -126,7 +126,7 @@ func (m *Maker) List(d *Directory, sets []*rows.Set) {
 	for i, set := range sets {
 		if d.lists(i) {
 			for member := range set.All() {
-				d.add(member.Hash, i)
+				d.add(uint32(member.Key), i)
 			}
 		}
 	}

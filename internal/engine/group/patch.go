@@ -17,7 +17,6 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -44,7 +43,7 @@ type listing struct {
 
 // look is a set that may have the row of a change.
 type look struct {
-	set    *rows.Set
+	set    rows.Set
 	change *change
 }
 
@@ -76,19 +75,19 @@ func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Directory) (moved int) {
 	return m.fill(p)
 }
 
-func (m *Maker) note(hash uint32, old, new *rows.Row) {
-	if m.count(1, 0); old != nil && new != nil && old.SameCells(new) {
+func (m *Maker) note(old, new rows.Row) {
+	if m.count(1, 0); !old.IsZero() && !new.IsZero() && old.SameCells(new) {
 		return
 	}
+	hash := uint32(cmp.Or(old, new).Key)
 	c := m.changes.entry(hash, cmp.Or(old, new))
-	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); old != nil && new != nil {
+	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); !old.IsZero() && !new.IsZero() {
 		return
 	}
 	m.directory.prefetch(hash)
-	mapped.Prefetch(cmp.Or(old, new), 1)
 	switch l := (listing{hash, int32(m.place)}); {
 	case !m.directory.lists(m.place):
-	case old == nil:
+	case old.IsZero():
 		m.came = append(m.came, l)
 	default:
 		m.went = append(m.went, l)
@@ -100,14 +99,13 @@ func (m *Maker) lookFor(sets *Sets, side side) {
 	m.unsure, m.looks = m.unsure[:0], m.looks[:0]
 	for i := range m.changes.list {
 		c := &m.changes.list[i]
-		if *c.on(side) != nil {
+		if !c.on(side).IsZero() {
 			continue
 		}
 		m.unsure = append(m.unsure, int32(i))
 		for found := m.directory.find(c.hash); found != 0; found &= found - 1 {
 			for place := bits.TrailingZeros64(found); place < len(sets.After); place += columns {
-				if set := sets.toLookIn(place, side); set != nil {
-					mapped.Prefetch(set, 2)
+				if set := sets.toLookIn(place, side); set.Len() > 0 {
 					m.looks = append(m.looks, look{set, c})
 				}
 			}
@@ -118,7 +116,7 @@ func (m *Maker) lookFor(sets *Sets, side side) {
 	}
 	m.takeLooks(side)
 	for place := 0; place < len(sets.After) && m.directory.unlisted != 0 && len(m.unsure) > 0; place++ {
-		if set := sets.toLookIn(place, side); set != nil && !m.directory.lists(place) {
+		if set := sets.toLookIn(place, side); set.Len() > 0 && !m.directory.lists(place) {
 			m.lookThrough(set, side)
 		}
 	}
@@ -127,11 +125,11 @@ func (m *Maker) lookFor(sets *Sets, side side) {
 // takeLooks goes over the looks twice. A node has far more sets than its caches hold, and so the waits for memory overlap.
 func (m *Maker) takeLooks(side side) {
 	for _, l := range m.looks {
-		l.set.Prefetch(l.change.hash)
+		l.set.Prefetch(rows.Key(l.change.hash))
 	}
 	for _, l := range m.looks {
-		if c := l.change; *c.on(side) == nil {
-			*c.on(side) = l.set.Find(c.hash, c.row().Table(), c.row().Key())
+		if c := l.change; c.on(side).IsZero() {
+			*c.on(side) = l.set.Version(c.row())
 		}
 	}
 	m.count(len(m.looks), 0)
@@ -140,11 +138,11 @@ func (m *Maker) takeLooks(side side) {
 }
 
 // lookThrough looks for all the unsure changes in one set, or for the set's rows among the changes if those are fewer.
-func (m *Maker) lookThrough(set *rows.Set, side side) {
+func (m *Maker) lookThrough(set rows.Set, side side) {
 	if 2*set.Len() < len(m.unsure) {
 		m.count(set.Len(), 0)
 		for member := range set.All() {
-			if c := m.changes.find(member.Hash, member.Row); c != nil && *c.on(side) == nil {
+			if c := m.changes.find(uint32(member.Key), member.Row); c != nil && c.on(side).IsZero() {
 				*c.on(side) = member.Row
 			}
 		}
@@ -152,8 +150,8 @@ func (m *Maker) lookThrough(set *rows.Set, side side) {
 	}
 	m.count(len(m.unsure), 0)
 	for _, place := range m.unsure {
-		if c := &m.changes.list[place]; *c.on(side) == nil && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
-			*c.on(side) = set.Find(c.hash, c.row().Table(), c.row().Key())
+		if c := &m.changes.list[place]; c.on(side).IsZero() && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
+			*c.on(side) = set.Version(c.row())
 		}
 	}
 }
@@ -162,16 +160,16 @@ func (m *Maker) lookThrough(set *rows.Set, side side) {
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
 	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
 	for _, c := range m.changes.list {
-		if c.old != nil {
+		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
 		}
-		if c.new != nil {
+		if !c.new.IsZero() {
 			p.Digest += c.new.Sum()
 		}
 		switch {
-		case c.new == nil:
-			m.deletes, p.DeleteCount, moved = m.deletes.Append(c.old.Table(), c.old.Key()), p.DeleteCount+1, moved+1
-		case c.old == nil:
+		case c.new.IsZero():
+			m.deletes, p.DeleteCount, moved = c.old.AppendDelete(m.deletes), p.DeleteCount+1, moved+1
+		case c.old.IsZero():
 			m.put(p, c.new)
 			moved++
 		case !c.old.SameCells(c.new):
@@ -182,8 +180,8 @@ func (m *Maker) fill(p *protocol.Patch) (moved int) {
 	return moved
 }
 
-func (m *Maker) put(p *protocol.Patch, r *rows.Row) {
-	m.puts, p.PutCount = m.puts.Append(r.Table(), r.Cells()), p.PutCount+1
+func (m *Maker) put(p *protocol.Patch, r rows.Row) {
+	m.puts, p.PutCount = r.AppendPut(m.puts), p.PutCount+1
 	m.count(0, len(r.Cells()))
 }
 
@@ -195,12 +193,12 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 		set, _ := sets.at(place)
 		for member := range set.All() {
 			if m.count(1, 0); kept(member.Row.Table()) {
-				m.changes.entry(member.Hash, member.Row).old = member.Row
+				m.changes.entry(uint32(member.Key), member.Row).old = member.Row
 			}
 		}
 	}
 	for _, c := range m.changes.list {
-		if c.old != nil {
+		if !c.old.IsZero() {
 			p.Digest += c.old.Sum()
 		}
 	}
@@ -208,7 +206,7 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 }
 
 // Resume is Diff for a client that has just connected, and whose replica is described by held.
-func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []*rows.Set) (moved int) {
+func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []rows.Set) (moved int) {
 	m.gather(sets)
 	m.puts, p.Digest = m.puts[:0], 0
 	for _, c := range m.changes.list {
@@ -222,21 +220,21 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 }
 
 // Keys fills in a record's Keys and Counts, for a replica that is the union of some sets.
-func (m *Maker) Keys(r *Record, sets []*rows.Set) {
+func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)
 	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
 	for _, c := range m.changes.list {
-		m.puts, r.Counts = m.puts.Append(c.new.Table(), c.new.Key()), append(r.Counts, c.count)
+		m.puts, r.Counts = c.new.AppendDelete(m.puts), append(r.Counts, c.count)
 	}
 	r.Keys = slices.Clone(m.puts)
 }
 
 // gather makes a change for each row in the union of some sets.
-func (m *Maker) gather(sets []*rows.Set) {
+func (m *Maker) gather(sets []rows.Set) {
 	m.changes.reset()
 	for _, set := range sets {
 		for member := range set.All() {
-			c := m.changes.entry(member.Hash, member.Row)
+			c := m.changes.entry(uint32(member.Key), member.Row)
 			c.new, c.count = member.Row, c.count+uint32(member.Count)
 			m.count(1, 0)
 		}

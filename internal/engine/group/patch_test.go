@@ -23,11 +23,11 @@ type item struct {
 }
 
 // replica is the naive model: every row that some set has, by its key.
-type replica map[item]*rows.Row
+type replica map[item]rows.Row
 
-func itemOf(r *rows.Row) item { return item{r.Table(), string(r.Key())} }
+func itemOf(r rows.Row) item { return item{r.Table(), string(r.KeyCells())} }
 
-func union(sets []*rows.Set) replica {
+func union(sets []rows.Set) replica {
 	all := replica{}
 	for _, set := range sets {
 		for m := range set.All() {
@@ -45,19 +45,19 @@ func (r replica) digest() (sum uint32) {
 }
 
 // check fails unless a patch has exactly what differs between two replicas. It may also put a row that resend allows.
-func check(t *testing.T, what string, p *protocol.Patch, moved int, from, to replica, resend func(*rows.Row) bool) {
+func check(t *testing.T, what string, p *protocol.Patch, moved int, from, to replica, resend func(rows.Row) bool) {
 	t.Helper()
 	puts, deletes, gained := map[item]string{}, map[item]string{}, 0
 	for item, r := range to {
-		if old := from[item]; old == nil || string(old.Cells()) != string(r.Cells()) || resend != nil && resend(r) {
+		if old := from[item]; old.IsZero() || string(old.Cells()) != string(r.Cells()) || resend != nil && resend(r) {
 			puts[item] = string(r.Cells())
 		}
-		if from[item] == nil {
+		if from[item].IsZero() {
 			gained++
 		}
 	}
 	for item := range from {
-		if to[item] == nil {
+		if to[item].IsZero() {
 			deletes[item] = item.key
 		}
 	}
@@ -79,14 +79,14 @@ func check(t *testing.T, what string, p *protocol.Patch, moved int, from, to rep
 type world struct {
 	*rand.Rand
 	hasher  rows.Hasher
-	cache   *rows.Cache
+	cache   *rows.Table
 	version uint64
-	db      []*rows.Row
-	views   []*rows.Set
+	db      []rows.Row
+	views   []rows.Set
 }
 
 func (w *world) write(i int) {
-	w.db[i] = w.cache.Row(schema.Tables[1+i%2], storetest.IntRow(i/2, w.IntN(3)), w.version)
+	w.db[i] = w.cache.Intern(schema.Tables[1+i%2], storetest.IntRow(i/2, w.IntN(3)), w.version)
 }
 
 // step changes some rows, and then the views: rows enter and leave them, and now and then a whole view comes or goes.
@@ -98,7 +98,7 @@ func (w *world) step() {
 	w.views = slices.Clone(w.views)
 	for i, set := range w.views {
 		if w.IntN(10) == 0 {
-			set = nil
+			set = rows.Set{}
 		}
 		toggled := map[int]bool{}
 		for range w.IntN(1+len(w.db)>>w.IntN(8)) * w.IntN(2) {
@@ -106,23 +106,22 @@ func (w *world) step() {
 		}
 		var changes []rows.Member
 		for j, r := range w.db {
-			hash := w.hasher.Key(r.Table(), r.Key())
-			old := set.Find(hash, r.Table(), r.Key())
-			if old != nil {
-				changes = append(changes, rows.Member{Hash: hash, Count: -1, Row: old})
+			old := set.Version(r)
+			if !old.IsZero() {
+				changes = append(changes, rows.Member{Count: -1, Row: old})
 			}
-			if (old != nil) != toggled[j] {
-				changes = append(changes, rows.Member{Hash: hash, Count: 1, Row: r})
+			if (!old.IsZero()) != toggled[j] {
+				changes = append(changes, rows.Member{Count: 1, Row: r})
 			}
 		}
-		w.views[i], _ = set.Apply(changes)
+		w.views[i], _ = w.cache.Apply(set, changes)
 	}
 	if i, j := w.IntN(len(w.views)), w.IntN(len(w.views)); w.IntN(10) == 0 {
 		w.views[i] = w.views[j] // two queries share a view
 	}
 }
 
-func between(before, after []*rows.Set) *Sets {
+func between(before, after []rows.Set) *Sets {
 	sets := &Sets{After: after}
 	for place, old := range before {
 		if old != after[place] {
@@ -135,15 +134,16 @@ func between(before, after []*rows.Set) *Sets {
 func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 	var m Maker // one for all, as on a node
 	for seed := range uint64(66) {
-		w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), cache: rows.NewCache(4)}
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 1))}
 		w.hasher = rows.Hasher{Seed: seed, Distinct: []uint64{0, 0, 1, 5}[w.IntN(4)]}
-		w.db, w.views = make([]*rows.Row, 2+w.IntN(150)), make([]*rows.Set, 1+w.IntN(6))
+		w.db, w.views = make([]rows.Row, 2+w.IntN(150)), make([]rows.Set, 1+w.IntN(6))
 		switch seed % 20 {
 		case 0: // sets that grow too large for the directory, and shrink again
-			w.hasher.Distinct, w.db = 0, make([]*rows.Row, 3*largestListed)
+			w.hasher.Distinct, w.db = 0, make([]rows.Row, 3*largestListed)
 		case 1: // more sets than the directory has columns, and more rows than it lists
-			w.hasher.Distinct, w.db, w.views = 0, make([]*rows.Row, 250), make([]*rows.Set, 3*columns)
+			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 250), make([]rows.Set, 3*columns)
 		}
+		w.cache = rows.NewTable(w.hasher)
 		for i := range w.db {
 			w.write(i)
 		}
@@ -163,17 +163,17 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 			checkRecord(t, &record, before)
 			p = new(protocol.Patch)
 			check(t, "a resume", p, m.Resume(p, resume.ByKeys(record.Keys, version), schema, w.views), from, to,
-				func(r *rows.Row) bool { return r.Version() > version })
+				func(r rows.Row) bool { return r.Version() > version })
 
 			p = &protocol.Patch{Digest: from.digest()}
-			maps.DeleteFunc(from, func(held item, _ *rows.Row) bool { return held.table != 1 })
+			maps.DeleteFunc(from, func(held item, _ rows.Row) bool { return held.table != 1 })
 			check(t, "a migration", p, m.Migrate(p, between(before, w.views), func(table uint32) bool { return table == 1 }), from, to, nil)
 			m.Reset()
 		}
 	}
 }
 
-func checkRecord(t *testing.T, record *Record, sets []*rows.Set) {
+func checkRecord(t *testing.T, record *Record, sets []rows.Set) {
 	t.Helper()
 	got, want := map[item]uint32{}, map[item]uint32{}
 	for table, key := range record.Keys.All() {
@@ -191,20 +191,20 @@ func checkRecord(t *testing.T, record *Record, sets []*rows.Set) {
 
 func TestAChangeAmongLargeViewsLooksAtFewRowsAndALargePatchPauses(t *testing.T) {
 	const views, size = 10, 10_000
-	cache := rows.NewCache(4)
+	cache := rows.NewTable(rows.Hasher{})
 	members := func(from, to int) (list []rows.Member) {
 		for id := from; id < to; id++ {
-			r := cache.Row(schema.Tables[1], storetest.IntRow(id, 0), 1)
-			list = append(list, rows.Member{Hash: rows.Hasher{}.Key(1, r.Key()), Count: 1, Row: r})
+			r := cache.Intern(schema.Tables[1], storetest.IntRow(id, 0), 1)
+			list = append(list, rows.Member{Count: 1, Row: r})
 		}
 		return list
 	}
-	before := make([]*rows.Set, views)
+	before := make([]rows.Set, views)
 	for i := range before {
-		before[i], _ = before[i].Apply(members(i*size, (i+1)*size))
+		before[i], _ = cache.Apply(before[i], members(i*size, (i+1)*size))
 	}
 	after := slices.Clone(before)
-	after[3], _ = after[3].Apply(members(-1, 0))
+	after[3], _ = cache.Apply(after[3], members(-1, 0))
 
 	pauses := 0
 	m := Maker{Pause: func(int, int) { pauses++ }}
@@ -214,7 +214,7 @@ func TestAChangeAmongLargeViewsLooksAtFewRowsAndALargePatchPauses(t *testing.T) 
 	if looked, _ := m.Reset(); looked > 1+views || pauses > 0 {
 		t.Errorf("one new row took %d looks and %d pauses", looked, pauses)
 	}
-	if m.Diff(new(protocol.Patch), between(make([]*rows.Set, views), after), new(Directory)); pauses < views*size/4096 {
+	if m.Diff(new(protocol.Patch), between(make([]rows.Set, views), after), new(Directory)); pauses < views*size/4096 {
 		t.Errorf("a patch of %d rows paused %d times", views*size, pauses)
 	}
 }

@@ -10,18 +10,18 @@ import (
 // Sets is the sets of a replica before a patch and after it. Each view has one place in both. Most sets stay as they are, so
 // only those that do not are listed twice.
 type Sets struct {
-	After    []*rows.Set
+	After    []rows.Set
 	Replaced []Replaced // sorted by place
 }
 
 // Replaced is the set that was at one place before the patch.
 type Replaced struct {
 	Place int
-	Old   *rows.Set
+	Old   rows.Set
 }
 
 // at returns the sets of one place.
-func (s *Sets) at(place int) (before, after *rows.Set) {
+func (s *Sets) at(place int) (before, after rows.Set) {
 	i, found := slices.BinarySearchFunc(s.Replaced, place, func(r Replaced, place int) int { return cmp.Compare(r.Place, place) })
 	if found {
 		return s.Replaced[i].Old, s.After[place]
@@ -34,11 +34,11 @@ type side bool
 
 const before, after side = false, true
 
-// toLookIn returns the set of one place and side, or nil if the other side has none. All of its rows have then been noted.
-func (s *Sets) toLookIn(place int, of side) *rows.Set {
+// toLookIn returns the set of one place and side, or the empty set if the other side has none. All of its rows have then been noted.
+func (s *Sets) toLookIn(place int, of side) rows.Set {
 	switch old, new := s.at(place); {
-	case old == nil || new == nil:
-		return nil
+	case old.Len() == 0 || new.Len() == 0:
+		return rows.Set{}
 	case of == before:
 		return old
 	default:

@@ -2,22 +2,22 @@ package group
 
 import "github.com/levada-sync/levada/internal/ivm/rows"
 
-// change is one row as the client has it, and as it should have it. Either may be nil, but not both.
+// change is one row as the client has it, and as it should have it. Either may be zero, but not both.
 type change struct {
-	old, new *rows.Row
+	old, new rows.Row
 	hash     uint32
 	count    uint32 // of the places in the group's views that need the row; only for a record
 }
 
-func (c *change) row() *rows.Row {
-	if c.new != nil {
+func (c *change) row() rows.Row {
+	if !c.new.IsZero() {
 		return c.new
 	}
 	return c.old
 }
 
 // on returns the place for the row's version on one side of the patch.
-func (c *change) on(s side) **rows.Row {
+func (c *change) on(s side) *rows.Row {
 	if s == before {
 		return &c.old
 	}
@@ -55,7 +55,7 @@ func (t *table) resize(slots int) {
 }
 
 // probe returns the slot that has a row's change, or else the empty slot for it.
-func (t *table) probe(hash uint32, r *rows.Row) *int32 {
+func (t *table) probe(hash uint32, r rows.Row) *int32 {
 	for at := int(hash); ; at++ {
 		slot := &t.slots[at&(len(t.slots)-1)]
 		if *slot == 0 || t.list[*slot-1].hash == hash && t.list[*slot-1].row().SameKey(r) {
@@ -64,7 +64,7 @@ func (t *table) probe(hash uint32, r *rows.Row) *int32 {
 	}
 }
 
-func (t *table) find(hash uint32, r *rows.Row) *change {
+func (t *table) find(hash uint32, r rows.Row) *change {
 	if slot := t.probe(hash, r); *slot != 0 {
 		return &t.list[*slot-1]
 	}
@@ -72,7 +72,7 @@ func (t *table) find(hash uint32, r *rows.Row) *change {
 }
 
 // entry returns a row's change, valid until the next call. If the change is new, the caller must give it a row.
-func (t *table) entry(hash uint32, r *rows.Row) *change {
+func (t *table) entry(hash uint32, r rows.Row) *change {
 	if 2*len(t.list) >= len(t.slots) {
 		t.resize(4 * len(t.slots))
 	}

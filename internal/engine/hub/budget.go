@@ -84,7 +84,7 @@ func (a audit) passes(cut func() (registry.Stamp, bool)) (at registry.Stamp, ok 
 // size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
 // because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
 func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
-	var sets [2]*rows.Set
+	var sets [2]rows.Set
 	for i, u := range s.parts {
 		if u.View != nil {
 			sets[i], _ = u.Rows(tick)
@@ -106,7 +106,7 @@ func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 }
 
 // hasOverHalf reports whether a view has over half of the rows that a query may have.
-func (h *Hub) hasOverHalf(set *rows.Set) bool {
+func (h *Hub) hasOverHalf(set rows.Set) bool {
 	env := &h.config.Views.Env
 	return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes
 }

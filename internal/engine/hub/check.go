@@ -94,11 +94,11 @@ func (p *patchStep) check() {
 		table uint32
 		cells string
 	}
-	union, digest := map[key]*rows.Row{}, uint32(0)
+	union, digest := map[key]rows.Row{}, uint32(0)
 	for _, set := range p.sets.After {
 		for m := range set.All() {
-			k := key{m.Row.Table(), string(m.Row.Key())}
-			if union[k] == nil {
+			k := key{m.Row.Table(), string(m.KeyCells())}
+			if union[k].IsZero() {
 				union[k], digest = m.Row, digest+m.Row.Sum()
 			}
 			require(m.Count > 0, "a view has a row that it does not need")

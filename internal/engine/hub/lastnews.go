@@ -23,7 +23,7 @@ type lastNews struct {
 type lastSet struct {
 	place int
 	owner owner
-	rows  *rows.Set
+	rows  rows.Set
 }
 
 // noteMigration comes just before the tick of a migration. No audit is made here, since all groups wait meanwhile. So news
@@ -93,7 +93,7 @@ func (p *patcher) lastCut() (registry.Stamp, bool) {
 // setsAt returns the rows at a tick of the views that may have changed, and for how much all of those would count.
 func (p *patcher) setsAt(at registry.Stamp) (sets []lastSet, bytes int) {
 	for _, i := range p.slots.stale(p.hub.views, nil) {
-		var set *rows.Set
+		var set rows.Set
 		if v := p.hub.views.View(p.slots.ids[i]); v != nil {
 			set, _ = v.Rows(at.Tick)
 		}

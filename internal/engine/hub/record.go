@@ -47,7 +47,7 @@ func (r *recorder) plan(g *Group) {
 type recordStep struct {
 	group  *Group
 	record group.Record
-	sets   []*rows.Set
+	sets   []rows.Set
 	views  []*registry.View // one for each of the record's queries, or nil
 }
 

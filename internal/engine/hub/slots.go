@@ -20,7 +20,7 @@ import (
 type slots struct {
 	changed idFilter
 	ids     []registry.ID // of the views; 0 for a slot without one
-	sent    []*rows.Set
+	sent    []rows.Set
 	owners  []owner
 }
 
@@ -86,7 +86,7 @@ func (ss *slots) free() int {
 	return len(ss.ids) - 1
 }
 
-func (ss *slots) isFree(i int) bool { return ss.owners[i] == noOwner && ss.sent[i] == nil }
+func (ss *slots) isFree(i int) bool { return ss.owners[i] == noOwner && ss.sent[i] == rows.Set{} }
 
 // extend adds a zero to a slice. It grows the slice more gently than append, since a node has so many of them.
 func extend[T any](s []T) []T {
@@ -140,7 +140,7 @@ func (ss *slots) takeAt(views *registry.Registry, tick int64, sets *group.Sets) 
 	stale := ss.stale(views, make([]int, 0, 32))
 	ss.changed = idFilter{}
 	for _, i := range stale {
-		var set *rows.Set
+		var set rows.Set
 		if v := views.View(ss.ids[i]); v != nil {
 			var superseded bool
 			if set, superseded = v.Rows(tick); superseded {
@@ -160,13 +160,13 @@ func (ss *slots) takeAt(views *registry.Registry, tick int64, sets *group.Sets) 
 func (ss *slots) takeInPlace(sets *group.Sets) {
 	for i, of := range ss.owners {
 		if of == noOwner {
-			ss.replace(i, nil, sets)
+			ss.replace(i, rows.Set{}, sets)
 		}
 	}
 	ss.lend(sets)
 }
 
-func (ss *slots) replace(i int, set *rows.Set, sets *group.Sets) {
+func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 	if old := ss.sent[i]; old != set {
 		ss.sent[i], sets.Replaced = set, append(sets.Replaced, group.Replaced{Place: i, Old: old})
 	}
@@ -187,7 +187,7 @@ func (ss *slots) lend(sets *group.Sets) {
 }
 
 // anyStale reports whether some view that has changed has rows at a tick for which a function reports true.
-func (ss *slots) anyStale(views *registry.Registry, tick int64, f func(*rows.Set) bool) bool {
+func (ss *slots) anyStale(views *registry.Registry, tick int64, f func(rows.Set) bool) bool {
 	for _, i := range ss.stale(views, make([]int, 0, 32)) {
 		if v := views.View(ss.ids[i]); v != nil {
 			if set, _ := v.Rows(tick); f(set) {

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -30,7 +31,7 @@ func (r *Registry) Judge(u *Use, user []byte) (mentioned bool, since int64) {
 	// One common view that serves only its first user costs about as much as one that serves a second user saves. When
 	// the balance of a shape is negative, so many of its next queries get no common view.
 	const mostSaved, skipped = 256, 32
-	mentioned, p := u.newest.Mentioned(r.config.Env.Hasher, user), u.plan
+	mentioned, p := u.newest.Mentioned(user), u.plan
 	switch first := !u.judged; {
 	case mentioned && first:
 		if p.sharing--; p.sharing < 0 {
@@ -47,11 +48,11 @@ func (r *Registry) Judge(u *Use, user []byte) (mentioned bool, since int64) {
 const firstSharing = 64
 
 // tellMentioned tells the watchers whose users a new result mentions, or no longer mentions.
-func (v *View) tellMentioned(before, after *rows.Set) {
+func (v *View) tellMentioned(before, after rows.Set) {
 	var changed []uint32
-	rows.Diff(before, after, func(hash uint32, old, new *rows.Row) {
-		if old == nil || new == nil {
-			changed = append(changed, hash|1)
+	rows.Diff(before, after, func(old, new rows.Row) {
+		if old.IsZero() || new.IsZero() {
+			changed = append(changed, v.registry.config.Env.Hasher.Key(0, cmp.Or(old, new).KeyCells())|1)
 		}
 	})
 	slices.Sort(changed)

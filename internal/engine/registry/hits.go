@@ -57,11 +57,11 @@ func classOf(viewsBefore int) sched.Class {
 
 // feedDependents gives a shared part's new exports to its personal parts. One that is current has the earlier exports, and
 // needs no repair if its user has no row for the parents that came or went.
-func (v *View) feedDependents(at *tick, earlier []*rows.Set, class sched.Class) {
+func (v *View) feedDependents(at *tick, earlier []rows.Set, class sched.Class) {
 	if len(v.extra().dependents) == 0 {
 		return
 	}
-	feeds, change, woken := new(v.newest.Result), ivm.DiffFeeds(earlier, v.newest.Exports), 0
+	feeds, change, woken := new(v.newest.Result), ivm.DiffFeeds(v.registry.config.Env.Hasher, earlier, v.newest.Exports), 0
 	for _, d := range v.extras.dependents {
 		switch {
 		case d.state == current && !d.task.Begun() && d.body.running != nil && d.body.running.SkipTo(change):

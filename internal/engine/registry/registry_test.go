@@ -43,7 +43,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{T: t, compiler: query.NewCompiler(schema, rules), table: table, store: storetest.Open(t, schema), version: 1, held: 1}
 	f.Registry = New(
-		Config{Buckets: 64, Env: ivm.Env{Cache: rows.NewCache(64), MaxRows: 100, MaxBytes: 1 << 20}},
+		Config{Buckets: 64, Env: ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: 100, MaxBytes: 1 << 20}},
 		&sched.Queue{Now: time.Hour}, store.Tick{Version: 1, Snapshot: countedSnapshot{f.store.Snapshot(), &f.held}})
 	t.Cleanup(func() {
 		f.Close()

@@ -183,7 +183,7 @@ func (v *View) Key() query.Key { return v.key.Key }
 func (v *View) Fact() query.Fact { return v.newest.Fact }
 
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.
-func (v *View) Rows(tick int64) (set *rows.Set, superseded bool) {
+func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {
 	return v.resultAt(tick).Rows, v.newest.from > tick
 }
 

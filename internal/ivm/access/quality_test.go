@@ -196,7 +196,7 @@ func (w *world) tryView(
 		return err
 	}
 	paths, reader := map[string]int{}, snapshot.Reader()
-	env := &ivm.Env{Cache: rows.NewCache(1), MaxRows: math.MaxInt, MaxBytes: math.MaxInt, Tuning: ivm.Tuning{Spare: 1}}
+	env := &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: math.MaxInt, MaxBytes: math.MaxInt, Tuning: ivm.Tuning{Spare: 1}}
 	if *outliers > 0 {
 		env.Trace = func(s *access.Source, p access.Path) { paths[describePath(s, p)] += p.Work }
 	}
@@ -234,7 +234,7 @@ func (w *world) tryView(
 	// A plan that reads little is worth nothing unless it finds the rows.
 	for _, r := range root.answer(noParent[0]) {
 		key := root.table.AppendKey(nil, storetest.IntRow(r[:]...))
-		if out.Rows.Find(env.Hasher.Key(root.table.ID, key), root.table.ID, key) == nil {
+		if out.Rows.Find(root.table.ID, key).IsZero() {
 			return fmt.Errorf("the view lacks the row %v", *r)
 		}
 	}

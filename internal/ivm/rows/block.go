@@ -13,16 +13,18 @@ import (
 type Block []byte
 
 // Offset returns where a row is in the block, and whether it is there at all.
-func (b Block) Offset(r *Row) (int, bool) {
-	offset := uintptr(unsafe.Pointer(r)) - uintptr(unsafe.Pointer(unsafe.SliceData(b)))
+func (b Block) Offset(r Row) (int, bool) {
+	offset := uintptr(unsafe.Pointer(r.stored)) - uintptr(unsafe.Pointer(unsafe.SliceData(b)))
 	return int(offset / rowAlignment), offset < uintptr(len(b))
 }
 
 // Row returns the row at an offset.
-func (b Block) Row(offset int) *Row { return (*Row)(unsafe.Pointer(&b[offset*int(rowAlignment)])) }
+func (b Block) Row(offset int) Row {
+	return (*stored)(unsafe.Pointer(&b[offset*int(rowAlignment)])).row()
+}
 
 // rowAlignment is the unit of a Block's offsets.
-const rowAlignment = unsafe.Alignof(Row{})
+const rowAlignment = unsafe.Alignof(stored{})
 
 // Packer collects the rows for a Block, in memory that it reuses. The zero Packer is ready for use.
 //
@@ -49,12 +51,12 @@ func (p *Packer) take(size int) []byte {
 
 // Finish returns the rows so far as a Block. It calls exchange, which must pass every pointer to a row that is to be kept
 // to move. After that, the temporary rows are gone.
-func (p *Packer) Finish(exchange func(move func(**Row))) Block {
+func (p *Packer) Finish(exchange func(move func(*Row))) Block {
 	if len(p.scratch) == 0 {
 		return nil
 	}
 	block := append(Block(nil), p.scratch...)
-	exchange(func(r **Row) {
+	exchange(func(r *Row) {
 		if offset, ok := p.scratch.Offset(*r); ok {
 			*r = block.Row(offset)
 		}

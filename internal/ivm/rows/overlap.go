@@ -7,28 +7,28 @@ type Overlap struct {
 	Len   int
 	Bytes int // of the second set's versions of those rows
 
-	first, second *Set
+	first, second Set
 }
 
 // Update moves to later versions of the two sets. It looks only at the rows that differ, and returns how many those are.
-func (o *Overlap) Update(first, second *Set) (looked int) {
-	count := func(r *Row, n int) {
-		if r != nil {
+func (o *Overlap) Update(first, second Set) (looked int) {
+	count := func(r Row, n int) {
+		if !r.IsZero() {
 			o.Len, o.Bytes = o.Len+n, o.Bytes+n*int(r.size)
 		}
 	}
-	if o.second != nil {
-		Diff(o.first, first, func(hash uint32, old, new *Row) {
-			if looked++; old == nil {
-				count(o.second.Find(hash, new.Table(), new.Key()), 1)
-			} else if new == nil {
-				count(o.second.Find(hash, old.Table(), old.Key()), -1)
+	if o.second != (Set{}) {
+		Diff(o.first, first, func(old, new Row) {
+			if looked++; old.IsZero() {
+				count(o.second.Version(new), 1)
+			} else if new.IsZero() {
+				count(o.second.Version(old), -1)
 			}
 		})
 	}
-	Diff(o.second, second, func(hash uint32, old, new *Row) {
+	Diff(o.second, second, func(old, new Row) {
 		looked++
-		if r := cmp.Or(old, new); first.Find(hash, r.Table(), r.Key()) != nil {
+		if !first.Version(cmp.Or(old, new)).IsZero() {
 			count(old, -1)
 			count(new, 1)
 		}

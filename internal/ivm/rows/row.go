@@ -12,11 +12,33 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
-// Row is one version of one row, copied out of the node's store. A node holds millions, so each is one run of bytes with
-// no pointer in it: this header, then the cells, and then the key if the cells do not start with it.
+// Key is the same for all versions of one row.
+type Key uint32
+
+// Row names one version of one row, copied out of the node's store. The zero Row is none.
 type Row struct {
+	Key Key
+	*stored
+}
+
+// IsZero reports whether there is no row.
+func (r Row) IsZero() bool { return r.stored == nil }
+
+// AppendPut adds the row to the puts of a patch.
+func (r Row) AppendPut(to protocol.Items) protocol.Items { return to.Append(r.Table(), r.Cells()) }
+
+// AppendDelete adds the row to the deletes of a patch.
+func (r Row) AppendDelete(to protocol.Items) protocol.Items {
+	return to.Append(r.Table(), r.KeyCells())
+}
+
+// stored is a Row's memory. A node holds millions, so each is one run of bytes with
+// no pointer in it: this header, then the cells, and then the key if the cells do not start with it.
+type stored struct {
+	key     Key
 	size    uint32    // of the cells
 	sum     uint32    // the row's term in a replica's digest
 	version [2]uint32 // two words, so that the header needs no padding
@@ -24,7 +46,7 @@ type Row struct {
 	keySize uint16 // if 0, the cells are followed by four bytes of length and a copy of the key
 }
 
-const headerSize = int(unsafe.Sizeof(Row{}))
+const headerSize = int(unsafe.Sizeof(stored{}))
 
 func keyIsInline(cells, key row.Row) bool {
 	return len(key) > 0 && len(key) <= math.MaxUint16 && bytes.HasPrefix(cells, key)
@@ -39,9 +61,9 @@ func sizeOf(cells, key row.Row) int {
 }
 
 // newRow makes a Row in some memory, whose length is sizeOf the row.
-func newRow(memory []byte, table uint32, cells, key row.Row, version uint64, sum uint32) *Row {
-	r := (*Row)(unsafe.Pointer(unsafe.SliceData(memory)))
-	*r = Row{uint32(len(cells)), sum, [2]uint32{uint32(version), uint32(version >> 32)}, uint16(table), 0}
+func (t *Table) newRow(memory []byte, table uint32, cells, key row.Row, version uint64, sum uint32) *stored {
+	r := (*stored)(unsafe.Pointer(unsafe.SliceData(memory)))
+	*r = stored{Key(t.hasher.Key(table, key)), uint32(len(cells)), sum, [2]uint32{uint32(version), uint32(version >> 32)}, uint16(table), 0}
 	if rest := memory[headerSize+copy(memory[headerSize:], cells):]; len(rest) == 0 {
 		r.keySize = uint16(len(key))
 	} else {
@@ -52,27 +74,29 @@ func newRow(memory []byte, table uint32, cells, key row.Row, version uint64, sum
 }
 
 // Tuple returns a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
-func Tuple(cells row.Row, key []byte) *Row {
-	return newRow(make([]byte, sizeOf(cells, key)), 0, cells, key, 0, 0)
+func (t *Table) Tuple(cells row.Row, key []byte) Row {
+	return t.newRow(make([]byte, sizeOf(cells, key)), 0, cells, key, 0, 0).row()
 }
 
-func (r *Row) bytes(offset, size int) []byte {
+func (r *stored) row() Row { return Row{r.key, r} }
+
+func (r *stored) bytes(offset, size int) []byte {
 	if size == 0 {
 		return []byte{}
 	}
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(r), headerSize+offset)), size)
 }
 
-// Cells returns the row in the encoding that clients get. The nil Row has none.
-func (r *Row) Cells() row.Row {
+// Cells returns the row in the encoding that clients get. The zero Row has none.
+func (r *stored) Cells() row.Row {
 	if r == nil {
 		return nil
 	}
 	return r.bytes(0, int(r.size))
 }
 
-// Key returns the row's key cells.
-func (r *Row) Key() row.Row {
+// KeyCells returns the row's key cells.
+func (r *stored) KeyCells() row.Row {
 	if r.keySize > 0 {
 		return r.bytes(0, int(r.keySize))
 	}
@@ -80,21 +104,21 @@ func (r *Row) Key() row.Row {
 }
 
 // Table returns the id of the row's table.
-func (r *Row) Table() uint32 { return uint32(r.table) }
+func (r *stored) Table() uint32 { return uint32(r.table) }
 
 // Sum returns the row's term in a replica's digest.
-func (r *Row) Sum() uint32 { return r.sum }
+func (r *stored) Sum() uint32 { return r.sum }
 
 // Version returns the version that last changed the row, as store.Stored describes it.
-func (r *Row) Version() uint64 { return uint64(r.version[0]) | uint64(r.version[1])<<32 }
+func (r *stored) Version() uint64 { return uint64(r.version[0]) | uint64(r.version[1])<<32 }
 
 // SameKey reports whether two rows are versions of the same row.
-func (r *Row) SameKey(other *Row) bool {
-	return r == other || r.table == other.table && bytes.Equal(r.Key(), other.Key())
+func (r Row) SameKey(other Row) bool {
+	return r == other || r.table == other.table && bytes.Equal(r.KeyCells(), other.KeyCells())
 }
 
 // SameCells reports whether a client that has one version of a row need not be sent the other.
-func (r *Row) SameCells(other *Row) bool {
+func (r Row) SameCells(other Row) bool {
 	return r == other || r.sum == other.sum && bytes.Equal(r.Cells(), other.Cells())
 }
 

@@ -14,7 +14,7 @@ type modelKey struct {
 	key   string
 }
 
-func keyOf(r *Row) modelKey { return modelKey{r.Table(), string(r.Key())} }
+func keyOf(r Row) modelKey { return modelKey{r.Table(), string(r.KeyCells())} }
 
 // A set grows to thousands of rows and shrinks to none, so that it is divided again both ways. Every earlier version must
 // stay as it was, since patches are made from those.
@@ -23,29 +23,29 @@ func TestASetIsLikeAMap(t *testing.T) {
 		row.Ledger(), storetest.IntTable("a", 1, []string{"id", "value"}), storetest.IntTable("b", 1, []string{"id", "value"}),
 	}).Tables[1:]
 	for distinct, ids := range map[uint64]int{0: 3000, 1: 40, 7: 200, 300: 1000} {
-		random, hasher, cache := rand.New(rand.NewPCG(distinct, 1)), Hasher{Seed: 1, Distinct: distinct}, NewCache(16)
-		sets, models := []*Set{nil}, []map[modelKey]Member{{}}
+		random, cache := rand.New(rand.NewPCG(distinct, 1)), NewTable(Hasher{Seed: 1, Distinct: distinct})
+		sets, models := []Set{{}}, []map[modelKey]Member{{}}
 		const steps = 300
 		for step := 1; step <= steps; step++ {
 			before := models[step-1]
 			model, touched := maps.Clone(before), map[modelKey]bool{}
 			var changes []Member
 			change := func(table *row.Table, id int, count int32) {
-				r := cache.Row(table, storetest.IntRow(id, 1<<(8*random.IntN(3))), uint64(step))
+				r := cache.Intern(table, storetest.IntRow(id, 1<<(8*random.IntN(3))), uint64(step))
 				key := keyOf(r)
 				if touched[key] {
 					return
 				}
 				old := model[key]
-				if old.Row != nil && random.IntN(2) == 0 {
+				if !old.Row.IsZero() && random.IntN(2) == 0 {
 					r = old.Row
 				}
-				next := Member{hasher.Key(r.Table(), r.Key()), count, r}
-				if touched[key] = true; old.Row != nil {
-					changes = append(changes, Member{old.Hash, -old.Count, old.Row})
+				next := Member{r, count}
+				if touched[key] = true; !old.Row.IsZero() {
+					changes = append(changes, Member{old.Row, -old.Count})
 				}
 				for range count {
-					changes = append(changes, Member{next.Hash, 1, r})
+					changes = append(changes, Member{r, 1})
 				}
 				if model[key] = next; count == 0 {
 					delete(model, key)
@@ -63,7 +63,7 @@ func TestASetIsLikeAMap(t *testing.T) {
 			}
 			random.Shuffle(len(changes), func(i, j int) { changes[i], changes[j] = changes[j], changes[i] })
 
-			set, visible := sets[step-1].Apply(changes)
+			set, visible := cache.Apply(sets[step-1], changes)
 			if same := maps.EqualFunc(before, model, func(a, b Member) bool { return a.Row.SameCells(b.Row) }); visible == same {
 				t.Fatalf("step %d: the change is said to be visible: %v", step, visible)
 			}
@@ -78,73 +78,73 @@ func TestASetIsLikeAMap(t *testing.T) {
 			i, j := random.IntN(steps), random.IntN(steps)
 			count, bytes := 0, 0
 			for key, m := range models[j] {
-				if models[i][key].Row != nil {
-					count, bytes = count+1, bytes+len(sets[j].Find(m.Hash, key.table, m.Row.Key()).Cells())
+				if !models[i][key].Row.IsZero() {
+					count, bytes = count+1, bytes+len(sets[j].Find(key.table, m.KeyCells()).Cells())
 				}
 			}
 			if overlap.Update(sets[i], sets[j]); overlap.Len != count || overlap.Bytes != bytes {
 				t.Fatalf("versions %d and %d share %d rows of %d bytes, and not %d of %d", i, j, count, bytes, overlap.Len, overlap.Bytes)
 			}
 		}
-		if sets[steps] != nil || sets[steps/2].Len() < ids {
+		if sets[steps] != (Set{}) || sets[steps/2].Len() < ids {
 			t.Errorf("it grew to %d rows, and ended with %d", sets[steps/2].Len(), sets[steps].Len())
 		}
 	}
 }
 
 // checkSet also looks for the rows of another model, most of which are absent.
-func checkSet(t *testing.T, set *Set, model, other map[modelKey]Member) {
+func checkSet(t *testing.T, set Set, model, other map[modelKey]Member) {
 	t.Helper()
-	count, bytes, last := 0, 0, uint32(0)
+	count, bytes, last := 0, 0, Key(0)
 	for m := range set.All() {
-		if m != model[keyOf(m.Row)] || m.Hash < last || set.Tables()&TableBit(m.Row.Table()) == 0 {
+		if m != model[keyOf(m.Row)] || m.Key < last || set.Tables()&TableBit(m.Row.Table()) == 0 {
 			t.Fatalf("it has %+v after the hash %d, and should have %+v", m, last, model[keyOf(m.Row)])
 		}
-		count, bytes, last = count+1, bytes+len(m.Row.Cells()), m.Hash
+		count, bytes, last = count+1, bytes+len(m.Row.Cells()), m.Key
 	}
 	if count != len(model) || set.Len() != count || set.Bytes() != bytes {
 		t.Fatalf("it has %d of %d rows with %d bytes, and counts %d with %d", count, len(model), bytes, set.Len(), set.Bytes())
 	}
-	for key, m := range other {
-		if set.Find(m.Hash, key.table, []byte(key.key)) != model[key].Row {
+	for key := range other {
+		if set.Find(key.table, []byte(key.key)) != model[key].Row {
 			t.Fatalf("it finds the wrong row for %v", key)
 		}
 	}
 }
 
-func checkDiff(t *testing.T, from, to *Set, before, after map[modelKey]Member) {
+func checkDiff(t *testing.T, from, to Set, before, after map[modelKey]Member) {
 	t.Helper()
 	patched := maps.Clone(before)
-	Diff(from, to, func(hash uint32, old, new *Row) {
+	Diff(from, to, func(old, new Row) {
 		some := old
-		if some == nil {
+		if some.IsZero() {
 			some = new
 		}
 		key := keyOf(some)
 		if old == new || old != patched[key].Row {
 			t.Fatalf("the difference for %v is from the wrong row, or none", key)
 		}
-		if patched[key] = (Member{Hash: hash, Row: new}); new == nil {
+		if patched[key] = (Member{Row: new}); new.IsZero() {
 			delete(patched, key)
 		}
 	})
-	if !maps.EqualFunc(patched, after, func(a, b Member) bool { return a.Row == b.Row && a.Hash == b.Hash }) {
+	if !maps.EqualFunc(patched, after, func(a, b Member) bool { return a.Row == b.Row && a.Key == b.Key }) {
 		t.Fatal("the difference does not lead from one set to the other")
 	}
 }
 
 func TestASmallChangeOfALargeSetCopiesOneBucket(t *testing.T) {
-	table, cache := storetest.IntTable("a", 1, []string{"id"}), NewCache(16)
+	table, cache := storetest.IntTable("a", 1, []string{"id"}), NewTable(Hasher{})
 	member := func(id int) Member {
-		r := cache.Row(table, storetest.IntRow(id), 1)
-		return Member{Hasher{}.Key(r.Table(), r.Key()), 1, r}
+		r := cache.Intern(table, storetest.IntRow(id), 1)
+		return Member{r, 1}
 	}
 	var members []Member
 	for id := range 50_000 {
 		members = append(members, member(id))
 	}
-	large, _ := (*Set)(nil).Apply(members)
-	next, _ := large.Apply([]Member{member(-1)})
+	large, _ := cache.Apply(Set{}, members)
+	next, _ := cache.Apply(large, []Member{member(-1)})
 	copied := 0
 	for i, bucket := range next.buckets {
 		if len(bucket) > 0 && (len(large.buckets[i]) == 0 || &bucket[0] != &large.buckets[i][0]) {
@@ -161,10 +161,10 @@ func TestARowKeepsItsKeyWhereverThatIsAmongItsCells(t *testing.T) {
 		table := storetest.IntTable("a", 0, []string{"x", "y"})
 		table.Key = []int{column}
 		cells := storetest.IntRow(10, 11)
-		r := NewCache(1).Row(table, cells, 1<<40+7)
+		r := NewTable(Hasher{}).Intern(table, cells, 1<<40+7)
 		if clear(cells); string(r.Cells()) != string(storetest.IntRow(10, 11)) ||
-			string(r.Key()) != string(storetest.IntRow(10+column)) || r.Version() != 1<<40+7 {
-			t.Errorf("the cells are %v, the key %v and the version %d", r.Cells(), r.Key(), r.Version())
+			string(r.KeyCells()) != string(storetest.IntRow(10+column)) || r.Version() != 1<<40+7 {
+			t.Errorf("the cells are %v, the key %v and the version %d", r.Cells(), r.KeyCells(), r.Version())
 		}
 	}
 }

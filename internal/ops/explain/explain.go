@@ -96,11 +96,11 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 		r.Gates, facts = append(r.Gates, gate), append(facts, t.Fact)
 		r.plans = append(r.plans, t.plan)
 	}
-	var feeds []*rows.Set
+	var feeds []rows.Set
 	parts, common := compiled.Parts(facts)
 	if common != nil {
 		t := new(Report).try(&env, reader, common.Parts[0], nil)
-		if r.Mentioned = t.Mentioned(env.Hasher, common.User); !r.Mentioned {
+		if r.Mentioned = t.Mentioned(common.User); !r.Mentioned {
 			parts, r.Common = common.Parts, true
 		}
 	}

@@ -65,7 +65,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) explain(text, user string) (*Report, error) {
 	snapshot := f.store.Snapshot()
 	defer snapshot.Release()
-	env := ivm.Env{Cache: rows.NewCache(64), MaxRows: 1000, MaxBytes: 1 << 20}
+	env := ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: 1000, MaxBytes: 1 << 20}
 	return Run(f.compiler, snapshot, env, Question{Query: []byte(text), Claims: query.Values{"sub": []byte(user)}})
 }
 

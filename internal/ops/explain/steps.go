@@ -45,7 +45,7 @@ const (
 	fewRows     = 128
 )
 
-func (r *Report) try(env *ivm.Env, reader store.Reader, form query.Form, feeds []*rows.Set) *trial {
+func (r *Report) try(env *ivm.Env, reader store.Reader, form query.Form, feeds []rows.Set) *trial {
 	t := &trial{plan: ivm.NewPlan(form), words: words{form.Key.ArgsRow()}, tallies: map[*access.Source]*tally{}}
 	var sources []*access.Source
 	view := ivm.NewView(t.plan, form.Key.ArgsRow())
