@@ -56,16 +56,21 @@ func (g *Group) doChores() {
 		}
 	}
 	if held := g.patcher.timer.heldSince; held != 0 && after(held+h.config.Limits.Wait) {
-		g.patcher.timer.heldSince = now
-		g.planChores(now + h.config.Limits.Wait)
+		stillHeld := now
 		for _, s := range g.queries.all {
 			s.views(func(v *registry.View) {
-				if v.Lags() && !slices.Contains(overdue, s) {
+				switch {
+				case !v.Lags() || slices.Contains(overdue, s):
+				case s.waits+h.config.Limits.Wait > now: // it was opened while the group was held, and has a deadline of its own
+					stillHeld = min(stillHeld, s.waits)
+				default:
 					overdue = append(overdue, s)
 					g.hub.waits.endWait(g, held, forRepair, true)
 				}
 			})
 		}
+		g.patcher.timer.heldSince = stillHeld
+		g.planChores(stillHeld + h.config.Limits.Wait)
 	}
 	for _, s := range overdue {
 		if s.state.unready() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // expectWait checks what a wait was for, its cause, and whether it ended in a refusal.
@@ -70,4 +71,28 @@ func TestAWaitThatEndsInARefusalIsRememberedHoweverShort(t *testing.T) {
 	d.open(valued, 3)
 	n.wait(time.Second)
 	n.expectWait(d.report().Last, waitsFor[hydrating], SharedWork, true)
+}
+
+// The client has long been held by a view when it opens a second query, which that view serves too.
+func TestAQueryIsRefusedOnlyWhenItHasItselfWaitedForTheDeadline(t *testing.T) {
+	n := newNode(t)
+	n.notices(10)
+	d := n.connect(1)
+	old := d.open(notice, 1)
+	n.wait(time.Second)
+	n.stuck = viewWork
+	pass := func(d time.Duration) {
+		for range d / time.Second {
+			n.commit(n.op(row.Update, "notice", 1, 1000+int(n.version)))
+			n.wait(time.Second)
+		}
+	}
+	pass(n.config.Limits.Wait - 5*time.Second)
+	young := d.open(notice, 1)
+	pass(10 * time.Second)
+	n.expect("the query that has waited", d.states[old].Code, protocol.Overloaded)
+	n.expect("the query of 10 s ago is refused", d.states[young].State == protocol.Refused, false)
+	pass(n.config.Limits.Wait - 8*time.Second)
+	n.expect("that query after its own deadline", d.states[young].Code, protocol.Overloaded)
+	n.unstick()
 }
