@@ -266,10 +266,9 @@ func (c *crowd) status(status *part.Status) {
 	for addr, count := range c.healthy.Range {
 		status.Healthy[addr.(string)] = int(count.(*atomic.Int64).Load())
 	}
-	recent := c.clock.Now().Second() - 2
 	status.Live = int(c.live.Load())
 	status.LastMiss, _ = c.lastMiss.Swap("").(string)
-	status.Recent = c.tally.Sum(func(s measure.Second) bool { return s == recent }, measure.Commit, measure.HotCommit)
+	status.Recent = c.tally.DeliveredIn(c.clock.Now().Second() - 2)
 	for miss := range measure.Misses {
 		status.Misses += c.tally.Total(func(measure.Second) bool { return true }, miss)
 	}
