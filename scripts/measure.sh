@@ -8,12 +8,12 @@ set -u
 root=$(dirname "$0")/..
 case=${1:-}
 tallyboard="--workload $root/examples/tallyboard/workload"
-slice="$tallyboard --clients 13333 --node-cores 3 --bounds target"
+slice="$tallyboard --clients 13333 --node-cores 3 --bounds slice"
 
 case $case in
 slice) flags=$slice ;;
 deletes) flags="$slice --only-rates --rate delete=3000" ;;
-crash) flags="$tallyboard --nodes 2 --clients 16666 --first-share 0.2 --node-cores 3 --fault kill-node --bounds target" ;;
+crash) flags="$tallyboard --nodes 2 --clients 16666 --first-share 0.2 --node-cores 3 --fault kill-node --bounds crash" ;;
 small) flags="$tallyboard --scale 0.025 --embedded --node-cores 2" ;;
 peer) flags="$tallyboard --scale 0.1 --commits 100 --clients 10000 --embedded --node-cores 4" ;;
 awkward) flags="--workload $root/examples/quaydesk/workload --clients 6667 --node-cores 3" ;;

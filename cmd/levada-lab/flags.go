@@ -86,7 +86,7 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile, lurking and strangers")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 	flags.StringVar(&f.Bounds, "bounds", report.DefaultBounds,
-		"the `set` of bounds to compare with: "+strings.Join(report.BoundSets(), " or "))
+		"the `set` of bounds to compare with: "+strings.Join(report.BoundSets(), ", "))
 }
 
 // shape takes the number of recorded states that the checker may compare with SQL.
@@ -97,7 +97,7 @@ func (f *shapeFlags) shape(states int) (part.Shape, error) {
 	}
 	shape.Data, shape.Rates = f.data, map[string]float64{}
 	if !slices.Contains(report.BoundSets(), shape.Bounds) {
-		return shape, fmt.Errorf("--bounds %s: choose %s", shape.Bounds, strings.Join(report.BoundSets(), " or "))
+		return shape, fmt.Errorf("--bounds %s: choose %s", shape.Bounds, strings.Join(report.BoundSets(), ", "))
 	}
 	for name, text := range f.rates {
 		rate, err := strconv.ParseFloat(text, 64)

@@ -22,10 +22,13 @@ type goal struct{ bound, aim float64 }
 type goals struct {
 	commit, commitWithoutHot, open, settle, firstLoad goal
 
+	commitMedian   goal
 	hotRowMax      goal
 	bystanderMax   goal
 	clientsPerCore goal // a least, not a most
 	kbPerClient    goal
+
+	recovery, othersMeanwhile goal // after a fault: seconds until the last client is current, and the others' commits
 }
 
 // DefaultBounds names the set that every workload must meet with default settings.
@@ -33,16 +36,39 @@ const DefaultBounds = "any-app"
 
 var boundSets = map[string]goals{
 	DefaultBounds: {
-		commit: goal{250, 100}, open: goal{500, 100}, settle: goal{1000, 250}, firstLoad: goal{1000, 500},
+		commit: goal{250, 100}, open: goal{500, 100}, settle: goal{1000, 250}, firstLoad: goal{1000, 250},
 		hotRowMax: goal{1000, 250}, bystanderMax: goal{100, 20},
-		clientsPerCore: goal{7000, 15_000}, kbPerClient: goal{200, 100},
+		clientsPerCore: goal{7000, 15_000}, kbPerClient: goal{100, 50},
+		recovery: goal{8, 3}, othersMeanwhile: goal{1000, 250},
 	},
-	// Tallyboard at scale 1, or one node's share of it.
-	"target": {
-		commit: goal{500, 250}, commitWithoutHot: goal{200, 100}, open: goal{250, 50}, settle: goal{250, 100},
-		firstLoad: goal{500, 150},
-		hotRowMax: goal{1000, 500}, clientsPerCore: goal{15_000, 30_000}, kbPerClient: goal{100, 50},
-	},
+	"target": target(),
+	"slice":  slice(),
+	"crash":  crash(),
+}
+
+// target is for Tallyboard at scale 1, on five machines.
+func target() goals {
+	return goals{
+		commit: goal{400, 250}, commitWithoutHot: goal{150, 50}, open: goal{150, 50}, settle: goal{150, 100},
+		firstLoad: goal{300, 150},
+		hotRowMax: goal{700, 400}, clientsPerCore: goal{18_000, 30_000}, kbPerClient: goal{70, 40},
+		recovery: goal{8, 3}, othersMeanwhile: goal{700, 250},
+	}
+}
+
+// slice is for one node's share of the target, with no network in the way.
+func slice() goals {
+	g := target()
+	g.commitMedian, g.commit, g.open, g.firstLoad = goal{45, 15}, goal{70, 55}, goal{30, 15}, goal{50, 25}
+	g.hotRowMax, g.clientsPerCore = goal{150, 70}, goal{20_000, 35_000}
+	return g
+}
+
+// crash is for a node that is killed beside one that has its share of the target, on one machine.
+func crash() goals {
+	g := target()
+	g.recovery, g.othersMeanwhile = goal{3, 1.5}, goal{250, 100}
+	return g
 }
 
 // BoundSets lists the names that a run's Shape.Bounds may have.
@@ -54,6 +80,9 @@ func (b *builder) bounds() {
 		r.Bounds = append(r.Bounds, Bound{name, value, g.bound, g.aim, value <= g.bound})
 	}
 	atMost("commit to client, p99 ms", r.CommitMS.P99, set.commit)
+	if set.commitMedian != (goal{}) {
+		atMost("commit to client, median ms", r.CommitMS.P50, set.commitMedian)
+	}
 	if set.commitWithoutHot != (goal{}) {
 		atMost("commit to client without the hot row, p99 ms", r.CommitWithoutHotMS.P99, set.commitWithoutHot)
 	}
@@ -68,9 +97,9 @@ func (b *builder) bounds() {
 		atMost("reads of the app's tables", float64(*r.UpstreamReads), goal{})
 	}
 	if r.Recovery != nil {
-		atMost("recovery, s", r.Recovery.Seconds, goal{8, 3})
+		atMost("recovery, s", r.Recovery.Seconds, set.recovery)
 		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentShare, b.resentGoal())
-		atMost("commit to the other clients meanwhile, p99 ms", r.Failure.OthersCommitMS.P99, goal{1000, 250})
+		atMost("commit to the other clients meanwhile, p99 ms", r.Failure.OthersCommitMS.P99, set.othersMeanwhile)
 	}
 	if r.BusyCores > 0 {
 		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), set.kbPerClient)

@@ -163,7 +163,9 @@ func TestAStandstillIsNamedAndExcusesNothing(t *testing.T) {
 func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
 	for set, want := range map[string]string{
 		"":       "PASSED, within the bounds of any-app",
-		"target": "MISSED: query opened to complete, p99 ms: 300 against 250.",
+		"target": "MISSED: query opened to complete, p99 ms: 300 against 150",
+		"crash":  "MISSED: query opened to complete, p99 ms: 300 against 150",
+		"slice":  "MISSED: query opened to complete, p99 ms: 300 against 30",
 	} {
 		seen := steady(1000)
 		seen.Plan.Clients, seen.Plan.Bounds = 10_000, set
