@@ -44,7 +44,7 @@ type Config struct {
 type Budget struct {
 	QueryRows int     `json:"query_rows,omitempty"` // that one query sends
 	QueryMiB  int     `json:"query_mib,omitempty"`  // of those rows
-	Queries   int     `json:"queries,omitempty"`    // of one client
+	Queries   int     `json:"queries,omitempty"`    // that one client has open
 	UserMiB   int     `json:"user_mib,omitempty"`   // that all queries of one user send, over all of its clients
 	NodeMiB   int     `json:"node_mib,omitempty"`   // of memory that all views take
 	WaitS     float64 `json:"wait_s,omitempty"`     // after which a query that is still waiting is refused
@@ -55,6 +55,7 @@ func (b Budget) limits() hub.Limits {
 	const viewsShare, leastNodeBytes = 4, 256 << 20
 	return hub.Limits{
 		Queries:   cmp.Or(b.Queries, 1000),
+		Closed:    1000,
 		UserBytes: cmp.Or(b.UserMiB, 128) << 20,
 		NodeBytes: cmp.Or(b.NodeMiB<<20, max(int(mapped.Memory()/viewsShare), leastNodeBytes)),
 		Wait:      time.Duration(cmp.Or(b.WaitS, 30) * float64(time.Second)),

@@ -41,7 +41,7 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	n.hub = hub.New(hub.Config{
 		Epoch: epoch, Compiler: n.newCompiler, Views: views,
 		Limits: hub.Limits{
-			Queries: plenty, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
+			Queries: plenty, Closed: 1, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
 			Wait: cmp.Or(time.Duration(k.WaitMS)*time.Millisecond, 24*time.Hour),
 		},
 		Grace: grace, Gap: time.Duration(k.GapMS) * time.Millisecond,

@@ -137,7 +137,7 @@ func TestAGroupThatWaitsForAViewDropsAClosedQueryOnTime(t *testing.T) {
 }
 
 func TestAGroupCutsAGracePeriodShortRatherThanRefuse(t *testing.T) {
-	n := newNode(t, func(c *Config) { c.Limits.Queries = 2 })
+	n := newNode(t, func(c *Config) { c.Limits.Queries, c.Limits.Closed = 2, 1 })
 	n.project(3, 5)
 	d := n.connect(1)
 	older, newer := d.open(valued, 7), d.open(board, 1)
@@ -145,9 +145,12 @@ func TestAGroupCutsAGracePeriodShortRatherThanRefuse(t *testing.T) {
 	d.close(older, newer)
 	first := d.open(notice, 1)
 	n.wait(time.Second)
+	n.expect("the older, while there is room", d.states[older].State, protocol.Complete)
+	second := d.open(notice, 2)
+	n.wait(time.Second)
 	n.expect("the closed queries and the new one", []any{d.states[older].State, d.states[newer].State, d.states[first].State},
 		[]any{protocol.Dropped, protocol.Complete, protocol.Complete})
-	second, third := d.open(notice, 2), d.open(notice, 3)
+	third := d.open(notice, 3)
 	n.wait(time.Second)
 	n.expect("two more", []any{d.states[second].State, d.states[third].Code}, []any{protocol.Complete, protocol.OverBudget})
 }

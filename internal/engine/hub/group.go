@@ -110,7 +110,7 @@ func (g *Group) Open(queries []protocol.Query) {
 		if old := g.queries.find(q.ID); old != nil && old.state == dormant {
 			old.end() // the client has used the id again
 		}
-		for len(g.queries.closed) > 0 && len(g.queries.all) >= most {
+		for len(g.queries.closed) > 0 && len(g.queries.all) >= most+g.hub.config.Limits.Closed {
 			g.queries.closed[0].drop() // its grace period is cut short, which is better than refusing an open query
 		}
 		switch {
@@ -119,7 +119,7 @@ func (g *Group) Open(queries []protocol.Query) {
 			g.fail(protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.ID))
 		case len(g.patcher.news.endings) > most+max(3*most, protocol.MaxUnanswered):
 			g.fail(protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
-		case len(g.queries.all) >= most:
+		case len(g.queries.all)-len(g.queries.closed) >= most:
 			g.refuse(q.ID, tooManyQueries(most))
 		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight(), nil):
 			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))

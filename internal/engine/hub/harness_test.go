@@ -103,7 +103,7 @@ func newNodeOf(t testing.TB, rules string, tables []*row.Table, tune ...func(*Co
 		Views: registry.Config{Buckets: 1 << 14, Env: ivm.Env{
 			Hasher: rows.Hasher{Seed: 1}, Rows: rows.NewTable(rows.Hasher{}), MaxRows: 1000, MaxBytes: 64 << 20,
 		}},
-		Limits: Limits{Queries: 1000, UserBytes: 128 << 20, NodeBytes: 1 << 30, Wait: time.Minute},
+		Limits: Limits{Queries: 1000, Closed: 1000, UserBytes: 128 << 20, NodeBytes: 1 << 30, Wait: time.Minute},
 		Grace:  30 * time.Second,
 	}
 	for _, f := range tune {

@@ -50,7 +50,8 @@ type Config struct {
 
 // Limits bounds what clients can ask of a node. None may be zero.
 type Limits struct {
-	Queries   int           // of one group, with those in their grace period
+	Queries   int           // that one group has open
+	Closed    int           // room for further ones, in their grace period
 	UserBytes int           // of the queries and rows of all of one user's groups
 	NodeBytes int           // that all views and queries hold
 	Wait      time.Duration // for which a query may wait for the node, before it is refused as overloaded

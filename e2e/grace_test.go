@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -9,7 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
-// Promise 12, without its exception. The client may have one query open, and never has more.
+// Promise 12. The client may have one query open, and never has more.
 func TestAClosedQueryKeepsItsGracePeriodOnAFullBudget(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("budget", `{"queries": 1}`), devcluster.Options{})
