@@ -36,6 +36,6 @@ A page that loads while the log is deleted is still empty and `partial` for that
 
 The mends added about 700 bytes after gzip, and 249 were spare. Another order of imports gave back about 280, and three more closures and shorter internal names most of the rest.
 
-Two cases are left, each with a known test. H960 is the long queue that waits between a parent and its child. H961 is a temporary id that is used by a page which heard nothing. To end either, the ledger would have to keep chosen results.
+Two cases are left, each with a known test. H960 is the long queue that waits between a parent and its child. H961 is a temporary id that is used by a page which heard nothing. To end either, the ledger would have to keep chosen results. [1070](1070-postgres-remembers-real-ids.md) does that, and deletes the ids that tabs told each other.
 
 The last 150 runs with three tabs found one more, H962 (seed 2046). A tab in memory waits behind a queue on the device, and every tab that could send that queue has gone. A tab that leaves its device with the queue unsettled now stops counting on that queue, so the write is rejected as `storage`, like any other that would overtake it. Seeds 2030 to 2070 then held.

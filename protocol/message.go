@@ -108,6 +108,13 @@ type Write struct {
 	// Origin identifies a write that has waited on the device, and so may come from a backup under another id. It is
 	// "RUN.NUMBER": a random name for the run of the app that made it, and a number that rises in that run.
 	Origin string `json:"origin,omitempty"`
+	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in
+	// which its mutator can make ids.
+	Block  int64    `json:"block,omitempty"`
+	Tables []string `json:"tables,omitempty"`
+	// Unresolved is run in place of Ops, if Postgres remembers the real ids that it needs. Lacks adds to its Uses.
+	Unresolved *Unresolved `json:"unresolved,omitempty"`
+	Lacks      []int64     `json:"lacks,omitempty"`
 }
 
 // Hint lets a backend save a whole row from a mutator's arguments, although the row has fields that it does not know.

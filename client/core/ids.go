@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -32,40 +31,6 @@ const (
 	maxIDGrowth = len("-9223372036854775808") - idDigits
 )
 
-var (
-	temporaryID = regexp.MustCompile(`^[5-8]\d{15}$`)
-	longNumber  = regexp.MustCompile(`\d{16}`)
-	// jsonToken matches an escape, a quote, or a run of digits.
-	jsonToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
-)
-
-// replaceIDs passes through replace all that could be a temporary id in some JSON: a whole number, or any 16 digits of a
-// string. The digits of an escape do not count.
-func replaceIDs(text []byte, replace func(id []byte) []byte) []byte {
-	if !longNumber.Match(text) {
-		return text
-	}
-	var replaced []byte
-	done, quoted := 0, false
-	for _, at := range jsonToken.FindAllIndex(text, -1) {
-		token := text[at[0]:at[1]]
-		quoted = quoted != (token[0] == '"')
-		if !quoted && (len(token) != idDigits || at[0] > 0 && text[at[0]-1] == '.') {
-			continue
-		}
-		for from := at[0]; from+idDigits <= at[1]; from++ {
-			id := text[from : from+idDigits]
-			if from < done || !temporaryID.Match(id) {
-				continue
-			}
-			if real := replace(id); !bytes.Equal(real, id) {
-				replaced, done = append(append(replaced, text[done:from]...), real...), from+idDigits
-			}
-		}
-	}
-	return append(replaced, text[done:]...)
-}
-
 // ErrMissingID rejects a write that uses the id of a row that is not known to be in Postgres under it.
 var ErrMissingID = &protocol.Error{
 	Code:    "missing_id",
@@ -91,7 +56,7 @@ type span [2]int64
 type spans []span
 
 func (ss spans) has(id []byte) bool {
-	n, _ := strconv.ParseInt(string(id), 10, 64) // replaceIDs gives only numbers
+	n, _ := strconv.ParseInt(string(id), 10, 64) // protocol.ReplaceIDs gives only numbers
 	return slices.ContainsFunc(ss, func(s span) bool { return s[0] <= n && n <= s[1] })
 }
 
@@ -145,7 +110,7 @@ func (w *pendingWrite) introduceOps() error {
 			continue
 		}
 		id := op.Row[op.Serial]
-		if !temporaryID.Match(id) {
+		if !protocol.IsTemporaryID(id) {
 			return errors.New("a serial column needs a temporary id")
 		}
 		w.introduce(op.Insert, string(id))
@@ -155,13 +120,13 @@ func (w *pendingWrite) introduceOps() error {
 
 // rewrite passes each number of the write that may be a temporary id through replace.
 func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
-	w.Args = replaceIDs(w.Args, replace)
+	w.Args = protocol.ReplaceIDs(w.Args, replace)
 	for _, op := range w.Ops {
 		for column, value := range op.Row {
 			if column == op.Serial {
 				continue
 			}
-			if replaced := replaceIDs(value, replace); !bytes.Equal(replaced, value) {
+			if replaced := protocol.ReplaceIDs(value, replace); !bytes.Equal(replaced, value) {
 				op.Row[column] = replaced // a write that was sent, and so shares this map with a message, never changes
 			}
 		}
@@ -246,7 +211,7 @@ func (c *Core) Refuse(ops []protocol.Op) {
 	ws := &c.writes
 	for _, op := range ops {
 		id := op.Row[op.Serial]
-		if _, settled := ws.realIDs[string(id)]; op.Serial != "" && temporaryID.Match(id) && !settled {
+		if _, settled := ws.realIDs[string(id)]; op.Serial != "" && protocol.IsTemporaryID(id) && !settled {
 			ws.remember(madeID{Temporary: string(id)})
 			c.out.Save = true
 		}

@@ -91,7 +91,7 @@ func TestAnIDIsFoundBesideLettersAndEscapesButNotInDecimals(t *testing.T) {
 	} {
 		text, want = strings.ReplaceAll(text, "#", temporary), strings.ReplaceAll(want, "#", temporary)
 		real := func(id []byte) []byte { return []byte(strings.Replace(string(id), temporary, "7", 1)) }
-		if got := replaceIDs([]byte(text), real); string(got) != want {
+		if got := protocol.ReplaceIDs([]byte(text), real); string(got) != want {
 			t.Errorf("%s became %s, want %s", text, got, want)
 		}
 	}

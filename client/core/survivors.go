@@ -101,13 +101,13 @@ func (ws *writes) inferNeeds() {
 	}
 }
 
-// hasDigits reports whether some JSON has a real id where replaceIDs could have put it: as a number, or anywhere in a string.
+// hasDigits reports whether some JSON has a real id where protocol.ReplaceIDs could have put it: as a number, or anywhere in a string.
 func hasDigits(text, id []byte) bool {
 	if !bytes.Contains(text, id) {
 		return false
 	}
 	digits, quoted := bytes.TrimPrefix(id, []byte("-")), false
-	for _, token := range jsonToken.FindAll(text, -1) {
+	for _, token := range protocol.JSONToken.FindAll(text, -1) {
 		if quoted = quoted != (token[0] == '"'); bytes.Equal(token, digits) || quoted && bytes.Contains(token, digits) {
 			return true
 		}

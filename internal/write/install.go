@@ -42,6 +42,10 @@ func Install(ctx context.Context, url string) error {
 		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
 		"{{restored_message}}", ledger.ErrRestored.Message,
 		"{{verdict_state}}", verdictState,
+		"{{blocks_kept}}", strconv.Itoa(blocksKept),
+		"{{blocks_kept_queued}}", strconv.Itoa(blocksKeptQueued),
+		"{{forget_ids_every}}", strconv.Itoa(forgetIDsEvery),
+		"{{ids_per_block}}", strconv.Itoa(protocol.IDsPerBlock),
 		"{{history}}", upstream.HistorySQL,
 		"{{ledger}}", upstream.LedgerSQL,
 	).Replace(ledgerSQL)

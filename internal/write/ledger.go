@@ -39,7 +39,7 @@ func ofLedger(s ledger.Statement) statement { return statement{sql: s.SQL, args:
 
 func claimOf(t ticket) sqlgen.Claim {
 	s := t.Claim()
-	return sqlgen.Claim{Statement: sqlgen.Statement{SQL: s.SQL, Args: s.Args}, Client: t.Client, ID: t.ID}
+	return sqlgen.Claim{Statement: sqlgen.Statement{SQL: s.SQL, Args: s.Args}, Client: t.Client, ID: t.ID, FirstIDs: t.FirstIDs}
 }
 
 // awaitRun waits until the run that made a write is admitted. It asks Postgres only when a socket's writes change runs.

@@ -15,6 +15,37 @@ CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS b
 RETURN to_timestamp(issued) < (SELECT at FROM levada.horizon)
     OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at);
 
+-- What the temporary ids of a client's latest writes stand for, since a device may have no room to store that. A row is
+-- committed with its write, so it counts while the same ledger has that write.
+CREATE TABLE IF NOT EXISTS levada.made (
+  client text, write bigint, ledger bigint NOT NULL, block bigint NOT NULL, ids jsonb NOT NULL, PRIMARY KEY (client, write));
+DO $$
+BEGIN
+  IF to_regclass('levada.made_block') IS NULL THEN -- IF NOT EXISTS would wait for every write
+    CREATE INDEX made_block ON levada.made (block);
+  END IF;
+END $$;
+
+-- forget_ids leaves what a client can still ask for. A write that did not wait on the device had few others ahead of it.
+CREATE OR REPLACE FUNCTION levada.forget_ids(who text, waited boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM levada.made WHERE client = who AND write <= (
+    SELECT write FROM levada.made WHERE client = who ORDER BY write DESC
+    OFFSET CASE WHEN waited THEN {{blocks_kept_queued}} ELSE {{blocks_kept}} END LIMIT 1);
+END $$;
+
+-- recall_ids returns the real ids of some of a user's blocks, by the temporary ones. The lock waits for commits that a
+-- client has seen, and a query cannot yet. Its first key spells "levi".
+CREATE OR REPLACE FUNCTION levada.recall_ids(whose text, blocks jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(x'6c657669'::int, hashtext(whose));
+  RETURN (
+    SELECT coalesce(jsonb_object_agg(key, value), '{}')
+    FROM levada.made m JOIN levada.ledger l USING (client), jsonb_each(ids)
+    WHERE block = ANY(ARRAY(SELECT jsonb_array_elements(blocks)::bigint))
+      AND owner = whose AND write <= last AND m.ledger = levada.ledger_number());
+END $$;
+
 -- evict leaves a user with at most so many rows: the new client's, and those that were touched last. It waits for no
 -- row, so a user has a few more for as long as its clients are in the middle of writes.
 CREATE OR REPLACE FUNCTION levada.evict(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
@@ -24,7 +55,8 @@ BEGIN
       SELECT client FROM levada.ledger WHERE client IN (
         SELECT client FROM levada.ledger WHERE owner = whose AND client <> spared ORDER BY touched DESC OFFSET most - 1)
       FOR UPDATE SKIP LOCKED)
-    RETURNING touched)
+    RETURNING client, touched),
+  their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(SELECT client FROM gone)))
   INSERT INTO levada.user_horizon AS h SELECT whose, max(touched) FROM gone HAVING count(*) > 0
   ON CONFLICT (owner) DO UPDATE SET at = greatest(h.at, excluded.at);
 END $$;
@@ -173,6 +205,9 @@ BEGIN
   verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
     PERFORM levada.expect_tables(may_be_gone => true);
+  END IF;
+  IF verdict = 'ok' AND id % {{forget_ids_every}} = 0 THEN
+    PERFORM levada.forget_ids(who, number IS NOT NULL);
   END IF;
   PERFORM set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
@@ -656,10 +691,14 @@ RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), 
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
 -- a string, so that jsonb neither expands its numbers nor refuses its escapes. It gains the write's origin, by which a
 -- device that could not store that it had sent the write knows the result for its own.
-CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text) RETURNS void
+-- Given the temporary id of the first row of each table, it also remembers the result's ids.
+DROP FUNCTION IF EXISTS levada.keep_result(text, bigint, text);
+CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text, first_ids jsonb = NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin CONSTANT text := current_setting('levada.origin', true);
+  whose  text;
+  pairs  jsonb;
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
@@ -669,16 +708,29 @@ BEGIN
   END IF;
   UPDATE levada.ledger SET rejected = rejected || jsonb_build_object('id', id, 'code', 'saved', 'message', result)
   WHERE client = who AND last = id AND NOT rejected @> jsonb_build_array(jsonb_build_object('id', id))
-    AND json_typeof(result::json) = 'object';
+    AND json_typeof(result::json) = 'object'
+  RETURNING owner INTO whose;
   IF NOT FOUND THEN
     RAISE EXCEPTION 'levada.report takes one JSON object, after levada.claim has returned true in its transaction';
+  ELSIF first_ids IS NULL THEN
+    RETURN;
   END IF;
+  -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
+  pairs := replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u');
+  INSERT INTO levada.made
+  SELECT who, id, levada.ledger_number(), min(temporary) / {{ids_per_block}}, jsonb_object_agg(temporary, real_id) FROM (
+    SELECT (first_ids->>(pair->>0))::bigint + row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1, pair->>1
+    FROM jsonb_path_query(pairs, '$[*]') WITH ORDINALITY AS inserted (pair, place)) AS ids (temporary, real_id)
+  WHERE temporary IS NOT NULL HAVING count(*) > 0
+  ON CONFLICT (client, write) DO UPDATE SET (ledger, block, ids) = (excluded.ledger, excluded.block, excluded.ids);
+  PERFORM pg_advisory_xact_lock_shared(x'6c657669'::int, hashtext(whose)) WHERE FOUND; -- for recall_ids
 END $$;
 
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
+-- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(ticket, E'^(?:[\\d.]+@)?(\\d+):(\\d+):(-?\\d+):(?:(\\d+)/(\\w*)(?:/(\\w+\\.\\d+))?:)?(.+)$');
+  parts CONSTANT text[] := regexp_match(split_part(ticket, '~', 1), E'^(?:[\\d.]+@)?(\\d+):(\\d+):(-?\\d+):(?:(\\d+)/(\\w*)(?:/(\\w+\\.\\d+))?:)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -725,7 +777,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
-  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result);
+  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result,
+    convert_from(decode(nullif(split_part(ticket, '~', 2), ''), 'hex'), 'UTF8')::jsonb);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
+  levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

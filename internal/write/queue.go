@@ -94,7 +94,13 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write holds.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Mutator) + len(write.Args)
+	n := len(write.Origin) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	if u := write.Unresolved; u != nil {
+		n += size(withBody(*write, u)) + 8*len(u.Uses)
+	}
+	for _, table := range write.Tables {
+		n += perColumn + len(table)
+	}
 	for table, hint := range write.Hints {
 		n += perOp + len(table)
 		for _, name := range slices.Concat(hint.Related, hint.Unchanged) {

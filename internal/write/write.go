@@ -155,14 +155,17 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	}()
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		began, patient, schema := time.Now(), wait > firstRetry, p.schema()
-		if schema != nil && p.write.Mutator == "" {
+		var o outcome
+		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
+		if t.FirstIDs = firstIDs(p.write); schema != nil && p.write.Mutator == "" {
 			t.Applied = []byte(schema.Applied)
 		}
 		if t.Ledger = w.ledger(); p.write.Mutator != "" {
 			t.History = w.pool.history()
 		}
-		o := outcome{rejection: failed.verdict}
-		if o.rejection == nil {
+		if failed.verdict != nil {
+			o = outcome{rejection: failed.verdict}
+		} else if o.retry == nil {
 			o = w.try(ctx, t, p, schema, patient)
 		}
 		if o == (outcome{}) || o.rejection == unclaimed {

@@ -199,6 +199,7 @@ func (s *Server) parse(text []byte) (protocol.Message, error) {
 type outline struct {
 	Type         string
 	Queries, Ops protocol.Count
+	Unresolved   struct{ Ops protocol.Count }
 }
 
 // outlineOf is empty for a message that costs only its bytes.
@@ -207,7 +208,11 @@ func outlineOf(m protocol.Message) outline {
 	case *protocol.Open:
 		return outline{Type: "open", Queries: protocol.Count(len(m.Queries))}
 	case *protocol.Write:
-		return outline{Type: "write", Ops: protocol.Count(len(m.Ops))}
+		ops := len(m.Ops)
+		if m.Unresolved != nil {
+			ops += len(m.Unresolved.Ops)
+		}
+		return outline{Type: "write", Ops: protocol.Count(ops)}
 	}
 	return outline{}
 }
@@ -219,5 +224,6 @@ func (s *Server) skim(text []byte) (head outline, err error) {
 	if err := protocol.Decode(text, &head); err != nil {
 		return head, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 	}
+	head.Ops += head.Unresolved.Ops
 	return head, nil
 }

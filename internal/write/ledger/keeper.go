@@ -104,7 +104,8 @@ func (k Keeper) Collect(ctx context.Context) error {
 	}
 	batch := Statement{SQL: fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
 		SELECT client FROM levada.ledger WHERE touched < (SELECT at FROM levada.horizon) LIMIT %d FOR UPDATE SKIP LOCKED
-	) RETURNING 1) SELECT count(*) FROM gone`, collectBatch)}
+	) RETURNING client), their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(TABLE gone)))
+	SELECT count(*) FROM gone`, collectBatch)}
 	for {
 		if deleted, err := k.Tidy(ctx, batch); err != nil || deleted != strconv.Itoa(collectBatch) {
 			return err

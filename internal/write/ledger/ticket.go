@@ -28,6 +28,7 @@ type Ticket struct {
 	Applied     []byte // names the configuration by which the write is judged; nil for a mutator
 	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
+	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 
 	Owner    string // names the client's user
 	MostRows int    // that the owner may have in the ledger
@@ -67,6 +68,9 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
+	if t.FirstIDs != nil {
+		text += "~" + hex.EncodeToString(t.FirstIDs)
+	}
 	if t.History == 0 {
 		return text
 	}

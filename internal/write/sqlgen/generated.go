@@ -14,7 +14,7 @@ import (
 // operations of the same write may use that id. A write is sent to Postgres whole, so the real id is passed from one
 // statement to the next inside Postgres: levada.note_id keeps it, and levada.real_id finds it.
 //
-// A node knows nothing of the temporary ids of earlier writes. Their client replaces those before it sends a write.
+// The temporary ids of earlier writes have been replaced before a write comes here.
 
 // MaxResultBytes bounds one write's result in the ledger. Once the results that a client has not acknowledged take half
 // of this, its next write waits for the acknowledgement.
@@ -109,9 +109,9 @@ func (ids *temporaryIDs) report(claim Claim) Statement {
 	inserted, _ := json.Marshal(ids.inserted) // cannot fail
 	return Statement{
 		SQL: `SELECT` + mark + `levada.keep_result($1, $2, pg_catalog.json_build_object('ids',
-			pg_catalog.json_agg(pg_catalog.json_build_array(name, levada.real_id(temporary)::text) ORDER BY place))::text)
+			pg_catalog.json_agg(pg_catalog.json_build_array(name, levada.real_id(temporary)::text) ORDER BY place))::text, $4)
 			FROM pg_catalog.json_array_elements($3) WITH ORDINALITY AS inserted (pair, place),
 				pg_catalog.json_array_element_text(pair, 0) name, pg_catalog.json_array_element_text(pair, 1) temporary`,
-		Args: [][]byte{[]byte(claim.Client), strconv.AppendUint(nil, claim.ID, 10), inserted},
+		Args: [][]byte{[]byte(claim.Client), strconv.AppendUint(nil, claim.ID, 10), inserted, claim.FirstIDs},
 	}
 }

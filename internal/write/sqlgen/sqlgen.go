@@ -41,6 +41,7 @@ type Claim struct {
 	Statement Statement
 	Client    string
 	ID        uint64
+	FirstIDs  []byte // as the ticket has them
 }
 
 // Statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.

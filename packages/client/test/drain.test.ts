@@ -62,15 +62,13 @@ function deferred() {
 
 const families = () => rig.saved("SELECT c.body || ' of ' || p.body FROM note c JOIN note p ON p.id = c.parent");
 
-test("a device that filled up before its first connection sends a parent and its child once there is room", async () => {
-  const { disk, leader, fillUp } = await newDevice();
+test("a device that filled up before its first connection sends a parent and its child without room", async () => {
+  const { leader, fillUp } = await newDevice();
   leader.setOffline(true);
   const child = leader.insert("note", { body: "child", parent: leader.insert("note", { body: "parent" }).id });
   expect(await child.queued).toBe(true);
   await fillUp();
   leader.setOffline(false);
-  await expect.poll(() => leader.status.current.error?.code).toBe("storage");
-  disk.set(undefined);
   await expect.poll(families).toEqual(["child of parent"]);
 });
 

@@ -23,7 +23,12 @@ test("a temporary id that is kept across a reload and 500 later inserts does not
   await Promise.all(Array.from({ length: 500 }, () => before.insert("note", { body: "later" }).outcome));
   const refused = before.insert("note", { body: "x".repeat(1 << 20) }).id;
   await before.close();
-  const after = await load();
+  let after = await load();
+  expect(await after.insert("note", { body }).outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT body FROM note WHERE body LIKE 'see%'")).toEqual(["see 1"]);
+  await after.close();
+  await rig.sql("DELETE FROM levada.made"); // as a thousand inserts would
+  after = await load();
   const missing = { status: "rejected", code: "missing_id" };
   // The first is made before the page has read its storage.
   for (const text of [body, body, `${refused}`, `2027${body.slice(4)}`]) {

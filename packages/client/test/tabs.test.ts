@@ -313,6 +313,10 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
       const { id, outcome } = await insert("first");
       expect(outcome).toMatchObject({ status: "saved" });
       await load(page, { serial: true, without: "indexedDB" });
+      expect((await insert(`see ${id}`)).outcome).toMatchObject({ status: "saved" });
+      const linked = "SELECT b.body FROM comment a JOIN comment b ON b.body = 'see ' || a.id WHERE a.body = 'first'";
+      expect(await rig().saved(linked)).toHaveLength(1);
+      await rig().sql("DELETE FROM levada.made");
       expect((await insert(`see ${id}`)).outcome).toMatchObject({ status: "rejected", code: "missing_id" });
     },
   );

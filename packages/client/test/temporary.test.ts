@@ -145,6 +145,7 @@ test("an id that the client has forgotten is missing, and a number that only loo
   const { client } = connect();
   const first = client.insert("note", { name: "first" });
   await Promise.all(Array.from({ length: 500 }, () => client.insert("note", { name: "bad" }).outcome));
+  await rig.saved("DELETE FROM levada.made"); // Postgres forgets it later than the client
   expect(await client.insert("note", { name: `see ${first.id}` }).outcome).toMatchObject(missing);
   await client.insert("note", { name: "card 5105105105105100" }).outcome;
   expect(await lastNote()).toEqual(["card 5105105105105100"]);

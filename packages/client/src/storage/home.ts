@@ -116,7 +116,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
           const deletes = refusal === cleared || (commit && isFull(refusal));
           if (!led || !deletes || device!.doubted.size > 0) throw refusal;
           error = refusal;
-          instead = drain(device!, led, announce, (number) => (home.keepAfter = number));
+          instead = drain(device!, led, announce);
           news = await instead(request, led);
           home.where = "draining";
         }
@@ -134,15 +134,12 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
   function goOnInMemory(state: GroupState, behind: () => Promise<boolean>): void {
     instead = inMemory(state);
     home.where = "memory";
-    home.keepAfter = Infinity;
     home.behind = behind;
   }
 
   const home = {
     /** The device, then perhaps a drain of it, and then memory. There is no way back, since what is shown has moved on. */
     where: "memory" as "device" | "draining" | "memory",
-    /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
-    keepAfter: Infinity,
     /** Whether a write that this tab sent now could be undone by an earlier one, which waits on the device. */
     behind: async () => false,
     exchange,

@@ -71,9 +71,6 @@ export const firstState: Readonly<GroupState> = {
   logCost: 0,
 };
 
-/** Names the line of commits that a state is in. No row that was saved in it is lost while it lasts. */
-export const historyOf = ({ position }: GroupState): string => position.epoch + position.history;
-
 export interface Commit {
   readonly state: GroupState;
   readonly changes: readonly Change[];

@@ -57,6 +57,7 @@ export const MAX_CONTENT_BYTES = 8_388_608; // 8 MiB
 
 // Queries (queries.ts)
 
+export const MAX_MESSAGE_BYTES = 1_048_576; // 1 MiB
 /** Leaves room in a message of 1 MiB for its type and its numbers. */
 export const MAX_BODY_BYTES = 1_048_320; // 1 MiB, less 256 bytes
 // A node closes a socket that has more queries without an answer, or whose hello has over 16 MiB with its replica.

@@ -8,20 +8,21 @@ import {
   blockOf,
   idsIn,
   idsOf,
+  blockName,
   namedBlock,
   wasGiven,
   withRealIds,
-  type HeardIds,
   type RealIds,
   type SettledIds,
 } from "../write/ids.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
-import { OUTCOMES_KEPT, historyOf, type GroupState, type Settlement } from "../storage/storage.ts";
+import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
-import { BLOCKS_KEPT, MAX_IN_FLIGHT } from "./limits.ts";
+import { fromText } from "../replica/bytes.ts";
+import { BLOCKS_KEPT, MAX_IN_FLIGHT, MAX_MESSAGE_BYTES } from "./limits.ts";
 
 /** A write that cannot be sent must still use up its id. The node rejects this in its place, and quotes the reason. */
 const standIn = (reason: string) => `{"ops":[{"delete":"${reason}","row":{}}]}`;
@@ -69,10 +70,6 @@ export interface StoredWrites {
   readonly onDevice: boolean;
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
-  /** The number of the last write whose result the ledger may forget, once its outcome is stored. */
-  keepAfter(): number;
-  /** Real ids that the state may lack, by the block's name. */
-  readonly ids: ReadonlyMap<number, HeardIds>;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -168,8 +165,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
     /** The id up to which outcomes are on the device, so that the ledger may forget them. */
     acknowledged(stored: GroupState): number {
-      const upTo = Math.min(stored.settled, writes.keepAfter());
-      return stored.client === state.client ? Math.max(upTo - stored.offset, 0) : 0;
+      return stored.client === state.client ? Math.max(stored.settled - stored.offset, 0) : 0;
     },
 
     /** A socket has had its first patch. */
@@ -186,26 +182,26 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const {
           json = standIn(DAMAGED),
-          body: { uses = [], ops = [], block, name, heard } = {},
+          body: { uses = [], ops = [], block, name } = {},
           sentAs,
         } = writeAt(number) ?? {};
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
         const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
         if (awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
-        let { ids, lost } = state;
-        uses.forEach((other, i) => {
-          const [history, real] = heard?.[i] ?? writes.ids.get(other) ?? [];
-          if (history === historyOf(state)) ids = { ...ids, [namedBlock(other)]: real! };
-        });
+        const { ids, lost } = state;
         const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
         const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
         // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
         const waited = sentAs !== stored.client && writes.onDevice;
         const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
-        messages.push(
-          `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${(body || standIn(LACKS_ID)).slice(1)}`,
-        );
+        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}`;
+        const tail = (body || standIn(LACKS_ID)).slice(1);
+        // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
+        const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
+        const asking =
+          !body && !rowLost && `${head}"lacks":[${lacks}],"unresolved":${withRealIds(json, ids, true)},${tail}`;
+        messages.push(asking && fromText(asking).length <= MAX_MESSAGE_BYTES ? asking : head + tail);
         sentHere = number;
       }
       return messages;

@@ -5,7 +5,7 @@
 import type { Problem } from "../api.ts";
 import { differ } from "../live.ts";
 import type { Screen } from "../view/screen.ts";
-import { historyOf, type Commit, type News } from "../storage/storage.ts";
+import type { Commit, News } from "../storage/storage.ts";
 import type { StoredWrites } from "../sync/outbox.ts";
 import type { Interest } from "../sync/queries.ts";
 import { newSession, type Session, type Connection, type SessionConfig } from "../sync/session.ts";
@@ -130,7 +130,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     session: undefined as Session | undefined,
     /** The number of the last write that the leader has said is settled. */
     settled: 0,
-    drained: { outcomes: new Map(), ids: new Map() } as Drained,
+    drained: new Map() as Drained,
 
     async join(name: string): Promise<void> {
       tabs = await joinTabs(name, tab, {
@@ -185,7 +185,6 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     announce({ state, outcomes }: Commit): void {
       tabs?.post({
         type: "drained",
-        history: historyOf(state),
         version: state.position.version,
         outcomes: screen.pending
           .filter((write) => write.number! <= state.settled)

@@ -43,7 +43,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
       write.outcome ??=
         news.outcomes.get(write.number!) ??
         (write.number! > state.settled - OUTCOMES_KEPT ? { status: "saved" } : unrecorded);
-    const heard = write.outcome?.status === "unknown" && drained.outcomes.get(write.body.name);
+    const heard = write.outcome?.status === "unknown" && drained.get(write.body.name);
     // The guess of a saved write stays until the rows that replace it have come.
     if (heard) {
       if (state.position.version >= heard[1] || heard[0].status !== "saved") write.outcome = heard[0];

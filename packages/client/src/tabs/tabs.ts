@@ -32,7 +32,6 @@ export type TabMessage =
   /** It is about to delete these writes. */
   | {
       readonly type: "drained";
-      readonly history: string;
       readonly version: number;
       readonly outcomes: readonly (readonly [name: string | undefined, Settlement])[];
     }

@@ -13,7 +13,6 @@ import { superseded } from "../storage/drain.ts";
 import type { Commit, News, Request } from "../storage/storage.ts";
 import { RETRY_MS, type Home } from "../storage/home.ts";
 import type { Lead } from "./lead.ts";
-import { withHeardIds } from "./drained.ts";
 
 const problem = (message: string): Problem => ({ code: "storage", message });
 const overtakes = problem(
@@ -121,7 +120,7 @@ export function newTrader(
     const { commits, settled } = screen.state;
     return {
       seen: { commits: screen.sound ? commits : 0, settled, last },
-      adds: adding.map((write) => withHeardIds(lead.drained, write)),
+      adds: adding.map((write) => write.json!),
       given: resting || given === givenSpans() ? undefined : givenSpans(),
       commit: leading ? (owed ?? session?.take(adding.length)) : undefined,
       look: look || !session,
@@ -182,8 +181,6 @@ export function newTrader(
       last: () => last,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
-      keepAfter: () => home.keepAfter,
-      ids: lead.drained.ids,
     });
   }
 

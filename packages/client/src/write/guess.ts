@@ -8,7 +8,7 @@ import { omitted } from "./omitted.ts";
 import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
-import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds, type HeardIds } from "./ids.ts";
+import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
@@ -24,14 +24,12 @@ export interface WriteBody {
   readonly args?: Json;
   readonly hints?: Hints | undefined;
   readonly barrier?: boolean;
-  /** The block of its temporary ids, if it may have any. A node ignores this and what follows. */
+  /** The block of its temporary ids, if it may have any. */
   readonly block?: number;
   /** The tables in which its mutator can make ids, as Postgres names them. */
   readonly tables?: readonly string[];
-  /** The names of the blocks of other writes whose ids it uses. It is not sent unless their real ids are known. */
+  /** The names of the blocks of other writes whose ids it uses. It does not run unless their real ids are known. */
   readonly uses?: readonly number[];
-  /** The real ids for each of `uses`, if the device may have had no room for them. */
-  readonly heard?: readonly (HeardIds | null)[];
   /** Its `origin` in the protocol, should it need one. */
   readonly name?: string;
 }

@@ -27,9 +27,6 @@ export type RealIds = Readonly<Record<string, string>>;
 /** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
 export type SettledIds = Readonly<Record<string, RealIds | null>>;
 
-/** Real ids that a tab has only been told of. They hold in one history of the database, since a restore may lose their rows. */
-export type HeardIds = readonly [history: string, ids: RealIds];
-
 // Tabs do not agree on their blocks. Each starts at one of two billion places.
 let lastBlock = 5e15 + Math.floor(Math.random() * 2e9) * BLOCK;
 
@@ -158,8 +155,8 @@ export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: rea
   };
 }
 
-/** Puts the real ids in some JSON. Returns undefined if it has the temporary id of a row that was not saved. */
-export function withRealIds(json: string, settled: SettledIds = {}): string | undefined {
+/** Puts the real ids in some JSON. Returns undefined if it has the temporary id of a row that was not saved, unless that may stay. */
+export function withRealIds(json: string, settled: SettledIds = {}, mayStay?: boolean): string | undefined {
   let missing = false;
   const real = (id: string) => {
     const ids = settled[blockOf(id)];
@@ -167,7 +164,7 @@ export function withRealIds(json: string, settled: SettledIds = {}): string | un
     return ids?.[id] ?? id;
   };
   const replaced = replaceIds(json, real, settled);
-  return missing ? undefined : replaced;
+  return missing && !mayStay ? undefined : replaced;
 }
 
 /** The column of a table's key that Postgres fills in from a sequence, if there is one. */

@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"regexp"
+)
+
+// The temporary ids of our own clients have 16 digits. The TypeScript client gives each write a block of them, in which
+// each table has a slot.
+const (
+	idDigits    = 16
+	IDsPerBlock = 1_000_000
+	idSlots     = IDsPerBlock / MaxGeneratedIDs
+)
+
+var (
+	temporaryID = regexp.MustCompile(`^[5-8]\d{15}$`)
+	longNumber  = regexp.MustCompile(`\d{16}`)
+	// JSONToken matches an escape, a quote, or a run of digits.
+	JSONToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
+)
+
+// Unresolved is the body of a write that has temporary ids of earlier writes, whose real ids its client lacks.
+type Unresolved struct {
+	Ops     []Op            `json:"ops,omitempty"`
+	Mutator string          `json:"mutator,omitempty"`
+	Args    json.RawMessage `json:"args,omitempty"`
+	Hints   map[string]Hint `json:"hints,omitempty"`
+	Block   int64           `json:"block,omitempty"`
+	Tables  []string        `json:"tables,omitempty"`
+	// Uses has the blocks of those ids, each divided by IDsPerBlock.
+	Uses []int64 `json:"uses,omitempty"`
+}
+
+// IsTemporaryID reports whether some digits have the form of a temporary id.
+func IsTemporaryID(digits []byte) bool { return temporaryID.Match(digits) }
+
+// ReplaceIDs passes through replace all that could be a temporary id in some JSON: a whole number, or any 16 digits of a
+// string. The digits of an escape do not count.
+func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
+	if !longNumber.Match(text) {
+		return text
+	}
+	var replaced []byte
+	done, quoted := 0, false
+	for _, at := range JSONToken.FindAllIndex(text, -1) {
+		token := text[at[0]:at[1]]
+		quoted = quoted != (token[0] == '"')
+		if !quoted && (len(token) != idDigits || at[0] > 0 && text[at[0]-1] == '.') {
+			continue
+		}
+		for from := at[0]; from+idDigits <= at[1]; from++ {
+			id := text[from : from+idDigits]
+			if from < done || !IsTemporaryID(id) {
+				continue
+			}
+			if real := replace(id); !bytes.Equal(real, id) {
+				replaced, done = append(append(replaced, text[done:from]...), real...), from+idDigits
+			}
+		}
+	}
+	return append(replaced, text[done:]...)
+}
+
+// FirstIDs returns the temporary id of the first row that a write inserts into each table, or nil if it has no block.
+// Later rows count up from that. A table's slot is the first free one from its hash.
+func (w *Write) FirstIDs() map[string]int64 {
+	if w.Block <= 0 || w.Block > 1<<53 {
+		return nil
+	}
+	first := map[string]int64{}
+	var taken [idSlots]bool
+	place := func(table string) {
+		if _, placed := first[table]; placed || len(first) == idSlots {
+			return
+		}
+		slot := Hash(0, []byte(table)) % idSlots
+		for taken[slot] {
+			slot = (slot + 1) % idSlots
+		}
+		taken[slot], first[table] = true, w.Block+int64(slot)*MaxGeneratedIDs
+	}
+	for _, table := range w.Tables {
+		place(table)
+	}
+	for _, op := range w.Ops {
+		if op.Serial != "" {
+			place(op.Insert)
+		}
+	}
+	return first
+}
