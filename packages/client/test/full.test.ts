@@ -250,7 +250,7 @@ test.for(["before", "after"])("a child survives a disk that takes nothing, %s th
 
 test.for([
   ["once the reserve is given back", /^DELETE/],
-  ["only later", undefined],
+  ["at no time", undefined],
 ] as const)(
   "a parent and its child that were queued before the first connection are saved, if there is room %s",
   async ([when, frees]) => {
@@ -261,7 +261,6 @@ test.for([
     expect(await child.queued).toBe(true);
     Object.assign(disk, { refuses: /^REPLACE/, frees });
     client.setOffline(false);
-    if (!frees) await paused(client).then(() => (disk.refuses = /^$/));
     expect([await parent.outcome, await child.outcome]).toMatchObject([{ status: "saved" }, { status: "saved" }]);
     const family = `SELECT count(*) FROM reading p, reading c WHERE p.body = '${when}' AND c.body = 'child of ' || p.id`;
     expect(await rig.saved(family)).toEqual(["1"]);
