@@ -44,15 +44,30 @@ func (b *body) freeze() bool {
 // freezeNew follows a view's first hydration. Only then is the memory kept for reuse: the pool would otherwise be given
 // more than is taken from it, and hold that through the next garbage collection.
 func (b *body) freezeNew() {
-	if used := b.running; b.freeze() {
-		used.Reset(nil, nil)
-		spareBodies.Put(used)
+	if spare := b.running; b.freeze() {
+		spare.Reset(nil, nil)
+		spareBodies.Put(spare)
+	}
+}
+
+// warmth is where a view stands with the freezer.
+type warmth uint8
+
+const (
+	cold warmth = iota // the freezer does not list it: it is frozen, too large for that, or not hydrated
+	idle               // it has not been used since the freezer last looked at it
+	used
+)
+
+func (w *warmth) use() {
+	if *w == idle {
+		*w = used
 	}
 }
 
 // freezer freezes the views that have had no step for some seconds. It is the clock algorithm of page replacement.
 type freezer struct {
-	thawed []*View // those whose isThawed is set; some have ended since
+	thawed []*View // those that are not cold; some have ended since
 	hand   int
 }
 
@@ -61,8 +76,8 @@ const ticksPerSweep = 512
 
 // add follows each step of a view.
 func (f *freezer) add(v *View) {
-	if v.body.running != nil && !v.isThawed {
-		v.isThawed, f.thawed = true, append(f.thawed, v)
+	if v.body.running != nil && v.warmth == cold {
+		v.warmth, f.thawed = used, append(f.thawed, v)
 	}
 }
 
@@ -71,13 +86,13 @@ func (f *freezer) sweep() {
 	for range min(len(f.thawed), 1+len(f.thawed)/ticksPerSweep) {
 		f.hand = (f.hand + 1) % len(f.thawed)
 		v := f.thawed[f.hand]
-		if v.state != ended && (v.state != current || v.task.Begun() || v.stepped) {
-			v.stepped = false
+		if v.state != ended && (v.state != current || v.task.Begun() || v.warmth == used) {
+			v.warmth = idle
 			continue
 		}
 		if v.state == current && v.body.running != nil {
 			v.body.freeze()
 		}
-		v.isThawed, f.thawed = false, removeAt(f.thawed, int32(f.hand), func(*View) {})
+		v.warmth, f.thawed = cold, removeAt(f.thawed, int32(f.hand), func(*View) {})
 	}
 }

@@ -54,7 +54,7 @@ func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Ver
 // hasBulkWork reports whether the view's next repair is bulk work: it is large, or only bulk commits have caused it.
 func (v *View) hasBulkWork() bool {
 	t := v.hits[0].tick
-	if len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == t || v.hits[0].change == allChanges && !v.polled {
+	if len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == t || v.hits[0].change == allChanges && v.way != polled {
 		return true
 	}
 	return t.bulk != nil && !slices.ContainsFunc(v.hits[:min(len(v.hits), bulkHits)], func(h hit) bool {
@@ -74,7 +74,8 @@ func (v *View) Hurry() {
 // catches up while it is in the processor's cache, and its clients get one patch for all those ticks.
 func (v *View) goOn() {
 	if v.state == behind && v.waitsInBulk() {
-		v.registry.queue.Add(&v.task, v.account(sched.Upkeep), sched.Awaited, v.registry.queue.Now)
+		q := v.registry.queue
+		q.Add(&v.task, v.account(sched.Upkeep, q.Now), sched.Awaited, q.Now)
 	}
 }
 

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -18,7 +17,7 @@ func (r *Registry) Check(uses map[*View]int) {
 		v.check()
 		pins[v.pinned]++
 		planViews[v.plan]++
-		counted.Views, counted.Polled = counted.Views+1, counted.Polled+bit(v.polled)
+		counted.Views, counted.Polled = counted.Views+1, counted.Polled+bit(v.way == polled)
 		counted.Hydrating += bit(v.state == empty || v.state == stale)
 		counted.Rows, counted.Memory = counted.Rows+int64(v.newest.Rows.Len()), counted.Memory+int64(v.size)
 	}
@@ -55,13 +54,13 @@ func (v *View) check() {
 	}
 	switch v.state {
 	case current:
-		require(len(v.hits) == 0 && v.through == math.MaxInt64 && v.pinned == nil, "a view with hits claims to be current")
+		require(len(v.hits) == 0 && v.through == never && v.pinned == nil, "a view with hits claims to be current")
 	case behind:
 		require(v.pinned == v.hits[0].tick && v.through == v.pinned.number-1, "a view claims a tick that it has not taken in")
 	default:
 		require(v.state != ended && v.since > v.through, "a view that is not hydrated claims a result")
 	}
-	require(v.state != current && v.state != behind || v.polled != (v.owner != 0), "no change can reach a hydrated view")
+	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
 	require(v.state == current || v.task.Busy() || base != nil || v.awaitsCommit(), "a view has work, but no task")
 }
 

@@ -15,8 +15,8 @@ type payerReview struct {
 }
 
 func (p *payerReview) add(v *View) {
-	if len(v.subscribers) > 1 && !v.isReviewed {
-		v.isReviewed, p.views = true, append(p.views, v)
+	if len(v.subscribers) > 1 && v.lists.enter(onReview) {
+		p.views = append(p.views, v)
 	}
 }
 
@@ -29,14 +29,16 @@ func (r *Registry) ReviewPayers() {
 		return
 	}
 	p.views = slices.DeleteFunc(p.views, func(v *View) bool {
-		if v.isReviewed = v.state != ended && v.task.Busy(); v.isReviewed {
-			class := v.class
-			if v.state == behind {
-				class = sched.Upkeep
-			}
-			r.queue.Transfer(&v.task, v.account(class))
+		if v.state == ended || !v.task.Busy() {
+			v.lists &^= onReview
+			return true
 		}
-		return !v.isReviewed
+		class := v.class
+		if v.state == behind {
+			class = sched.Upkeep
+		}
+		r.queue.Transfer(&v.task, v.account(class, r.queue.Now))
+		return false
 	})
 	p.due = r.queue.Now + max(reviewEvery, time.Duration(len(p.views))*timePerView)
 }

@@ -58,7 +58,6 @@ type Registry struct {
 	ticks  ticks
 
 	aging    []agingResult // results that have been replaced, in the order in which that happened
-	caughtUp []*View       // polled views that have looked at every tick
 	waiters  []Waiter      // for the next whole tick
 	reported time.Duration // when subscribers were last told of views that lag
 	freezer  freezer
@@ -146,10 +145,8 @@ func (r *Registry) Acquire(u *Use, form query.Form, base *View, s Subscriber, cl
 	if v == nil {
 		v = r.newView(key, form, class)
 	}
-	*u = Use{View: v, place: int32(len(v.subscribers))}
-	if v.subscribers = append(v.subscribers, subscription{Subscriber: s, use: u}); cap(v.subscribers) > len(v.first) {
-		clear(v.first[:]) // or it would keep that subscriber alive
-	}
+	*u = Use{View: v}
+	v.join(s, u)
 	if v.class = min(v.class, class); u.place == 0 {
 		v.setSize(v.size)
 	}
@@ -173,11 +170,7 @@ func (r *Registry) Release(u *Use) {
 	if v == nil {
 		return
 	}
-	last := len(v.subscribers) - 1
-	v.subscribers[u.place] = v.subscribers[last]
-	v.subscribers[u.place].use.place = u.place
-	v.subscribers[last], v.subscribers = subscription{}, v.subscribers[:last]
-	if last == 0 {
+	if v.leave(u); len(v.subscribers) == 0 {
 		v.end(sched.ErrCancelled)
 		r.views.removeID(v)
 	} else if u.place == 0 {

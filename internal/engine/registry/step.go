@@ -67,17 +67,18 @@ func (v *View) Start() sched.Step {
 	}
 
 	s := r.newStep()
-	s.view, s.tick, s.hydrates = v, at, v.state != behind || v.truncatedBy(at)
+	s.view, s.tick, s.hydrates = v, at, v.state != behind || at.truncates(v.plan)
 	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
 		s.class = sched.Bulk
 	}
-	s.first, s.last, v.stepped = v.state == empty, v.newest.Result, true
+	s.first, s.last = v.state == empty, v.newest.Result
+	v.warmth.use()
 	s.givesUp = s.first && !v.plan.worthGathering()
 	if v.state == behind {
 		s.takeHits()
 	} else if base != nil {
 		s.in.Feeds = base.resultAt(at.number).Exports
-		v.feedAfter(at)
+		feedAfter(v, at)
 	}
 	v.pin(at)
 	at.Snapshot.Retain()
@@ -103,14 +104,14 @@ func (v *View) skipTo() *tick {
 	if skipped := v.extra().skipped; skipped != 0 && now-skipped < 4*meetEvery {
 		to = ticks.wholeBefore(now.Truncate(meetEvery))
 	}
-	if to == nil || v.backlog(to.number) <= 2*int(v.hydrationWork) {
+	if to == nil || v.workSaved(to.number) <= 2*int(v.hydrationWork) {
 		return nil
 	}
 	return to
 }
 
-// backlog estimates the work of the repairs that hydrating the view again at a tick would save.
-func (v *View) backlog(last int64) (work int) {
+// workSaved estimates the work of the repairs that hydrating the view again at a tick would save.
+func (v *View) workSaved(last int64) (work int) {
 	const stepWork = int(sched.TaskPrice / sched.ReadPrice)
 	ticks := 0
 	if base := v.key.base; base != nil {
@@ -119,7 +120,7 @@ func (v *View) backlog(last int64) (work int) {
 	for i, h := range v.hits {
 		ticks += int(bit(i > 0 && v.hits[i-1].tick != h.tick && h.tick.number <= last))
 	}
-	if v.polled {
+	if v.way == polled {
 		ticks = int(max(last-v.pinned.number, 0))
 	}
 	return ticks * (int(v.repairWork) + stepWork)
@@ -147,7 +148,7 @@ func (s *step) recycle(r *Registry) {
 // takeHits moves the hits of the step's tick from the view to the step.
 func (s *step) takeHits() {
 	v, n := s.view, 0
-	for s.readsAll = v.polled; n < len(v.hits) && v.hits[n].tick == s.tick; n++ {
+	for s.readsAll = v.way == polled; n < len(v.hits) && v.hits[n].tick == s.tick; n++ {
 		switch h := v.hits[n]; {
 		case h.change == newFeeds:
 			s.in.Feeds = h.feeds.Exports
@@ -237,15 +238,15 @@ func (s *step) Finish(err error) {
 // were routed without them, so register may find further hits, and settle must see those.
 func (s *step) apply() {
 	v, out := s.view, &s.out
-	if v.changesTooOften(out) {
+	if changesTooOften(v, out) {
 		*out = v.body.running.GiveUp()
 		s.size = v.body.running.Size()
 	}
 	if s.first {
 		v.plan.gathered(out.Fact)
 	}
-	v.register(s.tick, out.Routes, v.state != behind)
-	v.publish(s.tick, out, s.class)
+	v.registry.router.register(v, s.tick, out.Routes, v.state != behind)
+	v.registry.publish(v, s.tick, out, s.class)
 	v.setSize(s.size + viewSize)
 	v.registry.freezer.add(v)
 	v.settle()

@@ -132,3 +132,7 @@ func (r *Registry) Whole(s Span) (Stamp, bool) {
 	whole := r.ticks.wholeAt(s.To)
 	return whole, whole.Tick >= s.From
 }
+
+func (t *tick) truncates(p *plan) bool {
+	return len(t.truncated) > 0 && slices.ContainsFunc(t.truncated, p.build().Reads)
+}

@@ -1,35 +1,34 @@
 package registry
 
 import (
-	"math"
-	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
-	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // View is one ivm.View, with its subscribers, the changes that it has yet to take in, and its recent results.
+//
+// Invariants, while no step of it has begun:
+//   - It is current or behind if and only if it has a result that may be used. Changes then reach it: it is routed or polled.
+//   - It is behind if and only if it has hits. It then pins the tick of the first.
+//   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base or for a commit.
 type View struct {
-	// The view has a known result at every tick from since to through. Through is the tick before its first hit, and is
-	// unbounded if it has none.
-	since, through int64
+	history
+	backlog
+	audience
+	routing
+	body body
+	task sched.Task
 
-	newest result
 	id     ID
 	state  state
 	class  sched.Class // of its hydration
-
-	hits        []hit // sorted by tick and then by change
-	subscribers []subscription
-	task        sched.Task
-	pinned      *tick    // the first tick that it has yet to finish, if any; that and all later ones are kept for it
-	older       []result // results before the newest, the oldest first
+	warmth warmth
+	lists  lists
+	judged bool // some user has been looked for among its mentions
 
 	registry *Registry
 	plan     *plan
@@ -37,27 +36,28 @@ type View struct {
 	created  int64   // the latest tick when it was first asked for
 	extras   *extras // nil until one of them is set
 
-	owner         route.Owner // 0 if it is polled, or not hydrated
-	polled        bool
-	listed        bool           // it is among the registry's caughtUp
-	hitCount      uint8          // since its routing was last charged
-	isThawed      bool           // it is on the list of the registry's freezer
-	stepped       bool           // since the freezer last looked at it
-	isReviewed    bool           // it is on the list of the registry's payerReview
-	judged        bool           // some user has been looked for among its mentions
 	revision      uint32         // counts the facts of a gate
 	sameHash      ID             // the next in the viewTable
 	basePlace     int32          // among its base's dependents
-	payer         int32          // the subscriber that paid last
-	unpaid        int32          // how many subscribers in a row could not pay for its routing
-	size          int            // in bytes
-	holder        *sched.Account // to which size is charged
 	hydrationWork int32          // of its latest hydration
 	repairWork    int32          // of its latest repair
+	size          int            // in bytes
+	holder        *sched.Account // to which size is charged
+}
 
-	body body
-	// first is the room for the first subscriber, since most views never have a second.
-	first [1]subscription
+// lists says which of the registry's lists have a view, so that none has it twice.
+type lists uint8
+
+const (
+	onCaughtUp lists = 1 << iota // router.caughtUp
+	onReview                     // payerReview.views
+)
+
+// enter reports whether the view is yet to be put on a list.
+func (l *lists) enter(list lists) bool {
+	was := *l
+	*l |= list
+	return was != *l
 }
 
 // extras is the state that few views need. A node has hundreds of thousands of views, so it is kept out of View.
@@ -112,24 +112,10 @@ const (
 	ended
 )
 
-// subscription is the view's side of a Use. It is not a client's query, as package hub's type of that name is.
-type subscription struct {
-	Subscriber
-	use     *Use
-	watches uint32 // for a Watch: the hash of its user, which is never 0
-}
-
-// result is what a view found at one tick. It holds until the tick of the next result.
-type result struct {
-	from int64
-	ivm.Result
-}
-
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
 	v := &View{registry: r, key: key, plan: r.plans.use(form), class: class}
-	v.since = math.MaxInt64
+	v.since = never
 	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().number
-	v.subscribers = v.first[:0]
 	r.views.add(v)
 	if key.base != nil {
 		base := key.base.extend()
@@ -187,31 +173,11 @@ func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {
 	return v.resultAt(tick).Rows, v.newest.from > tick
 }
 
-func (v *View) resultAt(tick int64) *result {
-	found := &v.newest
-	for i := len(v.older) - 1; found.from > tick; i-- {
-		found = &v.older[i]
-	}
-	return found
-}
-
 // Size returns the bytes that the view holds.
 func (v *View) Size() int { return v.size }
 
 // IsChargedTo reports whether the view's size counts as an account's memory.
 func (v *View) IsChargedTo(a *sched.Account) bool { return v.holder == a }
-
-// Users returns how many different users subscribe to the view, which takes a look at each subscriber.
-func (v *View) Users() int {
-	if len(v.subscribers) == 1 {
-		return 1
-	}
-	users := map[*sched.Account]bool{}
-	for _, s := range v.subscribers {
-		users[s.Payer(sched.Opening).Account] = true
-	}
-	return len(users)
-}
 
 func (v *View) setState(s state) {
 	count := func(s state) int64 { return bit(s == empty || s == stale) }
@@ -247,38 +213,11 @@ func (v *View) setSize(size int) {
 	v.registry.Stats.Charged += int64(max(size-before, 0))
 }
 
-// account returns who pays for the view's next task: the subscriber that paid last, until that is in debt.
-func (v *View) account(class sched.Class) *sched.Client {
-	const mostAsked = 64
-	now, count := v.registry.queue.Now, len(v.subscribers)
-	var best *sched.Client
-	for range min(count, mostAsked) {
-		a := v.subscribers[int(v.payer)%count].Payer(class)
-		if a.Debt(now) == 0 {
-			return a
-		}
-		if v.payer = (v.payer + 1) % int32(count); best == nil || a.Debt(now) < best.Debt(now) {
-			best = a
-		}
-	}
-	return best
-}
-
-// pin keeps a tick, and all later ones, for the view's sake.
-func (v *View) pin(t *tick) {
-	if v.pinned != nil {
-		v.pinned.pins--
-	}
-	if v.pinned = t; t != nil {
-		t.pins++
-	}
-}
-
 // settle derives the state of a hydrated view that is not running from its hits.
 func (v *View) settle() {
 	if len(v.hits) == 0 {
 		v.setState(current)
-		v.through = math.MaxInt64
+		v.through = never
 		v.pin(nil)
 		return
 	}
@@ -296,12 +235,12 @@ func (v *View) scheduleAs(class sched.Class) {
 	switch {
 	case v.task.Begun():
 	case v.state == empty || v.state == stale:
-		q.Add(&v.task, v.account(v.class), v.class, q.Now)
+		q.Add(&v.task, v.account(v.class, q.Now), v.class, q.Now)
 	case v.state == behind && !v.task.Busy():
 		if v.hasBulkWork() {
 			class = sched.Bulk
 		}
-		q.Add(&v.task, v.account(class), class, v.hits[0].tick.arrived)
+		q.Add(&v.task, v.account(class, q.Now), class, v.hits[0].tick.arrived)
 	}
 }
 
@@ -323,17 +262,9 @@ func (v *View) discard() {
 		v.class = sched.Bulk
 		v.registry.Stats.Rehydrations++
 	}
-	v.since, v.through, v.hits, v.older = math.MaxInt64, 0, nil, nil
-	v.unroute()
-	v.pin(nil)
-}
-
-func (v *View) unroute() {
-	if v.owner != 0 {
-		v.registry.index.RemoveOwner(v.owner)
-	}
-	v.registry.Stats.Polled -= bit(v.polled)
-	v.owner, v.polled = 0, false
+	v.outdate()
+	v.drop()
+	v.registry.router.unroute(v)
 }
 
 // end takes the view out of the registry. Its subscribers, if it has any, learn the reason from Err.
@@ -347,9 +278,9 @@ func (v *View) end(reason error) {
 	if len(v.subscribers) > 0 {
 		v.extend().err = reason
 	}
-	v.since, v.through, v.hits, v.older, v.newest = math.MaxInt64, 0, nil, nil, result{}
-	v.unroute()
-	v.pin(nil)
+	v.clear()
+	v.drop()
+	r.router.unroute(v)
 	v.setSize(0)
 	if r.queue.Cancel(&v.task); !v.task.Begun() {
 		v.body = body{}
@@ -361,9 +292,7 @@ func (v *View) end(reason error) {
 	}
 	r.releasePlan(v.plan)
 	r.Stats.Views--
-	for _, s := range v.subscribers {
-		s.StateChanged()
-	}
+	v.tellStateChanged()
 	v.wakeWaiters()
 }
 
@@ -374,84 +303,4 @@ func removeAt(views []*View, place int32, moved func(*View)) []*View {
 	moved(views[place])
 	views[last] = nil
 	return views[:last]
-}
-
-// publish adds the result of a step at a tick, and tells whoever depends on it. The class is that of the step's task.
-func (v *View) publish(at *tick, out *ivm.Output, class sched.Class) {
-	r, first := v.registry, v.state == empty
-	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
-	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
-	replaced, mentions, exports := !first && out.Rows != v.newest.Rows, v.newest.Mentions, v.newest.Exports
-	switch next := (result{at.number, out.Result}); {
-	case v.state != behind || factChanged:
-		v.since, v.newest, v.older = at.number, next, nil
-	case out.Rows == v.newest.Rows && !exportsChanged && out.Mentions == mentions:
-		return
-	case v.newest.from > r.ticks.wholeAt(at.number-1).Tick && v.since < v.newest.from:
-		v.newest = next // the one before it was inside the same transaction
-		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
-	default:
-		v.older, v.newest = append(v.older, v.newest), next
-		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
-	}
-
-	news := NoNews
-	if v.revision += uint32(bit(factChanged)); first || factChanged {
-		for _, s := range v.subscribers {
-			s.StateChanged()
-		}
-	} else if out.RowsChanged && class == sched.Bulk {
-		news = BulkNews
-	} else if out.RowsChanged {
-		news = OwnNews
-	}
-	if replaced || news != NoNews {
-		v.tellRowsChanged(news)
-	}
-	v.tellMentioned(mentions, out.Mentions)
-	if exportsChanged && out.ExportsChanged {
-		v.feedDependents(at, exports, class)
-	}
-}
-
-// tellRowsChanged fetches each subscriber, and then its account, while it tells earlier ones. They are far apart in memory.
-func (v *View) tellRowsChanged(news News) {
-	const ahead, subscriberLines = 3, 6
-	for i, all := -2*ahead, v.subscribers; i < len(all); i++ {
-		if next := i + 2*ahead; next < len(all) {
-			mapped.PrefetchBehind(all[next].Subscriber, subscriberLines)
-		}
-		if next := i + ahead; 0 <= next && next < len(all) {
-			all[next].Payer(sched.Upkeep).Prefetch()
-		}
-		if i >= 0 && all[i].watches == 0 {
-			all[i].RowsChanged(v.id, news)
-		}
-	}
-}
-
-// forgetBefore drops the results that had been replaced by a tick.
-func (v *View) forgetBefore(tick int64) {
-	switch {
-	case len(v.older) == 0:
-	case v.newest.from <= tick:
-		v.since, v.older = v.newest.from, nil
-	default:
-		for len(v.older) > 1 && v.older[1].from <= tick {
-			v.older = slices.Delete(v.older, 0, 1)
-		}
-		v.since = v.older[0].from
-	}
-}
-
-// A ValueSet gives up once its fact has changed factBurst times more than once in each factEvery. Each new fact gives
-// every query that depends on it another view, which is only worth it if the fact then lasts.
-const (
-	factEvery = 10 * time.Second
-	factBurst = 8
-)
-
-func (v *View) changesTooOften(out *ivm.Output) bool {
-	return v.plan.Form.Kind == query.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
-		!v.extend().facts.Take(v.registry.queue.Now, factEvery, factBurst*factEvery)
 }

@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"math"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm"
+)
+
+// history is the recent results of one view.
+//
+// Invariant: the results are in the order of their ticks, and the oldest is from since or before.
+type history struct {
+	since  int64 // the first tick at which a result may be used, or never
+	newest result
+	older  []result // the oldest first
+}
+
+const never = math.MaxInt64
+
+// result is what a view found at one tick. It holds until the tick of the next result.
+type result struct {
+	from int64
+	ivm.Result
+}
+
+func (h *history) resultAt(tick int64) *result {
+	found := &h.newest
+	for i := len(h.older) - 1; found.from > tick; i-- {
+		found = &h.older[i]
+	}
+	return found
+}
+
+// begin drops all results for one.
+func (h *history) begin(first result) { *h = history{since: first.from, newest: first} }
+
+// add takes a result of a later tick. Whole is the last whole tick before that.
+func (h *history) add(next result, whole int64) {
+	if h.newest.from <= whole || h.newest.from <= h.since { // or else nobody can be shown it
+		h.older = append(h.older, h.newest)
+	}
+	h.newest = next
+}
+
+// outdate leaves no result that may be used. The newest is kept, to be compared with the next.
+func (h *history) outdate() { h.since, h.older = never, nil }
+
+// clear drops all results.
+func (h *history) clear() { *h = history{since: never} }
+
+// forgetBefore drops the results that had been replaced by a tick.
+func (h *history) forgetBefore(tick int64) {
+	switch {
+	case len(h.older) == 0:
+	case h.newest.from <= tick:
+		h.since, h.older = h.newest.from, nil
+	default:
+		for len(h.older) > 1 && h.older[1].from <= tick {
+			h.older = slices.Delete(h.older, 0, 1)
+		}
+		h.since = h.older[0].from
+	}
+}

@@ -1,0 +1,85 @@
+package registry
+
+import (
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+)
+
+// publish adds the result of a step at a tick, and tells whoever depends on it. The class is that of the step's task.
+func (r *Registry) publish(v *View, at *tick, out *ivm.Output, class sched.Class) {
+	first := v.state == empty
+	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
+	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
+	replaced, mentions, exports := !first && out.Rows != v.newest.Rows, v.newest.Mentions, v.newest.Exports
+	switch next := (result{at.number, out.Result}); {
+	case v.state != behind || factChanged:
+		v.begin(next)
+	case out.Rows == v.newest.Rows && !exportsChanged && out.Mentions == mentions:
+		return
+	default:
+		v.history.add(next, r.ticks.wholeAt(at.number-1).Tick)
+		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
+	}
+
+	news := NoNews
+	if v.revision += uint32(bit(factChanged)); first || factChanged {
+		v.tellStateChanged()
+	} else if out.RowsChanged && class == sched.Bulk {
+		news = BulkNews
+	} else if out.RowsChanged {
+		news = OwnNews
+	}
+	if replaced || news != NoNews {
+		v.tellRowsChanged(v.id, news)
+	}
+	v.tellMentioned(mentions, out.Mentions)
+	if exportsChanged && out.ExportsChanged {
+		feedDependents(v, at, exports, class)
+	}
+}
+
+// feedDependents gives a shared part's new exports to its personal parts. One that is current has the earlier exports, and
+// needs no repair if its user has no row for the parents that came or went.
+func feedDependents(v *View, at *tick, earlier []rows.Set, class sched.Class) {
+	if len(v.extra().dependents) == 0 {
+		return
+	}
+	feeds, change, woken := new(v.newest.Result), ivm.DiffFeeds(v.registry.config.Env.Hasher, earlier, v.newest.Exports), 0
+	for _, d := range v.extras.dependents {
+		switch {
+		case d.state == current && !d.task.Begun() && d.body.running != nil && d.body.running.SkipTo(change):
+			d.warmth.use()
+		case d.state == current || d.state == behind || d.task.Begun():
+			d.hitAndSchedule(hit{at, newFeeds, feeds}, max(class, classOf(woken)))
+			woken++
+		}
+	}
+}
+
+// feedAfter gives a personal part that is being hydrated at a tick the exports that its base has found since. It hears of
+// those that the base has yet to find from feedDependents.
+func feedAfter(v *View, at *tick) {
+	base := v.key.base
+	for _, later := range append(slices.Clip(base.older), base.newest) {
+		if later.from > at.number {
+			v.addHit(hit{v.registry.ticks.at(later.from), newFeeds, new(later.Result)})
+		}
+	}
+}
+
+// A ValueSet gives up once its fact has changed factBurst times more than once in each factEvery. Each new fact gives
+// every query that depends on it another view, which is only worth it if the fact then lasts.
+const (
+	factEvery = 10 * time.Second
+	factBurst = 8
+)
+
+func changesTooOften(v *View, out *ivm.Output) bool {
+	return v.plan.Form.Kind == query.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
+		!v.extend().facts.Take(v.registry.queue.Now, factEvery, factBurst*factEvery)
+}
