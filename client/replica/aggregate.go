@@ -115,7 +115,7 @@ func (r *Replica) noteParents(q *query.Query, parent row.Row, set map[aggregateO
 // sentTotals returns what the node has sent for a parent, and how many rows that adds up.
 func (r *Replica) sentTotals(q *query.Query, parent row.Row) (ts totals, rows int) {
 	ts = totals{}
-	of := q.AppendOf(nil, q.Aggregate.Name, parent)
+	of := q.AppendOf(nil, q.Aggregate.Name(), parent)
 	key := row.Aggregates.Type(row.AggregateOf).AppendSortKey(nil, row.Cell(of), false)
 	for _, data := range r.groups(row.Aggregates, []int{row.AggregateOf})[string(key)] {
 		t := ts.of(data.Cell(row.AggregateGroup))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -35,11 +36,13 @@ type Aggregate struct {
 	Column   int   // unless the function is Count
 	Group    []int // the columns to group by
 
-	// Name starts the key of each of its rows. It is a hash of the query as the client sent it, and of the aggregate's
-	// place there, so the client can work it out too. In a generic form it is an argument, and NameIn returns it.
-	Name []byte
+	name traced.Value
 	slot int
 }
+
+// Name starts the key of each of an aggregate's rows. It is a hash of the query as the client sent it, and of the aggregate's
+// place there, so the client can work it out too. In a generic form it is an argument, and NameIn returns it.
+func (a *Aggregate) Name() []byte { return a.name.Bytes() }
 
 // NameIn returns the Name of an aggregate of a generic form.
 func (a *Aggregate) NameIn(args *row.Split) []byte { return args.Cell(a.slot) }
@@ -157,16 +160,17 @@ var (
 )
 
 // nameAggregates gives each aggregate of a query that has just been bound its Name.
-func (t *Template) nameAggregates(root *Query, params Values) {
-	request := bytes.Clone(t.text)
+func (b *binder) nameAggregates(t *Template, root *Query) {
+	var request []traced.Value
 	for _, name := range slices.Sorted(slices.Values(t.Params)) {
-		request = append(append(request, 0), params[name]...)
+		request = append(request, traced.Constant([]byte{0}), b.read(paramNumber(slices.Index(t.Params, name))))
 	}
+	params := traced.Concat(request...)
 	var visit func(q *Query, path string)
 	visit = func(q *Query, path string) {
 		if q.Aggregate != nil {
 			q.Aggregate = new(*q.Aggregate)
-			q.Aggregate.Name = binary.BigEndian.AppendUint64(nil, protocol.Fingerprint(path, request))
+			q.Aggregate.name = derive(aggregateName{t, path}, params)
 		}
 		for _, r := range q.Related {
 			if q.Junction {
@@ -179,6 +183,16 @@ func (t *Template) nameAggregates(root *Query, params Values) {
 	visit(root, "")
 }
 
+// aggregateName derives a Name from a query's params, each after a zero byte.
+type aggregateName struct {
+	of   *Template
+	path string
+}
+
+func (a aggregateName) Append(dst []byte, params row.Row) ([]byte, error) {
+	return binary.BigEndian.AppendUint64(dst, protocol.Fingerprint(a.path, slices.Concat(a.of.text, params))), nil
+}
+
 func (e *encoder) aggregate(a *Aggregate) {
 	if a == nil {
 		e.ints(-1)
@@ -186,7 +200,7 @@ func (e *encoder) aggregate(a *Aggregate) {
 	}
 	e.ints(int(a.Function), a.Column, len(a.Group))
 	e.ints(a.Group...)
-	e.args = e.args.Append(a.Name)
+	e.args = append(e.args, a.name)
 }
 
 func (n *numberer) aggregate(a *Aggregate) *Aggregate {

@@ -1,43 +1,59 @@
 package query
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // Bind fills in the params and claims of a query. A claim that is missing, or not of its column's type, is NULL.
 func (t *Template) Bind(params, claims Values) (*Query, error) {
-	return binder{params: params, claims: claims}.bind(t)
+	b := binderFor(claims)
+	for _, name := range t.Params {
+		b.in.params = b.in.params.Append(row.Cell(params[name]))
+	}
+	return b.bind(t)
 }
 
 func (b binder) bind(t *Template) (*Query, error) {
+	b.params = t.Params
 	q := b.query(t.root)
 	if b.err != nil {
 		return nil, b.err
 	}
 	if t.aggregates {
-		t.nameAggregates(q, b.params)
+		b.nameAggregates(t, q)
 	}
 	return q, nil
 }
 
 // binder keeps the first mistake, and carries on with NULL.
 type binder struct {
-	params, claims Values
-	rule           bool
-	examples       bool // every param and claim has some value of its type (example.go)
-	err            error
-
-	operands operandReader
-	known    *[]knownClaim               // if set, the claims that have been parsed for this user
-	repeats  map[*condTemplate]boundPart // if set, the repeated parts of rules that have been bound for this user
-	unusable int                         // how many times a claim has been read and found unusable (claim.go)
-	objects  map[string]Values           // the claims that hold further claims, by their full names
+	*binding
+	params   []string // the names of the inputs' params
+	rule     bool
+	err      error
+	bytes    traced.Meter
+	unusable int // how many times a claim has been read and found unusable (claim.go)
 }
+
+// binding is what the binders of one query and its rules have in common.
+type binding struct {
+	in       inputs
+	trace    *traced.Trace // nil if what they bind is never reused
+	examples bool          // every param and claim has some value of its type (example.go)
+	types    []*row.Type   // as which claims have been parsed
+}
+
+func (b *binding) binder() binder { return binder{binding: b, bytes: b.trace.Meter(maxOperandBytes)} }
+
+func binderFor(claims Values) binder {
+	return (&binding{in: inputs{claims: &claimReader{claims: claims}}}).binder()
+}
+
+func (b *binding) read(name any) traced.Value { return b.trace.Read(&b.in, name) }
 
 func (b *binder) fail(format string, args ...any) {
 	if b.err == nil {
@@ -55,7 +71,7 @@ func (b *binder) query(t *queryTemplate) *Query {
 	return &q
 }
 
-func (b *binder) newCond(t *condTemplate) *Cond {
+func (b *binder) cond(t *condTemplate) *Cond {
 	if t.fixed != nil {
 		return t.fixed
 	}
@@ -65,7 +81,7 @@ func (b *binder) newCond(t *condTemplate) *Cond {
 	before := b.unusable
 	c := b.bindCond(t)
 	if t.nested {
-		c = b.denyOtherTypes(t, nest(c, t.path))
+		c = b.denyOtherTypes(t, t.nest(c))
 	}
 	// A list, an And, an Or and an Exists can only lose by a NULL inside them. The rest could gain.
 	if b.rule && b.unusable > before && t.op != In && t.op != Overlaps && t.op != And && t.op != Or && t.op != Exists {
@@ -96,14 +112,14 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		}
 		return exists(t.op, t.rule, &t.query.Query, t.query.On, where)
 	case After:
-		c := &Cond{Op: After, Order: t.order, Inclusive: t.inclusive}
+		cursor := make([]traced.Value, len(t.order))
 		for i, s := range t.order {
-			c.Values = append(c.Values, b.value(t.operands[i], t.table.Type(s.Column)))
+			cursor[i] = b.value(t.operands[i], t.table.Type(s.Column))
 		}
 		if t.through {
-			return upToAndIncluding(t.table, c.Order, c.Values)
+			return upToAndIncluding(t.table, t.order, cursor)
 		}
-		return c
+		return &Cond{Op: After, Order: t.order, Inclusive: t.inclusive, values: traced.Concat(cursor...)}
 	case In, NotIn:
 		return b.membership(t)
 	case Contains, NotContains, Overlaps, NotOverlaps:
@@ -122,18 +138,15 @@ func isBoundOrNull(parts []*Cond) bool {
 
 func (b *binder) comparison(t *condTemplate) *Cond {
 	value := b.value(t.operands[0], t.operandType())
-	switch {
-	case value == nil && t.is:
-		return &Cond{Op: choose(t.op == NotEqual, IsNull, NotNull), Column: t.column}
-	case value == nil:
-		return never
-	case t.isPattern() && len(value) > MaxPattern:
-		b.fail("%w: a pattern is over %d bytes", ErrShape, MaxPattern)
-	case t.isPattern() && endsInEscape(value):
-		b.fail("a pattern must not end with a backslash")
+	if t.isPattern() {
+		value = b.derive(checkedPattern{}, value)
 	}
-	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
-	c.claims = t.claims()
+	if isNull := is(hasNull{}, value); isNull && t.is {
+		return &Cond{Op: choose(t.op == NotEqual, IsNull, NotNull), Column: t.column}
+	} else if isNull {
+		return never
+	}
+	c := &Cond{Op: t.op, Column: t.column, values: value, claims: t.claims()}
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
@@ -145,136 +158,99 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 
 // withPrefix adds to a pattern the range of texts that start as it does, which an index can seek to.
 func withPrefix(like *Cond, t *row.Type) *Cond {
-	pattern := like.Values[0]
-	n := bytes.IndexAny(pattern, `%_\`)
-	if n < 0 {
-		return equalTo(like.Column, pattern)
-	} else if n == 0 {
+	switch traced.Ask(firstWildcard{}, like.values) {
+	case -1:
+		return equalTo(like.Column, like.values)
+	case 0:
 		return like
 	}
-	low, high := t.PrefixRange(pattern[:n])
 	return combine(And, like,
-		&Cond{Op: GreaterEqual, Column: like.Column, Values: []row.Cell{low}},
-		&Cond{Op: Less, Column: like.Column, Values: []row.Cell{high}})
+		&Cond{Op: GreaterEqual, Column: like.Column, values: derive(prefixBound{t, false}, like.values)},
+		&Cond{Op: Less, Column: like.Column, values: derive(prefixBound{t, true}, like.values)})
 }
 
 // values returns the list of a test, sorted and without repeats.
-func (b *binder) values(t *condTemplate) (values []row.Cell) {
-	columnType := t.operandType()
-	if t.list {
-		values = b.list(t.operands[0], columnType)
-	} else {
-		values = make([]row.Cell, 0, len(t.operands))
-		for _, v := range t.operands {
-			values = append(values, b.value(v, columnType))
-		}
+func (b *binder) values(t *condTemplate) traced.Value {
+	lists := make([]traced.Value, len(t.operands))
+	for i, v := range t.operands {
+		lists[i] = b.operand(v, t.operandType(), t.list)
 	}
-	if len(values) > MaxListLength {
-		b.fail("%w: a list has over %d values", ErrShape, MaxListLength)
-	}
-	slices.SortFunc(values, columnType.Compare)
-	return slices.CompactFunc(values, columnType.Equal)
+	return b.derive(sortedSet{t.operandType()}, traced.Concat(lists...))
 }
 
 func (b *binder) membership(t *condTemplate) *Cond {
 	values := b.values(t)
-	if n := len(values); n > 0 && values[n-1] == nil {
-		values = values[:n-1]
+	if is(hasNull{}, values) {
 		if t.op == NotIn {
 			return never // nothing is known to differ from NULL
 		}
+		values = derive(withoutNull{}, values)
 	}
-	switch len(values) {
-	case 0:
+	switch {
+	case is(empty{}, values):
 		return constant(t.op == NotIn)
-	case 1:
-		return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, Values: values, claims: t.claims()}
+	case is(several{}, values):
+		return &Cond{Op: t.op, Column: t.column, values: values, claims: t.claims()}
 	}
-	return &Cond{Op: t.op, Column: t.column, Values: values, claims: t.claims()}
+	return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, values: values, claims: t.claims()}
 }
 
-func (b *binder) text(v operand) json.RawMessage {
-	if v.source == fromClaim {
-		return b.claim(v.name)
-	}
-	text, ok := b.params[v.name]
-	if !ok {
-		b.fail("the param %.60q is missing", v.name)
-	}
-	return text
-}
-
-func (b *binder) value(v operand, t *row.Type) row.Cell {
-	if v.source == fromLiteral {
-		return v.literal
-	} else if b.examples {
-		return exampleOf(t)
-	}
-	if v.source != fromClaim || b.known == nil {
-		return b.parse(v, b.text(v), t)
-	}
-	for _, k := range *b.known {
-		if k.name == v.name && parseAlike(k.of, t) {
-			if b.operands.bytes += k.bytes; b.operands.exhausted() {
-				b.fail("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
-			}
-			return b.counted(v, k.value)
-		}
-	}
-	const mostKnown = 32
-	before := b.operands.bytes
-	value := b.parse(v, b.text(v), t)
-	if b.err == nil && len(*b.known) < mostKnown {
-		*b.known = append(*b.known, knownClaim{v.name, t, value, b.operands.bytes - before})
-	}
-	return value
-}
-
-// knownClaim is a claim as a value of one column's type. Rules name the same few claims many times over.
-type knownClaim struct {
-	name  string
-	of    *row.Type
-	value row.Cell
-	bytes int // that it counts against maxOperandBytes
-}
-
-// parseAlike reports whether two types surely make the same value of any claim, as the types of all columns of user ids do.
-func parseAlike(a, b *row.Type) bool {
-	simple := a.Kind == row.Int || a.Kind == row.UUID || a.Kind == row.Text && a.Fold == b.Fold && a.Width == b.Width
-	return a == b || simple && a.Kind == b.Kind && a.Name == b.Name
-}
-
-// counted returns the value of an operand, having counted it if it is an unusable claim.
-func (b *binder) counted(v operand, value row.Cell) row.Cell {
-	if v.source == fromClaim && value == nil {
-		b.unusable++
-	}
-	return value
-}
-
-func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
-	c, err := b.operands.parse(t, text)
-	if err != nil && v.source == fromParam {
-		b.fail("the param %.60q: %w", v.name, err)
-	} else if b.operands.exhausted() {
+func (b *binder) derive(d traced.Derivation, of traced.Value) traced.Value {
+	v, err := traced.Derive(d, of)
+	if err != nil {
 		b.fail("%w", err)
+		return null
 	}
-	if v.source == fromClaim && v.name == subjectClaim && c != nil && !spellsExactly(text, t, c) {
-		c = nil
-	}
-	return b.counted(v, c)
+	return v
 }
 
-// list reads a param or claim for "in". A single value is a list of one.
-func (b *binder) list(v operand, t *row.Type) []row.Cell {
-	var items []json.RawMessage
-	if v.source == fromLiteral || b.examples || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
-		json.Unmarshal(b.text(v), &items) != nil {
-		return []row.Cell{b.value(v, t)}
+func (b *binder) value(v operand, t *row.Type) traced.Value { return b.operand(v, t, false) }
+
+// operand returns the run of an operand's values. Unless it may be a list, that has one cell.
+func (b *binder) operand(v operand, t *row.Type, list bool) (values traced.Value) {
+	switch {
+	case v.source == fromLiteral:
+		return single(v.literal)
+	case b.examples:
+		return single(exampleOf(t))
+	case b.bytes.Over():
+		return null
+	case v.source == fromParam:
+		values = b.param(v.name, parsed{as: t, list: list})
+	default:
+		as := parsed{as: b.typeLike(t), list: list, claim: true, subject: v.name == subjectClaim}
+		values = b.derive(as, b.read(claimName(v.name)))
+		b.unusable += traced.Ask(hasNull{}, values)
 	}
-	values := make([]row.Cell, len(items))
-	for i := 0; i < len(items) && b.err == nil; i++ {
-		values[i] = b.parse(v, items[i], t)
+	if b.bytes.Add(values); b.bytes.Over() {
+		b.fail("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
 	}
 	return values
+}
+
+func (b *binder) param(name string, as parsed) traced.Value {
+	text := b.read(paramNumber(slices.Index(b.params, name)))
+	if is(empty{}, text) {
+		b.fail("the param %.60q is missing", name)
+		return null
+	}
+	values, err := traced.Derive(as, text)
+	if err != nil {
+		b.fail("the param %.60q: %w", name, err)
+		return null
+	}
+	return values
+}
+
+// typeLike returns the first type that surely makes the same value of any claim, as the types of all columns of user ids do.
+// Rules name the same few claims many times over, and each is then parsed once.
+func (b *binding) typeLike(t *row.Type) *row.Type {
+	for _, other := range b.types {
+		simple := t.Kind == row.Int || t.Kind == row.UUID || t.Kind == row.Text && t.Fold == other.Fold && t.Width == other.Width
+		if t == other || simple && t.Kind == other.Kind && t.Name == other.Name {
+			return other
+		}
+	}
+	b.types = append(b.types, t)
+	return t
 }

@@ -25,11 +25,17 @@ const (
 	maxClaimName = 256
 )
 
-// claim returns the JSON of the claim with a name, or nil if the token lacks it. A dot in the name leads into an
+// claimReader finds the claims of one token.
+type claimReader struct {
+	claims  Values
+	objects map[string]Values // the claims that hold further claims, by their full names
+}
+
+// find returns the JSON of the claim with a name, or nil if the token lacks it. A dot in the name leads into an
 // object, as in "app_metadata.org". The names of claims can have dots of their own, as in
 // "https://example.com/app.role", so at each level the longest name that the object has is taken.
-func (b *binder) claim(name string) json.RawMessage {
-	object, start := b.claims, 0
+func (r *claimReader) find(name string) json.RawMessage {
+	object, start := r.claims, 0
 	for end := len(name); end > start; {
 		text, ok := object[name[start:end]]
 		switch {
@@ -38,21 +44,22 @@ func (b *binder) claim(name string) json.RawMessage {
 		case end == len(name):
 			return text
 		default:
-			object, start, end = b.claimObject(name[:end], text), end+1, len(name)
+			object, start, end = r.object(name[:end], text), end+1, len(name)
 		}
 	}
 	return nil
 }
 
-// claimObject decodes a claim that holds further claims, once however often a query names them.
-func (b *binder) claimObject(name string, text json.RawMessage) Values {
-	object, ok := b.objects[name]
+// object decodes a claim that holds further claims, once however often it is named.
+func (r *claimReader) object(name string, text json.RawMessage) Values {
+	object, ok := r.objects[name]
 	if !ok {
-		_ = json.Unmarshal(text, &object) // anything but an object holds no claims
-		if b.objects == nil {
-			b.objects = map[string]Values{}
+		var decoded Values
+		_ = json.Unmarshal(text, &decoded) // anything but an object holds no claims
+		if r.objects == nil {
+			r.objects = map[string]Values{}
 		}
-		b.objects[name] = object
+		r.objects[name], object = decoded, decoded
 	}
 	return object
 }
@@ -135,14 +142,20 @@ func typeOfConstants(tree any) *row.Type {
 
 func (c *claimTest) operandType() *row.Type { return c.test.table.Type(0) }
 
-func (b *binder) claimTest(c *claimTest) *Cond {
-	passes := func(value row.Cell) bool { return c.test.fixed.Test(c.test.table, row.Row{}.Append(value)) }
-	if !c.contains {
-		return constant(passes(b.value(c.claim, c.operandType())))
+// Answer implements traced.Question. It says whether any value of a run passes the test.
+func (c *claimTest) Answer(values, _ row.Row) int {
+	for value := range cellsOf(values) {
+		if c.test.fixed.Test(c.test.table, row.Row{}.Append(value)) {
+			return 1
+		}
 	}
+	return 0
+}
+
+func (b *binder) claimTest(c *claimTest) *Cond {
 	before := b.unusable
-	found := slices.ContainsFunc(b.list(c.claim, c.operandType()), passes)
-	if c.negated {
+	found := is(c, b.operand(c.claim, c.operandType(), c.contains))
+	if c.contains && c.negated {
 		return constant(!found && b.unusable == before)
 	}
 	return constant(found)
@@ -188,16 +201,11 @@ type UnusableClaim struct {
 
 // Unusable lists the claims that the rules read and that a token does not supply.
 func (r *Rules) Unusable(claims Values) (all []UnusableClaim) {
-	b := binder{claims: claims}
+	b := binderFor(claims)
 	for _, use := range r.claims {
 		from, before := operand{source: fromClaim, name: use.Name}, b.unusable
-		if use.List {
-			b.list(from, use.Type)
-		} else {
-			b.value(from, use.Type)
-		}
-		if b.unusable > before {
-			text := b.claim(use.Name)
+		if b.operand(from, use.Type, use.List); b.unusable > before {
+			text := b.in.claims.find(use.Name)
 			all = append(all, UnusableClaim{use, text == nil || string(text) == "null"})
 		}
 	}

@@ -1,6 +1,11 @@
 package query
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query/traced"
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // Under a rule such as "the ticket is public, or is assigned to me, or is shared with me", every query depends on who
 // asks. Yet most users see exactly the same rows, because no ticket near the top of the list is assigned to them or shared
@@ -18,16 +23,34 @@ type Common struct {
 	User []byte
 }
 
+type openCommon struct {
+	parts []openForm
+	user  traced.Place
+}
+
+func (c *openCommon) close(values *traced.Frame) *Common {
+	if c == nil {
+		return nil
+	}
+	return &Common{closeForms(c.parts, values), slices.Clone(row.Row(values.At(c.user)).Cell(0))}
+}
+
+type joinKey struct{ *row.Type }
+
+func (t joinKey) Append(dst []byte, value row.Row) ([]byte, error) {
+	return row.Row(dst).Append(t.AppendJoinKey([]byte{}, value.Cell(0))), nil
+}
+
 // common returns nil if the query's rows do not depend on the user's id, or depend on it for every user.
-func (c *Compiled) common(q *Query) *Common {
+func (c *compilation) common(q *Query) *openCommon {
 	if !q.namesSubject() {
 		return nil
 	}
 	a := anonymizer{shared: q.Where.allClaims() | fromSubject}
-	if q = a.query(q); q == nil || a.user == nil {
+	if q = a.query(q); q == nil || !a.mentions {
 		return nil
 	}
-	return &Common{Parts: c.forms(CommonRows, q), User: a.user}
+	return &openCommon{c.parts(CommonRows, q), c.trace.Keep(a.user)}
 }
 
 func (q *Query) namesSubject() bool {
@@ -38,17 +61,17 @@ func (q *Query) namesSubject() bool {
 // commonWithoutLists is for a query whose root is the same for all, but whose relations have lists that gates have gathered:
 // "the trends, each with its post unless its author blocks me". Such a relation would be every user's personal part. With
 // subqueries in the place of the lists, it is shared by all whom it does not mention, and the others lose nothing.
-func (c *Compiled) commonWithoutLists(q *Query, facts []Fact) *Common {
+func (c *compilation) commonWithoutLists(s *secured, q *Query, facts []traced.Value) *openCommon {
 	if q.Where.allClaims()&(fromSubject|fromGate) != 0 || !q.hasGatheredList() {
 		return nil
 	}
 	facts = slices.Clone(facts)
 	for i, f := range facts {
-		if f != Nothing {
-			facts[i] = Holds
+		if !is(empty{}, f) {
+			facts[i] = traced.Constant([]byte(Holds))
 		}
 	}
-	return c.common(essential(c.secured.given(facts)))
+	return c.common(essential(s.given(facts)))
 }
 
 func (q *Query) hasGatheredList() bool {
@@ -56,9 +79,10 @@ func (q *Query) hasGatheredList() bool {
 }
 
 type anonymizer struct {
-	shared claimSet // a relation that depends on any other claim belongs to the personal part anyway
-	user   []byte   // the user's id as a join key, once a test of it has been replaced
-	unable bool     // it has met a use of the id that a Mention cannot stand for
+	shared   claimSet     // a relation that depends on any other claim belongs to the personal part anyway
+	user     traced.Value // the user's id as a join key, once it mentions
+	mentions bool
+	unable   bool // it has met a use of the id that a Mention cannot stand for
 }
 
 // query returns q with a Mention for each test of the user's id, or nil if that would be of no use. Relations for which it
@@ -102,9 +126,9 @@ func (a *anonymizer) cond(c *Cond, of *Query) *Cond {
 			out.Parts[i] = a.cond(part, of)
 		}
 	case c.Op == Equal:
-		key := of.Table.Type(c.Column).AppendJoinKey(nil, c.Values[0])
-		a.unable = a.unable || a.user != nil && !slices.Equal(a.user, key)
-		a.user, out = key, Cond{Op: Mention, Column: c.Column}
+		key := derive(joinKey{of.Table.Type(c.Column)}, c.values)
+		a.unable = a.unable || a.mentions && compareValues(a.user, key) != 0
+		a.user, a.mentions, out = key, true, Cond{Op: Mention, Column: c.Column}
 	default:
 		a.unable = true
 	}

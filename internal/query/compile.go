@@ -1,10 +1,10 @@
 package query
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -47,6 +47,7 @@ type Compiler struct {
 	rules     *Rules
 	templates cache[*Template]
 	misfits   cache[error] // of templates from other schemas
+	prepared  prepared
 }
 
 // NewCompiler returns a compiler with empty caches.
@@ -88,81 +89,84 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 // Weight is about the bytes that the query takes while it is open, apart from its rows.
 func (r Request) Weight() int { return r.weight }
 
-// Compiled is a request that has been joined with one user's read rules. Which views it needs still depends on what
-// its gates find.
-type Compiled struct {
-	// Gates are the views whose facts Parts needs, in that order.
-	Gates []Form
-
-	secured *Secured
-	secret  secrets
+// compilation turns one request into forms. It knows the request's params, claims and facts only as the Values of its trace.
+type compilation struct {
+	binding
+	rules *Rules
+	size  int // about the bytes of its forms
 }
 
-// Compile fills in a request's params and the user's claims, and applies the read rules.
-func (u *User) Compile(r Request) (*Compiled, error) {
-	if r.template == nil || r.template.root == nil {
-		return nil, errors.New("no query")
-	}
-	clear(u.params)
-	q, err := binder{params: r.values(u.params), claims: u.claims, known: &u.known}.bind(r.template)
+// outcome is what a compilation has found: a query's gates if it has any and their facts were not given, or else its parts.
+type outcome struct {
+	gates, own []openForm
+	common     *openCommon
+}
+
+func (c *compilation) run(t *Template) (*outcome, error) {
+	q, err := c.binder().bind(t)
 	if err != nil {
 		return nil, err
 	}
-	c := &Compiled{secured: u.secure(q), secret: u.rules.secret}
-	if c.secured.query.weight() > 4*MaxBytes {
-		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
+	s, weight := c.rules.secure(q, &c.binding), c.trace.Meter(maxOperandBytes)
+	if s.query.weigh(&weight); weight.Over() {
+		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
 	}
-	for _, gate := range c.secured.gates {
-		c.Gates = append(c.Gates, gateForm(gate, c.secret))
+	if len(s.gates) > 0 && is(empty{}, c.read(anyFacts{})) {
+		return c.gates(s), nil
 	}
-	return c, nil
+	facts := make([]traced.Value, len(s.gates))
+	for i := range facts {
+		facts[i] = c.read(factNumber(i))
+	}
+	return c.given(s, facts), nil
 }
 
-// Parts returns the views that together hold the query's rows, for a user whose gates have found these facts. There is
-// none if no row can pass. Otherwise the first is the shared part, and a second, if any, is the personal part.
-//
-// If the user may be able to do with the views of others instead, Parts also returns those.
-func (c *Compiled) Parts(facts []Fact) (own []Form, common *Common) {
-	q := c.secured.given(facts)
+func (c *compilation) gates(s *secured) *outcome {
+	o := new(outcome)
+	for _, gate := range s.gates {
+		o.gates = append(o.gates, c.gateForm(gate))
+	}
+	return o
+}
+
+func (c *compilation) given(s *secured, facts []traced.Value) *outcome {
+	o, q := new(outcome), s.given(facts)
 	if q.Where.Op == False {
-		return nil, nil
+		return o
 	}
 	q = essential(q)
-	if common = c.commonWithoutLists(q, facts); common == nil {
-		common = c.common(q)
+	if o.common = c.commonWithoutLists(s, q, facts); o.common == nil {
+		o.common = c.common(q)
 	}
-	return c.forms(SharedRows, q), common
+	o.own = c.parts(SharedRows, q)
+	return o
 }
 
-func (c *Compiled) forms(kind Kind, q *Query) []Form {
+func (c *compilation) parts(kind Kind, q *Query) []openForm {
 	shared, personal := split(q)
-	parts := []Form{newForm(kind, []*Query{shared}, 0, c.secret)}
+	parts := []openForm{c.form(kind, []*Query{shared}, 0)}
 	if personal != nil {
-		parts = append(parts, newForm(PersonalRows, personal, 0, c.secret))
+		parts = append(parts, c.form(PersonalRows, personal, 0))
 	}
 	return parts
 }
 
-// weight returns the bytes of all values in a query. A param can be used many times.
-func (q *Query) weight() int {
-	n := q.Where.weight()
+// weigh counts all values in a query. A param can be used many times.
+func (q *Query) weigh(m *traced.Meter) {
+	q.Where.weigh(m)
 	for _, r := range q.Related {
-		n += r.Query.weight()
+		r.Query.weigh(m)
 	}
-	return n
 }
 
-func (c *Cond) weight() (n int) {
-	for _, v := range c.Values {
-		n += len(v) + 1
-	}
+func (c *Cond) weigh(m *traced.Meter) {
+	m.Add(c.values)
 	for _, p := range c.Parts {
-		n += p.weight()
+		p.weigh(m)
 	}
 	if c.Query != nil {
-		n += c.Query.weight()
+		c.Query.weigh(m)
 	}
-	return n
 }
 
 // cacheBytes bounds the keys of a cache. A full one starts again, which costs only time.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -111,9 +110,7 @@ func compareConds(a, b *Cond) int {
 	}
 	return cmp.Or(
 		slices.CompareFunc(a.Parts, b.Parts, compareConds),
-		slices.CompareFunc(a.Values, b.Values, func(x, y row.Cell) int {
-			return cmp.Or(bytes.Compare(x, y), compareBools(x == nil, y == nil))
-		}),
+		compareValues(a.values, b.values),
 		slices.CompareFunc(a.Order, b.Order, func(x, y row.Sort) int {
 			return cmp.Or(cmp.Compare(x.Column, y.Column), compareBools(x.Desc, y.Desc), compareBools(x.NullsLow, y.NullsLow))
 		}))

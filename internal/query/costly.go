@@ -1,6 +1,10 @@
 package query
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // A client chooses what some tests cost. The pattern "%GUESS%____…#" takes a microsecond on a text without the guess, and
 // milliseconds on one that has it. If such a test ran on a hidden row, the time of an empty answer would spell that row out.
@@ -12,16 +16,24 @@ const mostCheapValues, mostCheapBytes = 16, 256
 
 // isCostlyTest reports whether a condition is one test, whose cost grows with the values that it was given.
 func (c *Cond) isCostlyTest() bool {
-	op, mostValues := c.Op, mostCheapValues
+	op, most := c.Op, overCheap{mostCheapValues}
 	if op == Nested {
-		op, mostValues = c.Nested.Op, 1 // each value is looked for in all of an array
+		op, most.values = c.Nested.Op, 1 // each value is looked for in all of an array
+	} else if op == After {
+		most.values = len(c.Order)
 	}
-	bytes := 0
-	for _, v := range c.Values {
-		bytes += len(v)
+	return op >= Like && op <= NotILike || op.IsSearch() || is(most, c.values)
+}
+
+// overCheap asks whether a run has more than so many values, or more than mostCheapBytes.
+type overCheap struct{ values int }
+
+func (most overCheap) Answer(run, _ row.Row) int {
+	values, bytes := 0, 0
+	for c := range cellsOf(run) {
+		values, bytes = values+1, bytes+len(c)
 	}
-	isPattern := op >= Like && op <= NotILike
-	return isPattern || op.IsSearch() || len(c.Values) > mostValues && op != After || bytes > mostCheapBytes
+	return int(bit(values > most.values || bytes > mostCheapBytes))
 }
 
 func (c *Cond) anywhere(is func(*Cond) bool) bool {

@@ -1,34 +1,37 @@
 package query
 
-import "github.com/levada-sync/levada/internal/row"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query/traced"
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // Examples returns forms like those of the views that a query will need, before anybody has opened it: its gates, and its
 // parts for a signed-in user who passes them. Every param and claim has a made-up value of its type, so only the shapes and
 // the query's own constants mean anything. It returns none for a query that no user may read.
 func (c *Compiler) Examples(t *Template) []Form {
-	u := c.For(Values{subjectClaim: []byte(`"1"`)})
-	u.examples = true
-	q, err := u.binder().bind(t)
+	in := inputs{params: make(row.Row, len(t.Params)), claims: new(claimReader)}
+	example := compilation{binding: binding{in: in, trace: traced.New(), examples: true}, rules: c.rules}
+	q, err := example.binder().bind(t)
 	if err != nil {
 		return nil
 	}
-	compiled := &Compiled{secured: u.secure(q), secret: c.rules.secret}
-	var forms []Form
-	var facts []Fact
-	for _, gate := range compiled.secured.gates {
-		form, fact := gateForm(gate, compiled.secret), Holds
-		if value := exampleOf(gate.Table.Type(form.Gather)); form.Kind == ValueSet && value != nil {
-			fact = Fact(row.Row{}.Append(value))
+	s := c.rules.secure(q, &example.binding)
+	gates := example.gates(s).gates
+	facts := slices.Repeat([]traced.Value{traced.Constant([]byte(Holds))}, len(gates))
+	for i, gate := range gates {
+		if value := exampleOf(s.gates[i].Table.Type(gate.Gather)); gate.Kind == ValueSet && value != nil {
+			facts[i] = single(value)
 		}
-		forms, facts = append(forms, form), append(facts, fact)
 	}
-	parts, common := compiled.Parts(facts)
-	if parts == nil {
+	o := example.given(s, facts)
+	if o.own == nil {
 		return nil
-	} else if common != nil {
-		parts = append(parts, common.Parts...)
+	} else if o.common != nil {
+		o.own = append(o.own, o.common.parts...)
 	}
-	return append(parts, forms...)
+	return closeForms(append(o.own, gates...), example.trace.Finish())
 }
 
 // exampleOf returns some value of a type, or nil if it knows none. A pattern is one that only a trigram index can serve.

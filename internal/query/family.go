@@ -105,7 +105,7 @@ func (r *Rules) ReadColumns(t *row.Table, columns []int, claims Values) *Cond {
 	for _, column := range columns {
 		families |= t.FamilyOf(column)
 	}
-	return r.withFamilies(r.Read(t, claims), t, families, binder{claims: claims})
+	return r.withFamilies(r.Read(t, claims), t, families, binderFor(claims))
 }
 
 // withFamilies adds to a condition that the user may read some families of the row.
@@ -185,7 +185,7 @@ func (c *condTemplate) findFamilies() {
 
 // pieces returns the relations that send the pieces of a query's rows. A list that uses only the base family sends that
 // piece itself. Here is what is known of those rows.
-func (u *User) pieces(q *Query, here *scope) (relations []Related) {
+func (u *securer) pieces(q *Query, here *scope) (relations []Related) {
 	wanted := q.Families | q.Chosen
 	if q.Aggregate != nil || !wanted.Several() {
 		return nil

@@ -3,10 +3,10 @@ package query
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"unique"
 	"unsafe"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -39,24 +39,41 @@ type Form struct {
 	Kind   Kind
 	Gather int // the column whose values a ValueSet gathers
 
-	roots  []*Query
+	roots  []*Query // generic, and shared by many forms
 	secret secrets
 }
 
-func newForm(kind Kind, roots []*Query, gather int, secret secrets) Form {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	e.shape, e.args = e.shape[:0], e.args[:0]
+// openForm is a Form for all requests that compile alike. It has no values, only the place of its Args.
+type openForm struct {
+	Form
+	args traced.Place
+}
+
+func (c *compilation) form(kind Kind, roots []*Query, gather int) openForm {
+	var e encoder
 	e.ints(int(kind), gather, len(roots))
 	for _, root := range roots {
 		e.query(root)
 	}
-	// Make copies the text if it keeps it.
-	shape := unique.Make(unsafe.String(unsafe.SliceData(e.shape), len(e.shape)))
-	return Form{Key: Key{shape, string(e.args)}, Kind: kind, Gather: gather, roots: roots, secret: secret}
+	f := Form{Key: Key{Shape: unique.Make(string(e.shape))}, Kind: kind, Gather: gather, roots: roots, secret: c.rules.secret}
+	f.roots = f.Generic()
+	c.size += bytesForShapeByte * len(e.shape)
+	return openForm{f, c.trace.Keep(traced.Cells(e.args...))}
 }
 
-// Generic returns the form's trees without their values, which are then read from the Args of any Key with the same
+// bytesForShapeByte is about how much larger a generic tree is than its shape.
+const bytesForShapeByte = 32
+
+func closeForms(open []openForm, values *traced.Frame) (forms []Form) {
+	forms = slices.Grow(forms, len(open))
+	for i, f := range open {
+		forms = append(forms, f.Form)
+		forms[i].Key.Args = string(values.At(f.args))
+	}
+	return forms
+}
+
+// Generic returns a copy of the form's trees without their values, which are then read from the Args of any Key with the same
 // Shape. Only a personal part can have more than one tree.
 func (f Form) Generic() (roots []*Query) {
 	var n numberer
@@ -136,12 +153,9 @@ func (q *Query) isEssential() bool {
 // encoder splits a query into its shape, of which none is a prefix of another, and its values.
 // It meets the tests in the same order as numberer.
 type encoder struct {
-	shape  []byte
-	args   row.Row
-	values row.Row
+	shape []byte
+	args  []traced.Value
 }
-
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func (e *encoder) ints(values ...int) {
 	for _, v := range values {
@@ -185,9 +199,8 @@ func (e *encoder) cond(c *Cond) {
 	if len(c.Order) > 0 {
 		e.order(c.Order)
 	}
-	if len(c.Values) > 0 {
-		e.values = c.appendValues(e.values[:0])
-		e.args = e.args.Append(row.Cell(e.values))
+	if c.hasValues() {
+		e.args = append(e.args, c.values)
 	}
 	for _, p := range c.Parts {
 		e.cond(p)
@@ -212,8 +225,8 @@ func (n *numberer) query(q *Query) *Query {
 
 func (n *numberer) cond(c *Cond) *Cond {
 	out := *c
-	out.Values, out.Parts = nil, nil
-	if len(c.Values) > 0 {
+	out.values, out.Parts = traced.Value{}, nil
+	if c.hasValues() {
 		out.slot = n.slots
 		n.slots++
 	}

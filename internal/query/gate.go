@@ -2,8 +2,8 @@ package query
 
 import (
 	"slices"
-	"unsafe"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -41,38 +41,33 @@ func FactOf(t *row.Type, cells []row.Cell) Fact {
 	return Fact(values)
 }
 
-// cells does not copy them. Nothing writes to a value.
-func (f Fact) cells() row.Row { return unsafe.Slice(unsafe.StringData(string(f)), len(f)) }
+// holds asks whether a fact is Holds.
+type holds struct{}
 
-// decide returns what is left of a gate's condition.
-func (f Fact) decide(c *Cond) *Cond {
-	switch {
-	case f == Nothing || c.isClosed():
-		return constant((f == Holds) == (c.Op == Exists))
-	case f == Holds:
+func (holds) Answer(fact, _ row.Row) int { return int(bit(Fact(fact) == Holds)) }
+
+// decidedBy returns what a fact leaves of a gate's condition.
+func (c *Cond) decidedBy(fact traced.Value) *Cond {
+	switch found := is(holds{}, fact); {
+	case c.isClosed() || !found && is(empty{}, fact):
+		return constant(found == (c.Op == Exists))
+	case found:
 		return c
 	}
-	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent, claims: fromGate}
-	count, _ := f.cells().Count()
-	test.Values = make([]row.Cell, 0, count)
-	for rest := f.cells(); len(rest) > 0; {
-		var value row.Cell
-		value, rest = rest.Next()
-		test.Values = append(test.Values, value)
-	}
+	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent, claims: fromGate, values: fact}
 	if c.Op == NotExists {
 		return combine(Or, test, &Cond{Op: IsNull, Column: test.Column})
 	}
 	return test
 }
 
-func gateForm(gate *Query, secret secrets) Form {
+func (c *compilation) gateForm(gate *Query) openForm {
 	q := *gate
 	if len(q.On) == 0 {
-		return newForm(AnyRow, []*Query{&q}, 0, secret)
+		return c.form(AnyRow, []*Query{&q}, 0)
 	}
 	q.On, q.Limit = nil, NoLimit
-	return newForm(ValueSet, []*Query{&q}, gate.On[0].Child, secret)
+	return c.form(ValueSet, []*Query{&q}, gate.On[0].Child)
 }
 
 func (c *Cond) isClosed() bool { return c.Rule && len(c.Query.On) == 0 }

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -36,32 +37,42 @@ func (b *binder) denyOtherTypes(t *condTemplate, test *Cond) *Cond {
 		return test // which already denies where the types differ
 	}
 	others := b.otherTypes(t)
-	if len(others) == 0 {
+	if is(empty{}, others) {
 		return test
 	}
-	types := &Cond{Op: choose(t.denying, LacksType, HasType), Column: t.column, Values: others}
-	return combine(choose(t.denying, And, Or), test, nest(types, t.path))
+	types := &Cond{Op: choose(t.denying, LacksType, HasType), Column: t.column, values: others}
+	return combine(choose(t.denying, And, Or), test, t.nest(types))
 }
 
 // otherTypes names each type that some claim of a test, or some element of one, does not have.
-func (b *binder) otherTypes(t *condTemplate) []row.Cell {
-	defer func(bytes int) { b.operands.bytes = bytes }(b.operands.bytes)
-	b.operands.bytes = 0 // the test itself has counted these values
-	var claims []row.Cell
+func (b *binder) otherTypes(t *condTemplate) traced.Value {
+	defer func(bytes traced.Meter) { b.bytes = bytes }(b.bytes)
+	b.bytes = b.trace.Meter(maxOperandBytes) // the test itself has counted these values
+	var claims []traced.Value
 	for _, v := range t.operands {
 		switch {
 		case v.source != fromClaim:
 		case t.isPattern():
-			claims = append(claims, stringName) // a pattern is a string, as that name is
-		case t.list:
-			claims = append(claims, b.list(v, row.Scalar)...)
+			claims = append(claims, single(stringName)) // a pattern is a string, as that name is
 		default:
-			claims = append(claims, b.value(v, row.Scalar))
+			claims = append(claims, b.operand(v, row.Scalar, t.list))
 		}
 	}
-	return slices.DeleteFunc([]row.Cell{booleanName, numberName, stringName}, func(name row.Cell) bool {
-		return !slices.ContainsFunc(claims, func(claim row.Cell) bool { return !slices.Equal(typeName(claim), name) })
-	})
+	return derive(typesOtherThan{}, traced.Concat(claims...))
+}
+
+type typesOtherThan struct{}
+
+func (typesOtherThan) Append(dst []byte, claims row.Row) ([]byte, error) {
+	for _, name := range []row.Cell{booleanName, numberName, stringName} {
+		for claim := range cellsOf(claims) {
+			if !slices.Equal(typeName(claim), name) {
+				dst = row.Row(dst).Append(name)
+				break
+			}
+		}
+	}
+	return dst, nil
 }
 
 func hasType(part row.Part, names row.Row, steps *Steps) bool {

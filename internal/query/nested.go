@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -58,27 +59,34 @@ func ElementType(column *row.Type) *row.Type { return cmp.Or(column.Elem, row.Sc
 
 // elements binds a test of a list's elements. Its values end with NULL if that was among them, and are never none.
 func (b *binder) elements(t *condTemplate) *Cond {
-	c := &Cond{Op: t.op, Column: t.column, Values: b.values(t), claims: t.claims()}
-	if len(c.Values) == 0 { // every list contains all of these, and overlaps none; and no list overlaps NULL
-		c.Op, c.Values = choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), []row.Cell{nil}
+	c := &Cond{Op: t.op, Column: t.column, values: b.values(t), claims: t.claims()}
+	if is(empty{}, c.values) { // every list contains all of these, and overlaps none; and no list overlaps NULL
+		c.Op, c.values = choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), null
 	}
 	return c
 }
 
-// nest turns tests of a column into tests of what a path leads to inside it.
-func nest(c *Cond, path []string) *Cond {
+// nest turns tests of a column into tests of what the template's path leads to inside it.
+func (t *condTemplate) nest(c *Cond) *Cond {
 	switch c.Op {
 	case True, False:
 		return c
 	case And, Or:
-		return c.mapParts(func(part *Cond) *Cond { return nest(part, path) })
+		return c.mapParts(t.nest)
 	}
 	nested := *c
-	nested.Op, nested.Nested = Nested, &NestedTest{path, c.Op}
+	nested.Op, nested.Nested = Nested, &NestedTest{t.path, c.Op}
 	if c.Op >= Like && c.Op <= NotILike {
-		nested.Values = []row.Cell{append(row.Cell(`"`), c.Values[0]...)} // so that all its values are of one type
+		nested.values = derive(asScalar{}, c.values) // so that all its values are of one type
 	}
 	return &nested
+}
+
+// asScalar derives a string of row.Scalar from a text.
+type asScalar struct{}
+
+func (asScalar) Append(dst []byte, text row.Row) ([]byte, error) {
+	return row.Row(dst).Append(append(row.Cell(`"`), text.Cell(0)...)), nil
 }
 
 // NeedsTokens reports whether a row can pass the test only by having tokens (see row.Type.AppendToken) for its values.
@@ -124,23 +132,18 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 	}
 	lower := t.Lower
 	t, cell = row.Scalar, part.Scalar()
-	test := Cond{Op: op}
-	for len(values) > 0 {
-		var value row.Cell
-		value, values = values.Next()
-		test.Values = append(test.Values, value)
-	}
 	// A range or a pattern is unknown unless both sides are numbers, or both are strings.
 	if op >= Less && op <= GreaterEqual || op >= Like && op <= NotILike {
-		var other *row.Type
-		t, cell = row.Unwrap(cell)
-		if other, test.Values[0] = row.Unwrap(test.Values[0]); t == nil || t != other {
+		other, value := row.Unwrap(values.Cell(0))
+		if t, cell = row.Unwrap(cell); t == nil || t != other {
 			return false
 		}
+		values = row.Row{}.Append(value)
 	}
 	if op >= Like && op <= NotILike {
 		t = &row.Type{Kind: row.Text, Lower: lower}
 	}
+	test := Cond{Op: op, values: traced.Constant(values)}
 	return test.testCell(t, cell, nil, steps)
 }
 

@@ -112,7 +112,7 @@ func conjuncts(parts []any, tree any) []any {
 func (b *binder) checkTies(ties []tie) {
 	for _, t := range ties {
 		x, y := b.value(t.bound, t.of), b.value(t.other, t.of)
-		if !b.examples && ((x == nil) != (y == nil) || string(x) != string(y)) {
+		if !b.examples && compareValues(x, y) != 0 {
 			b.fail("%w", t.refusal)
 		}
 	}

@@ -63,15 +63,13 @@ type relatedTemplate struct {
 type parser struct {
 	schema     *row.Schema
 	rule       bool
-	ruleParts  ruleParts // nil for a query
-	denying    bool      // it is inside an odd number of "not exists", so a test that holds can only take rows away
+	denying    bool // it is inside an odd number of "not exists", so a test that holds can only take rows away
 	tables     []*row.Table
 	params     []string
 	uses       []int
 	operands   int
 	subqueries int
 	tests      int
-	nested     int // how many of the tests are nested, since only those depend on denying
 	aggregates bool
 	literals   operandReader
 

@@ -30,7 +30,6 @@ type condTemplate struct {
 	rule       bool
 	fixed      *Cond // what a test with only literals always binds to
 	claim      *claimTest
-	repeated   bool // several rules have this very condition (repeats.go)
 }
 
 // operand is a literal, a param or a claim.
@@ -64,16 +63,6 @@ func choose(negated bool, plain, negation Op) Op {
 }
 
 func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
-	nested := p.nested
-	c, err := p.newCond(tree, t, negated, depth)
-	if err != nil {
-		return nil, err
-	}
-	key := rulePart{table: t, negated: negated, denying: p.denying && p.nested > nested}
-	return p.ruleParts.intern(c, tree, key), nil
-}
-
-func (p *parser) newCond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
 	p.tests++
 	if p.tests > MaxTests || depth > MaxDepth {
 		return nil, fmt.Errorf("%w: over %d conditions, or nested over %d deep", ErrShape, MaxTests, MaxDepth)
@@ -147,7 +136,6 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if err := c.subject(triple[0], c.typeCheck(triple[2], p.rule)); err != nil {
 		return nil, err
 	}
-	p.nested += int(bit(c.nested))
 	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.ignoresCase() {
 		return nil, fmt.Errorf("%s.%s %w", t.Name, t.Columns[c.column].Name, err)
 	}
@@ -169,7 +157,8 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		c.operands = append(c.operands, v)
 	}
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
-		b := binder{rule: p.rule}
+		b := binderFor(nil)
+		b.rule = p.rule
 		c.fixed = b.cond(c)
 		c.operands = nil // they are most of what a long list would keep
 		return c, b.err

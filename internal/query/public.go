@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -17,8 +16,6 @@ const signedOutClaim = "levada:signed_out"
 // SignedOutClaims returns the claims with which a signed-out client's queries are compiled.
 func SignedOutClaims() Values { return Values{signedOutClaim: json.RawMessage("true")} }
 
-func isSignedOut(claims Values) bool { return claims[signedOutClaim] != nil }
-
 func (r *Rules) parsePublic(t *row.Table, tree any) error {
 	public, ok := tree.(bool)
 	if !ok {
@@ -28,11 +25,6 @@ func (r *Rules) parsePublic(t *row.Table, tree any) error {
 		r.public = append(r.public, t.ID)
 	}
 	return nil
-}
-
-// isClosedTo reports whether a client with these claims may read nothing of a table, whatever its read rule says.
-func (r *Rules) isClosedTo(claims Values, t *row.Table) bool {
-	return isSignedOut(claims) && !slices.Contains(r.public, t.ID)
 }
 
 // HasPublicTables reports whether a signed-out client could read anything.

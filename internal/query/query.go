@@ -7,7 +7,9 @@ package query
 
 import (
 	"encoding/json"
+	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -113,13 +115,31 @@ type Cond struct {
 	costly bool
 	slot   int32 // in a generic form: which argument holds the Values, or the number of the subquery
 
-	Column int         // of a test
-	Values []row.Cell  // one for a comparison, any number for In and NotIn, none of them NULL; a cursor; or words.Needles
-	Order  []row.Sort  // of a test that reads several columns: those of a cursor, or those that are searched
-	Nested *NestedTest // of Nested, whose Values are of the column's ElementType
-	Parts  []*Cond     // of And and Or: two or more
-	Query  *Query      // of Exists and NotExists; only its Table, On, Where and Families matter
-	claims claimSet    // from which the Values came
+	Column int          // of a test
+	values traced.Value // see Values
+	Order  []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched
+	Nested *NestedTest  // of Nested, whose Values are of the column's ElementType
+	Parts  []*Cond      // of And and Or: two or more
+	Query  *Query       // of Exists and NotExists; only its Table, On, Where and Families matter
+	claims claimSet     // from which the Values came
+}
+
+// Values returns those of a test that has been bound: one for a comparison, any number for In and NotIn, none of them NULL;
+// a cursor; or words.Needles.
+func (c *Cond) Values() []row.Cell { return slices.Collect(cellsOf(c.values.Bytes())) }
+
+// With returns a test with some Values.
+func (c Cond) With(values ...row.Cell) *Cond {
+	c.values = traced.Constant(appendCells(nil, values))
+	return &c
+}
+
+func (c *Cond) hasValues() bool {
+	op := c.Op
+	if op == Nested {
+		op = c.Nested.Op
+	}
+	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention}, op)
 }
 
 // Values are the params of a query or the claims of a token, by name.

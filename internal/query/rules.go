@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -14,7 +15,6 @@ type Rules struct {
 	families map[familyName]*condTemplate // the read rules of the guarded ones
 	secret   secrets
 	sources  map[uint32]ruleInputs // of the read rules
-	parts    ruleParts
 	claims   []ClaimUse
 	public   []uint32 // the tables that signed-out clients may read
 
@@ -33,7 +33,7 @@ type ruleInputs struct {
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 	r := &Rules{
 		read: map[uint32]*condTemplate{}, families: map[familyName]*condTemplate{}, secret: secrets{},
-		sources: map[uint32]ruleInputs{}, parts: ruleParts{}, broken: brokenRules{},
+		sources: map[uint32]ruleInputs{}, broken: brokenRules{},
 	}
 	r.Writes = newWriteRules(r.broken)
 	if len(text) == 0 || string(text) == "null" {
@@ -99,7 +99,7 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 
 // parseRule reads one condition, and also returns the tables of its subqueries.
 func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree any) (*condTemplate, []*row.Table, error) {
-	p := parser{schema: schema, rule: true, ruleParts: r.parts}
+	p := parser{schema: schema, rule: true}
 	c, err := p.cond(tree, t, false, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
@@ -111,10 +111,14 @@ func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree an
 
 // Read returns the condition on which a user may read a row of the table.
 func (r *Rules) Read(t *row.Table, claims Values) *Cond {
-	if r.isClosedTo(claims, t) {
+	return r.bindRead(t, binderFor(claims))
+}
+
+func (r *Rules) bindRead(t *row.Table, b binder) *Cond {
+	if !slices.Contains(r.public, t.ID) && !is(empty{}, b.read(claimName(signedOutClaim))) {
 		return never
 	}
-	return binder{claims: claims}.bindRule(r.read[t.ID])
+	return b.bindRule(r.read[t.ID])
 }
 
 func (b binder) bindRule(rule *condTemplate) *Cond {

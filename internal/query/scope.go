@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -74,19 +75,19 @@ func (s *scope) inherit(c *Cond) *Cond {
 		} else if c.Op >= Less && c.Op <= GreaterEqual && own.Collated != parents.Collated {
 			return nil
 		}
-		return &Cond{Op: c.Op, Column: column, Values: c.Values}
+		return &Cond{Op: c.Op, Column: column, values: c.values}
 	}
 	return nil
 }
 
-// pinned returns the one value that a column can have, or nil.
-func (s *scope) pinned(column int) row.Cell {
+// pinned returns the one value that a column can have, if there is one.
+func (s *scope) pinned(column int) (_ traced.Value, ok bool) {
 	for _, fact := range s.facts {
 		if fact.Op == Equal && fact.Column == column {
-			return fact.Values[0]
+			return fact.values, true
 		}
 	}
-	return nil
+	return traced.Value{}, false
 }
 
 // simplifyTop simplifies a condition whose own tests are among the facts, and so have to stay.
@@ -119,9 +120,10 @@ func (s *scope) simplify(c *Cond) *Cond {
 		}
 		return s.detach(c)
 	}
-	if value := s.pinned(c.Column); value != nil {
-		steps := Steps{Left: math.MaxInt}
-		return constant(c.testCell(s.table.Type(c.Column), value, nil, &steps))
+	if value, ok := s.pinned(c.Column); ok && c.Op == Nested { // which is too rare to be worth a question
+		return constant(c.testCell(s.table.Type(c.Column), value.Bytes().Cell(0), nil, &Steps{Left: math.MaxInt}))
+	} else if ok {
+		return constant(traced.Compare(passes{s.table.Type(c.Column), c.Op}, value, c.values) != 0)
 	}
 	return c
 }
@@ -130,7 +132,7 @@ func (s *scope) simplify(c *Cond) *Cond {
 func (s *scope) detach(c *Cond) *Cond {
 	on, parts := c.Query.On, append(make([]*Cond, 0, 4), c.Query.Where)
 	for _, j := range c.Query.On {
-		if value := s.pinned(j.Parent); value != nil {
+		if value, ok := s.pinned(j.Parent); ok {
 			parts = append(parts, equalTo(j.Child, value))
 			on = slices.DeleteFunc(slices.Clone(on), func(other Join) bool { return other == j })
 		}
@@ -155,8 +157,9 @@ func (s *scope) isWitness(q *Query, asker *scope, joined func(Join) bool) bool {
 		return false
 	}
 	for _, j := range q.On {
-		value := s.pinned(j.Child)
-		if !joined(j) && (value == nil || !s.table.Type(j.Child).Equal(value, asker.pinned(j.Parent))) {
+		value, pinned := s.pinned(j.Child)
+		asked, known := asker.pinned(j.Parent)
+		if !joined(j) && (!pinned || !known || traced.Compare(equalAs{s.table.Type(j.Child)}, value, asked) == 0) {
 			return false
 		}
 	}

@@ -46,20 +46,27 @@ func (op Op) IsSearch() bool { return op == Search || op == NotSearch }
 // search binds a search by words. Every row has all the words of a text that has none.
 func (b *binder) search(t *condTemplate) *Cond {
 	text := b.value(t.operands[0], patternType)
-	if text == nil {
-		return never
-	} else if len(text) > MaxPattern {
-		b.fail("%w: the text of a search is over %d bytes", ErrShape, MaxPattern)
-		return never
-	} else if letter := words.Unsearchable(text); letter != nil {
-		b.fail("the text of a search has %q, which cannot be searched by words: use ilike", letter)
+	if is(hasNull{}, text) {
 		return never
 	}
-	needles := words.Needles(text)
-	if len(needles) == 0 {
+	needles := b.derive(needlesOf{}, text)
+	if is(empty{}, needles) {
 		return constant(t.op == Search)
 	}
-	return &Cond{Op: t.op, Column: t.column, Order: t.order, Values: needles, claims: t.claims()}
+	return &Cond{Op: t.op, Column: t.column, Order: t.order, values: needles, claims: t.claims()}
+}
+
+// needlesOf derives the words.Needles of a text.
+type needlesOf struct{}
+
+func (needlesOf) Append(dst []byte, run row.Row) ([]byte, error) {
+	text := run.Cell(0)
+	if len(text) > MaxPattern {
+		return dst, fmt.Errorf("%w: the text of a search is over %d bytes", ErrShape, MaxPattern)
+	} else if letter := words.Unsearchable(text); letter != nil {
+		return dst, fmt.Errorf("the text of a search has %q, which cannot be searched by words: use ilike", letter)
+	}
+	return appendCells(dst, words.Needles(text)), nil
 }
 
 // These say how fast a text is split into words, and how fast those are passed over for one needle.

@@ -3,33 +3,42 @@ package query
 import (
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Secured is a query joined with one user's read rules.
+// secured is a query joined with one user's read rules.
 //
 // Rules name the user, so taken as they stand they would give each user a view of their own, with a subquery for each
 // row. Two things prevent that. A rule that the surrounding query already implies is dropped. And a rule's subquery
 // that can be answered without the row becomes a gate.
-type Secured struct {
+type secured struct {
 	query *Query
 	gates []*Query
 }
 
-func (u *User) secure(q *Query) *Secured {
-	s := &Secured{query: u.query(q, nil)}
+// securer joins one query with the rules.
+type securer struct {
+	*binding
+	rules *Rules
+	bound map[*row.Table]*Cond
+}
+
+func (r *Rules) secure(q *Query, b *binding) *secured {
+	u := securer{b, r, map[*row.Table]*Cond{}}
+	s := &secured{query: u.query(q, nil)}
 	s.query.findGates(&s.gates)
 	return s
 }
 
 // given returns the query that is left once the facts of its gates are known.
-func (s *Secured) given(facts []Fact) *Query {
+func (s *secured) given(facts []traced.Value) *Query {
 	if len(s.gates) == 0 {
 		return s.query
 	}
 	return s.query.rewrite(func(c *Cond, of *row.Table) *Cond {
 		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && c.isGate(of) {
-			return facts[i].decide(c)
+			return c.decidedBy(facts[i])
 		}
 		return c
 	})
@@ -73,36 +82,12 @@ func (c *Cond) withWhere(on []Join, where *Cond) *Cond {
 	return exists(c.Op, c.Rule, c.Query, on, where)
 }
 
-// User compiles queries for one set of claims, on one goroutine. It keeps the rules that it has bound, which is
-// worth it for the queries of one message.
-type User struct {
-	*Compiler
-	claims  Values
-	bound   map[*row.Table]*Cond
-	known   []knownClaim
-	repeats map[*condTemplate]boundPart
-	params  Values // of the query that is being compiled
-
-	examples bool // see Compiler.Examples
-}
-
-// For returns a User with these claims.
-func (c *Compiler) For(claims Values) *User {
-	return &User{
-		Compiler: c, claims: claims, params: Values{},
-		bound: map[*row.Table]*Cond{}, repeats: map[*condTemplate]boundPart{},
-	}
-}
-
 // query applies the read rules to every table that q names.
-func (u *User) query(q *Query, parent *scope) *Query {
+func (u *securer) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = u.binder().bindRule(u.rules.read[q.Table.ID])
+		rule = u.rules.bindRead(q.Table, u.binder())
 		u.bound[q.Table] = rule
-	}
-	if u.rules.isClosedTo(u.claims, q.Table) {
-		rule = never
 	}
 	rule = u.rules.withFamilies(rule, q.Table, q.Families, u.binder())
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
@@ -129,11 +114,7 @@ func (u *User) query(q *Query, parent *scope) *Query {
 	return &out
 }
 
-func (u *User) binder() binder {
-	return binder{claims: u.claims, known: &u.known, repeats: u.repeats, examples: u.examples}
-}
-
-func (u *User) cond(c *Cond, here *scope) *Cond {
+func (u *securer) cond(c *Cond, here *scope) *Cond {
 	switch {
 	case c.isCostlyTest():
 		marked := *c
@@ -148,6 +129,6 @@ func (u *User) cond(c *Cond, here *scope) *Cond {
 }
 
 // equalTo makes the test that a column has a value.
-func equalTo(column int, value row.Cell) *Cond {
-	return &Cond{Op: Equal, Column: column, Values: []row.Cell{value}}
+func equalTo(column int, value traced.Value) *Cond {
+	return &Cond{Op: Equal, Column: column, values: value}
 }

@@ -68,14 +68,7 @@ func (c *Cond) Args(args *row.Split) row.Row {
 	if args != nil {
 		return row.Row(args.Cell(int(c.slot)))
 	}
-	return c.appendValues(nil)
-}
-
-func (c *Cond) appendValues(dst row.Row) row.Row {
-	for _, v := range c.Values {
-		dst = dst.Append(v)
-	}
-	return dst
+	return c.values.Bytes()
 }
 
 func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Steps) bool {
@@ -91,12 +84,7 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 	case c.Op == In || c.Op == NotIn:
 		return contains(t, c.Args(args), cell, steps) == (c.Op == In)
 	}
-	var value row.Cell
-	if args == nil {
-		value = c.Values[0]
-	} else {
-		value = c.Args(args).Cell(0)
-	}
+	value := c.Args(args).Cell(0)
 	if !steps.take(t.CompareCost(cell, value)) {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -30,14 +31,14 @@ func (p *parser) through(tree any, q *queryTemplate) (*condTemplate, error) {
 
 // upToAndIncluding holds for the rows that are not after some values. For the order (a, id) it is
 // a <= x AND (a IS NOT x OR id <= y): the bound on each column stands by itself, so that a scan of an index can end there.
-func upToAndIncluding(t *row.Table, order []row.Sort, values []row.Cell) *Cond {
+func upToAndIncluding(t *row.Table, order []row.Sort, values []traced.Value) *Cond {
 	rest := always
 	for i, by := range slices.Backward(order) {
 		isNull, nullsFirst := &Cond{Op: IsNull, Column: by.Column}, by.Desc != by.NullsLow
 		upTo, differs := always, &Cond{Op: NotNull, Column: by.Column}
-		if value := values[i : i+1]; value[0] != nil {
-			upTo = &Cond{Op: choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, Values: value}
-			differs = combine(Or, &Cond{Op: NotEqual, Column: by.Column, Values: value}, isNull)
+		if value := values[i]; !is(hasNull{}, value) {
+			upTo = &Cond{Op: choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, values: value}
+			differs = combine(Or, &Cond{Op: NotEqual, Column: by.Column, values: value}, isNull)
 			if nullsFirst && t.Columns[by.Column].Nullable {
 				upTo = combine(Or, upTo, isNull)
 			}

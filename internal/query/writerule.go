@@ -59,7 +59,7 @@ type Permission struct{ Before, After *Cond }
 // Permission returns the conditions that a row must meet for a user to change it.
 func (w *WriteRules) Permission(t *row.Table, verb Verb, claims Values) Permission {
 	before, after := w.conditions(t, verb)
-	b := binder{claims: claims}
+	b := binderFor(claims)
 	p := Permission{Before: b.bindRule(before)}
 	if p.After = p.Before; after != before {
 		p.After = b.bindRule(after)

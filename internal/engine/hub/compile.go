@@ -33,10 +33,8 @@ type compilation struct {
 	// step, it says that they are to be kept.
 	keeps bool
 
-	compiled *query.Compiled
-	parts    []query.Form
-	common   *query.Common
-	err      error
+	views query.Views
+	err   error
 }
 
 // compileLot is about the weight of the queries in one step, so that the group's patches can go between two steps.
@@ -60,7 +58,7 @@ func (g *Group) startCompiling() sched.Step {
 		}
 		c := compilation{of: s, text: s.text, request: s.request, keeps: s.state == compiling && s.bound}
 		if s.state == choosing {
-			c.chooses, c.compiled, c.facts = true, s.compiled, make([]query.Fact, len(s.gates))
+			c.chooses, c.facts = true, make([]query.Fact, len(s.gates))
 			for i := range s.gates {
 				c.facts[i], c.revisions = s.gates[i].Fact(), c.revisions+s.gates[i].Revision()
 			}
@@ -100,11 +98,8 @@ func (c *compilation) run(user *query.User) (err error) {
 			err = user.Admit(c.request)
 		}
 	}
-	if err == nil && c.compiled == nil && !c.keeps {
-		c.compiled, err = user.Compile(c.request)
-	}
-	if err == nil && !c.keeps && (c.chooses || len(c.compiled.Gates) == 0) {
-		c.parts, c.common = c.compiled.Parts(c.facts)
+	if err == nil && !c.keeps {
+		c.views, err = user.Views(c.request, c.facts)
 	}
 	return err
 }
@@ -150,12 +145,12 @@ func (c *compilation) apply() {
 	case c.keeps:
 		s.become(hydrating)
 	case c.chooses:
-		s.setChoices(c.parts, c.common, c.revisions)
-	case len(c.compiled.Gates) == 0:
-		s.setGates(c.compiled)
-		s.setChoices(c.parts, c.common, 0)
+		s.setChoices(c.views, c.revisions)
+	case len(c.views.Gates) == 0:
+		s.setGates(nil)
+		s.setChoices(c.views, 0)
 	default:
-		s.setGates(c.compiled)
+		s.setGates(c.views.Gates)
 		s.review() // its user's other queries have mostly made the same gates ready
 	}
 }

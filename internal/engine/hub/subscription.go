@@ -33,9 +33,8 @@ type subscription struct {
 	// bound says that its views were chosen for the group's present claims.
 	bound bool
 
-	text     *protocol.Query // until it has been parsed
-	request  query.Request
-	compiled *query.Compiled // only until its views are chosen: it is large, and can be made again
+	text    *protocol.Query // until it has been parsed
+	request query.Request
 
 	gates     []registry.Use
 	revisions uint32          // the sum of the gates' revisions when the parts were chosen
@@ -224,10 +223,10 @@ func (s *subscription) becomeReady() {
 }
 
 // setGates gives the subscription the gates of a new compilation.
-func (s *subscription) setGates(c *query.Compiled) {
+func (s *subscription) setGates(gates []query.Form) {
 	views, old := s.group.hub.views, s.gates
-	s.compiled, s.bound, s.gates = c, false, make([]registry.Use, len(c.Gates))
-	for i, form := range c.Gates {
+	s.bound, s.gates = false, make([]registry.Use, len(gates))
+	for i, form := range gates {
 		views.Acquire(&s.gates[i], form, nil, s.group, s.group.bindingClass())
 	}
 	for i := range old {
@@ -237,9 +236,9 @@ func (s *subscription) setGates(c *query.Compiled) {
 }
 
 // setChoices gives the subscription the views that follow from its gates' facts at some revisions.
-func (s *subscription) setChoices(own []query.Form, others *query.Common, revisions uint32) {
-	g, old := s.group, s.common
-	s.compiled, s.revisions, s.common = nil, revisions, nil
+func (s *subscription) setChoices(views query.Views, revisions uint32) {
+	g, old, own, others := s.group, s.common, views.Own, views.Common
+	s.revisions, s.common = revisions, nil
 	if others != nil {
 		next := &commonUse{own: own, others: others}
 		if old != nil {
@@ -365,7 +364,7 @@ func (s *subscription) release() {
 	for i := range s.gates {
 		views.Release(&s.gates[i])
 	}
-	s.gates, s.compiled, s.overlap, s.bound = nil, nil, nil, false
+	s.gates, s.overlap, s.bound = nil, nil, false
 }
 
 func (s *subscription) setWeight(weight int) {

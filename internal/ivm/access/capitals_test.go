@@ -11,7 +11,7 @@ import (
 func TestAnIndexIsNotAskedForALetterWhoseCapitalItDoesNotKnow(t *testing.T) {
 	text := row.Type{Kind: row.Text, Lower: row.FoldSimple.With("\ua7cbɤ")}
 	table := &row.Table{Columns: []row.Column{{Name: "word", Type: text}}}
-	test := &query.Cond{Op: query.ILike, Values: []row.Cell{row.Cell("%abcɤdé\ua7cb%f")}}
+	test := query.Cond{Op: query.ILike}.With(row.Cell("%abcɤdé\ua7cb%f"))
 	if got := fmt.Sprintf("%s", alternatives(table, test, nil)); got != "[[abc dé f]]" {
 		t.Errorf("the index is asked for %s", got)
 	}

@@ -13,7 +13,7 @@ func TestOneLongTestOfOneRowPauses(t *testing.T) {
 	const slice = 1250
 	table := &row.Table{Columns: []row.Column{{Name: "title", Type: row.Type{Kind: row.Text, Name: "text"}}}}
 	pattern := slices.Concat([]byte("%"), bytes.Repeat([]byte("a"), 250), []byte("b%"))
-	tests := []*query.Cond{{Op: query.Like, Values: []row.Cell{pattern}}}
+	tests := []*query.Cond{query.Cond{Op: query.Like}.With(pattern)}
 	r, longest, paused := Reader{PauseAt: slice}, 0, 0
 	r.Pause = func() { longest, paused, r.PauseAt = max(longest, r.Work-paused), r.Work, r.Work+slice }
 	if !r.Passes(table, tests, row.Row{}.Append(append(bytes.Repeat([]byte("a"), 20_000), 'b'))) {

@@ -20,7 +20,7 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 		}
 		// The CASE gives the operands the column's type. Without one, ltree[] would meet an operator of ltree's own.
 		b.add(part, builtin(map[bool]string{true: "@>", false: "&&"}[all]),
-			"CASE WHEN false THEN ", part, " ELSE ", b.operands(t.Elem, c.Values), " END")
+			"CASE WHEN false THEN ", part, " ELSE ", b.operands(t.Elem, c.Values()), " END")
 		return
 	}
 	for _, key := range c.Nested.Path {
@@ -33,19 +33,19 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 	if op == query.HasType || op == query.LacksType {
 		list := "coalesce(" + when("array", part) + ", pg_catalog.jsonb_build_array(" + part + "))"
 		b.add("EXISTS (SELECT FROM pg_catalog.jsonb_array_elements(", list, ") elements(element) WHERE ",
-			toJSONB("pg_catalog.jsonb_typeof(elements.element)"), eq, "ANY(", b.operands(row.Scalar, c.Values), "::jsonb[]))")
+			toJSONB("pg_catalog.jsonb_typeof(elements.element)"), eq, "ANY(", b.operands(row.Scalar, c.Values()), "::jsonb[]))")
 		return
 	}
 	if op.TakesElements() {
 		quantifier := map[bool]string{true: "ALL(", false: "ANY("}[all]
-		b.add(when("array", "coalesce("+part+builtin("@>")+quantifier+b.operands(row.Scalar, c.Values)+"::jsonb[]), false)"))
+		b.add(when("array", "coalesce("+part+builtin("@>")+quantifier+b.operands(row.Scalar, c.Values())+"::jsonb[]), false)"))
 		return
 	}
 	// What remains is an ordinary test, of a table whose only column is the part.
-	test, of := &query.Cond{Op: op, Values: c.Values}, row.Scalar
+	test, of := query.Cond{Op: op}.With(c.Values()...), row.Scalar
 	if !slices.Contains([]query.Op{query.Equal, query.NotEqual, query.In, query.NotIn, query.IsNull, query.NotNull}, op) {
 		var value row.Cell
-		switch of, value = row.Unwrap(c.Values[0]); {
+		switch of, value = row.Unwrap(c.Values()[0]); {
 		case of == nil:
 			b.add(when("boolean", "false")) // booleans have no order
 			return
@@ -54,7 +54,7 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 		default:
 			part = when("number", part+"::numeric")
 		}
-		test.Values = []row.Cell{value}
+		test = test.With(value)
 	}
 	b.test(test, subject{table: &row.Table{Columns: []row.Column{{Type: *of}}}, values: []string{part}})
 }

@@ -171,7 +171,7 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 		}
 		b.add(")")
 	case query.After:
-		b.cond(after(c.Order, c.Values, c.Inclusive), s)
+		b.cond(after(c.Order, c.Values(), c.Inclusive), s)
 	case query.Nested:
 		b.nested(c, s)
 	default:
@@ -190,17 +190,17 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 			b.add(s.column(c.Column), operators[c.Op])
 		}
 	case query.Equal:
-		b.equal(s, c.Column, func(bool) string { return b.operand(t, c.Values[0]) })
+		b.equal(s, c.Column, func(bool) string { return b.operand(t, c.Values()[0]) })
 	case query.In:
-		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.operands(t, c.Values) + ")" })
+		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.operands(t, c.Values()) + ")" })
 	case query.NotIn:
-		b.add(s.exact(c.Column), exactOperator(t, "<>"), "ALL(", b.operands(t, c.Values), ")")
+		b.add(s.exact(c.Column), exactOperator(t, "<>"), "ALL(", b.operands(t, c.Values()), ")")
 	case query.Like, query.NotLike:
-		b.add(s.forLike(c.Column), builtin(operators[c.Op]), b.operand(t, c.Values[0]))
+		b.add(s.forLike(c.Column), builtin(operators[c.Op]), b.operand(t, c.Values()[0]))
 	case query.ILike, query.NotILike: // in the column's own collation, as on nodes
-		b.add(s.column(c.Column), builtin(operators[c.Op]), b.arg(cellText(t, c.Values[0])))
+		b.add(s.column(c.Column), builtin(operators[c.Op]), b.arg(cellText(t, c.Values()[0])))
 	default:
-		column, value := s.exact(c.Column), b.operand(t, c.Values[0])
+		column, value := s.exact(c.Column), b.operand(t, c.Values()[0])
 		if t.Kind == row.Text && c.Op != query.NotEqual {
 			column, value = inUTF8(column), inUTF8(value)
 		}
@@ -250,7 +250,7 @@ func after(order []row.Sort, cursor []row.Cell, inclusive bool) *query.Cond {
 		return &query.Cond{Op: query.False}
 	}
 	test := func(op query.Op) *query.Cond {
-		return &query.Cond{Op: op, Column: order[0].Column, Values: cursor[:1]}
+		return query.Cond{Op: op, Column: order[0].Column}.With(cursor[0])
 	}
 	join := func(op query.Op, parts ...*query.Cond) *query.Cond { return &query.Cond{Op: op, Parts: parts} }
 	beyond, tie := test(query.Greater), test(query.Equal)

@@ -184,7 +184,7 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 					column = table.Column("sorted")
 				}
 				c.Order = append(c.Order, row.Sort{Column: column, Desc: random.IntN(2) == 0, NullsLow: random.IntN(2) == 0})
-				c.Values = append(c.Values, pick(random, rows).Cell(column))
+				c = c.With(append(c.Values(), pick(random, rows).Cell(column))...)
 			}
 		}
 		var want []string
