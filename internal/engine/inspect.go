@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"runtime/debug"
 
 	"github.com/levada-sync/levada/internal/engine/hub"
@@ -8,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -97,4 +99,25 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
 		<-done
 	}
 	return done != nil
+}
+
+// SampleParts implements gateway.Config's function. It reads the last rows by key, which are mostly the newest.
+func (e *Engine) SampleParts() (sample query.PartSample) {
+	const sampled = 256
+	e.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, _ ivm.Env) {
+		reader := snapshot.Reader()
+		defer func() { _, _ = recover(), reader.Close() }() // damage to the copy is left for a view to find
+		sample = compiler.SampleParts(func(t *row.Table) iter.Seq[row.Row] {
+			return func(yield func(row.Row) bool) {
+				cursor := reader.Scan(t.Indexes[0], nil, nil, true)
+				defer cursor.Close()
+				for range sampled {
+					if found, ok := cursor.Next(); !ok || !yield(found.Row) {
+						return
+					}
+				}
+			}
+		})
+	})
+	return sample
 }

@@ -190,6 +190,9 @@ func (r *Rules) noteClaims(rule *condTemplate) {
 	}
 	for i, v := range rule.operands {
 		note(v, rule.typeOfOperand(i), rule.list)
+		if v.source == fromClaim && rule.typeOfOperand(i) == row.Scalar {
+			r.parts = append(r.parts, comparedPart{test: rule, claim: v})
+		}
 	}
 }
 

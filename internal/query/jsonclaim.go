@@ -1,6 +1,8 @@
 package query
 
 import (
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query/traced"
@@ -88,4 +90,47 @@ func hasType(part row.Part, names row.Row, steps *Steps) bool {
 		}
 	}
 	return false
+}
+
+// comparedPart is a part of a jsonb value that a rule compares with a claim.
+type comparedPart struct {
+	test  *condTemplate
+	claim operand
+	types row.Row // the names of those that it has in a sample
+}
+
+// PartSample has the types that some rows have in the parts which rules compare with claims. It serves only to warn.
+type PartSample []comparedPart
+
+// ComparesParts reports whether a PartSample of the rules would have anything.
+func (r *Rules) ComparesParts() bool { return len(r.parts) > 0 }
+
+// SampleParts takes a function that gives some rows of a table.
+func (c *Compiler) SampleParts(rowsOf func(*row.Table) iter.Seq[row.Row]) PartSample {
+	sample := slices.Clone(c.rules.parts)
+	for i, p := range sample {
+		for _, name := range []row.Cell{booleanName, numberName, stringName} {
+			for cells := range rowsOf(p.test.table) {
+				if hasType(cells.Cell(p.test.column).At(p.test.path), row.Row{}.Append(name), &Steps{Left: math.MaxInt}) {
+					sample[i].types = sample[i].types.Append(name)
+					break
+				}
+			}
+		}
+	}
+	return sample
+}
+
+// Mistyped lists the claims that have a type which no row of the sample has in the part that they are compared with.
+func (s PartSample) Mistyped(claims Values) (all []UnusableClaim) {
+	for _, p := range s {
+		b := binderFor(claims)
+		for value := range cellsOf(b.operand(p.claim, row.Scalar, p.test.list).Bytes()) {
+			if name := typeName(value); name != nil && p.types != nil && !contains(row.Scalar, p.types, name, &Steps{Left: math.MaxInt}) {
+				all = append(all, UnusableClaim{ClaimUse: ClaimUse{p.claim.name, p.test.table.Type(p.test.column), p.test.list}})
+				break
+			}
+		}
+	}
+	return all
 }

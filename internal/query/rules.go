@@ -16,6 +16,7 @@ type Rules struct {
 	secret   secrets
 	sources  map[uint32]ruleInputs // of the read rules
 	claims   []ClaimUse
+	parts    []comparedPart
 	public   []uint32 // the tables that signed-out clients may read
 
 	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.

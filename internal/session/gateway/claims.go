@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,15 +25,18 @@ type claimMonitor struct {
 	mu       sync.Mutex
 	schema   *row.Schema // whose rules these are
 	rules    *query.Rules
-	warnings map[query.UnusableClaim]*timerate.Sometimes // at most two for each claim in the rules
+	parts    query.PartSample
+	sampled  time.Time
+	warnings map[query.UnusableClaim]*timerate.Sometimes // at most two for each use of a claim in the rules
 }
 
-func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, log *slog.Logger) {
+func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, cfg *Config) {
 	if schema == nil || who.SignedOut {
 		return
 	}
 	var missing, mistyped bool
-	for _, claim := range m.rulesOf(schema).Unusable(who.Claims) {
+	rules, parts := m.rulesOf(schema, cfg.SampleParts)
+	for _, claim := range append(rules.Unusable(who.Claims), parts.Mistyped(who.Claims)...) {
 		message := "a token lacks a claim that the rules read, so the tests of that claim grant it nothing"
 		if claim.Missing {
 			missing = true
@@ -43,7 +45,7 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, log *slog.Lo
 			message = "a token has a claim that is not a value of the type that the rules compare it with, " +
 				"or a sub that is not spelled as Postgres prints it, so the tests of that claim grant it nothing"
 		}
-		m.warning(claim).Do(func() { log.Warn(message, "claim", claim.Name, "type", claim.Type.Name, "user", who.User) })
+		m.warning(claim).Do(func() { cfg.Log.Warn(message, "claim", claim.Name, "type", claim.Type.Name, "user", who.User) })
 	}
 	if missing {
 		m.missing.Add(1)
@@ -53,14 +55,19 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, log *slog.Lo
 	}
 }
 
-func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
+func (m *claimMonitor) rulesOf(schema *row.Schema, sample func() query.PartSample) (*query.Rules, query.PartSample) {
+	const sampleEvery = time.Minute
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.schema != schema {
 		m.rules, _ = query.RulesOf(schema) // the engine tells the operator of any that do not fit
 		m.schema, m.warnings = schema, map[query.UnusableClaim]*timerate.Sometimes{}
+		m.parts, m.sampled = nil, time.Time{}
 	}
-	return m.rules
+	if sample != nil && m.rules.ComparesParts() && time.Since(m.sampled) > sampleEvery {
+		m.parts, m.sampled = sample(), time.Now()
+	}
+	return m.rules, m.parts
 }
 
 type ownReading struct {

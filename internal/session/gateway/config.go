@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/follow"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/record"
@@ -48,6 +49,8 @@ type Config struct {
 	// ResendFrom, if set, gives protocol.Error.ResendFrom for an id that Secret has not signed, or another thing to tell
 	// the client. It is given the check of that id against a secret.
 	ResendFrom func(ctx context.Context, user, client string, issued func([]byte) (time.Time, error)) (uint64, *protocol.Error)
+	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
+	SampleParts func() query.PartSample
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.

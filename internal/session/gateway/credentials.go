@@ -115,7 +115,7 @@ func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, 
 	case err != nil:
 		return who, unauthorized(err.Error())
 	}
-	c.server.claims.check(c.server.schema(), who, c.server.cfg.Log)
+	c.server.claims.check(c.server.schema(), who, &c.server.cfg)
 	return who, nil
 }
 

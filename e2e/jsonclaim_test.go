@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -18,14 +16,15 @@ func TestAClaimOfAnotherTypeThanAPartOfJSONIsReported(t *testing.T) {
 		ddl:    `CREATE TABLE doc (id int PRIMARY KEY, meta jsonb); INSERT INTO doc VALUES (1, '{"org": 7}');`,
 		config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": [["meta", "org"], "=", {"auth": "org"}]}}}`,
 	}, devcluster.Options{})
-	for org, want := range map[string]int{`7`: 1, `"7"`: 0} {
+	for mistyped, org := range []string{`7`, `"7"`} {
+		want := 1 - mistyped
 		u := w.connect(2, client.Options{Token: client.StaticToken(sign(2, time.Hour, query.Values{"org": json.RawMessage(org)}))})
 		if got := len(u.complete(`{"from": "doc"}`, nil).Result().Rows); got != want {
 			t.Fatalf("%s reads %d rows, want %d", org, got, want)
 		}
+		if got := w.stat("claims_mistyped"); (got > 0) != (mistyped > 0) {
+			t.Fatalf("after the claim %s, %d tokens are counted as mistyped", org, got)
+		}
 		u.Close()
-	}
-	if w.stat("claims_mistyped") == 0 {
-		t.Fatal("the claim was denied for its type, and not counted")
 	}
 }
