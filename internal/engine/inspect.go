@@ -109,7 +109,7 @@ func (e *Engine) SampleParts() (sample query.PartSample) {
 		defer func() { _, _ = recover(), reader.Close() }() // damage to the copy is left for a view to find
 		sample = compiler.SampleParts(func(t *row.Table) iter.Seq[row.Row] {
 			return func(yield func(row.Row) bool) {
-				cursor := reader.Scan(t.Indexes[0], nil, nil, true)
+				cursor := reader.Scan(t.Indexes[0], nil, []byte{0xff}, true)
 				defer cursor.Close()
 				for range sampled {
 					if found, ok := cursor.Next(); !ok || !yield(found.Row) {

@@ -68,8 +68,11 @@ func (r *claimReader) object(name string, text json.RawMessage) Values {
 // the text of their subject, so if "02" and "2" both stood for the integer 2, two users would own the same rows.
 func spellsExactly(subject []byte, t *row.Type, value row.Cell) bool {
 	spelling := string(bytes.TrimSpace(subject))
-	if strings.HasPrefix(spelling, `"`) && json.Unmarshal(subject, &spelling) != nil {
-		return false
+	if strings.HasPrefix(spelling, `"`) {
+		text, err := textType.ParseJSON(subject)
+		if spelling = string(text); err != nil {
+			return false
+		}
 	}
 	if t.Kind == row.Numeric && strings.Contains(spelling, ".") && strings.HasSuffix(spelling, "0") {
 		return false // a numeric keeps its trailing zeros, but they make no other value

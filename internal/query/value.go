@@ -151,7 +151,8 @@ type parsed struct {
 func (p parsed) Append(dst []byte, text row.Row) ([]byte, error) {
 	items := []json.RawMessage{json.RawMessage(text)}
 	if p.list && bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")) {
-		if list := []json.RawMessage(nil); json.Unmarshal(text, &list) == nil {
+		var list []json.RawMessage
+		if json.Unmarshal(text, &list) == nil {
 			items = list
 		}
 	}

@@ -35,7 +35,7 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, cfg *Config)
 		return
 	}
 	var missing, mistyped bool
-	rules, parts := m.rulesOf(schema, cfg.SampleParts)
+	rules, parts := m.rulesOf(schema), m.partsOf(cfg.SampleParts)
 	for _, claim := range append(rules.Unusable(who.Claims), parts.Mistyped(who.Claims)...) {
 		message := "a token lacks a claim that the rules read, so the tests of that claim grant it nothing"
 		if claim.Missing {
@@ -55,8 +55,7 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, cfg *Config)
 	}
 }
 
-func (m *claimMonitor) rulesOf(schema *row.Schema, sample func() query.PartSample) (*query.Rules, query.PartSample) {
-	const sampleEvery = time.Minute
+func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.schema != schema {
@@ -64,10 +63,18 @@ func (m *claimMonitor) rulesOf(schema *row.Schema, sample func() query.PartSampl
 		m.schema, m.warnings = schema, map[query.UnusableClaim]*timerate.Sometimes{}
 		m.parts, m.sampled = nil, time.Time{}
 	}
+	return m.rules
+}
+
+// partsOf returns a recent sample of the parts of jsonb values that the rules compare with claims.
+func (m *claimMonitor) partsOf(sample func() query.PartSample) query.PartSample {
+	const sampleEvery = time.Minute
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if sample != nil && m.rules.ComparesParts() && time.Since(m.sampled) > sampleEvery {
 		m.parts, m.sampled = sample(), time.Now()
 	}
-	return m.rules, m.parts
+	return m.parts
 }
 
 type ownReading struct {
