@@ -8,62 +8,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 var (
-	errMalformed = errors.New("malformed message from Postgres")
+	errMalformed = stream.ErrMalformed
 	errNewLabel  = errors.New("an enum has a new label")
 )
-
-// binaryReader reads Postgres's binary formats. Reading past the end gives zeros and sets short.
-type binaryReader struct {
-	rest  []byte
-	short bool
-}
-
-func (w *binaryReader) take(n int) []byte {
-	if uint(n) > uint(len(w.rest)) {
-		w.rest, w.short = nil, true
-		return nil
-	}
-	taken := w.rest[:n]
-	w.rest = w.rest[n:]
-	return taken
-}
-
-func (w *binaryReader) fixed(n int) []byte {
-	if b := w.take(n); b != nil {
-		return b
-	}
-	return zeros[:n]
-}
-
-var zeros [8]byte
-
-func (w *binaryReader) byte() byte     { return w.fixed(1)[0] }
-func (w *binaryReader) int16() int     { return int(int16(binary.BigEndian.Uint16(w.fixed(2)))) }
-func (w *binaryReader) int32() int     { return int(int32(w.uint32())) }
-func (w *binaryReader) uint32() uint32 { return binary.BigEndian.Uint32(w.fixed(4)) }
-func (w *binaryReader) uint64() uint64 { return binary.BigEndian.Uint64(w.fixed(8)) }
-
-func (w *binaryReader) text() []byte {
-	text := w.take(bytes.IndexByte(w.rest, 0))
-	w.take(1)
-	return text
-}
-
-// value reads a length and that many bytes. It returns nil for NULL.
-func (w *binaryReader) value() []byte {
-	switch size := w.int32(); size {
-	case -1:
-		return nil
-	case omittedLength:
-		return omitted[:]
-	default:
-		return w.take(size)
-	}
-}
 
 // appendValue adds to a row the cell for a value in Postgres's binary format, or for nil, which is NULL. If its type
 // needsText, the value must be text all the same.
@@ -141,9 +93,9 @@ func appendFloat(dst row.Row, value []byte) (row.Row, error) {
 // appendNumeric prints a numeric as Postgres does. It comes as groups of four decimal digits, the first of which
 // counts 10000 to the power of weight, and is shown with scale digits after the point.
 func appendNumeric(dst, value []byte) ([]byte, error) {
-	w := binaryReader{rest: value}
-	count, weight, sign, scale := int(uint16(w.int16())), w.int16(), uint16(w.int16()), w.int16()
-	if w.short || len(w.rest) != 2*count || scale < 0 {
+	w := stream.Reader{Rest: value}
+	count, weight, sign, scale := int(uint16(w.Int16())), w.Int16(), uint16(w.Int16()), w.Int16()
+	if w.Short || len(w.Rest) != 2*count || scale < 0 {
 		return dst, errMalformed
 	}
 	switch sign {
@@ -159,7 +111,7 @@ func appendNumeric(dst, value []byte) ([]byte, error) {
 	appendGroup := func(dst []byte, i int) []byte {
 		var g uint16
 		if 0 <= i && i < count {
-			g = binary.BigEndian.Uint16(w.rest[2*i:])
+			g = binary.BigEndian.Uint16(w.Rest[2*i:])
 		}
 		return append(dst, byte('0'+g/1000%10), byte('0'+g/100%10), byte('0'+g/10%10), byte('0'+g%10))
 	}
@@ -183,24 +135,24 @@ func appendNumeric(dst, value []byte) ([]byte, error) {
 
 func appendArray(dst row.Row, elem *row.Type, value []byte) (_ row.Row, err error) {
 	const maxDimensions = 6
-	w := binaryReader{rest: value}
-	n := w.int32()
-	w.take(8) // whether it has NULLs, and the elements' type
+	w := stream.Reader{Rest: value}
+	n := w.Int32()
+	w.Take(8) // whether it has NULLs, and the elements' type
 	if n < 0 || n > maxDimensions {
 		return dst, errMalformed
 	}
 	dims := make([]row.Dimension, n, maxDimensions)
 	for i := range dims {
-		dims[i] = row.Dimension{Length: w.int32(), Lower: w.int32()}
+		dims[i] = row.Dimension{Length: w.Int32(), Lower: w.Int32()}
 	}
 	cell := row.Row(row.AppendArray(make([]byte, 0, len(value)), dims, nil))
-	for size := arraySize(0); len(w.rest) > 0 && err == nil; {
-		start, sent := len(cell), w.value()
+	for size := arraySize(0); len(w.Rest) > 0 && err == nil; {
+		start, sent := len(cell), w.Value()
 		if cell, err = appendValue(cell, elem, sent); err == nil {
 			err = size.add(elem, sent, cell[start:].Cell(0))
 		}
 	}
-	if w.short {
+	if w.Short {
 		return dst, errMalformed
 	}
 	return dst.Append(row.Cell(cell)), err

@@ -18,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/pg/room"
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -171,7 +172,7 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	config := c.db.configure("copy", copySettings)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		both := watchIO(r, w)
-		return pgproto3.NewFrontend(newTrimmer(both, trimCopiedRow), both)
+		return pgproto3.NewFrontend(stream.TrimCopy(both), both)
 	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -40,16 +41,9 @@ type decoder struct {
 
 // relation is a table as the stream last described it.
 type relation struct {
-	own     string // its name, if it is in the schema levada
-	columns []streamColumn
+	*stream.Relation
 	targets []*target
 	mapped  *state // for which the targets were made
-}
-
-type streamColumn struct {
-	name       string
-	oid        uint32
-	inIdentity bool
 }
 
 // target is a table of the schema that has a relation's rows.
@@ -75,8 +69,6 @@ type commit struct {
 	state       *state // if the transaction changed it
 }
 
-var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
-
 func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.Table, row.Row) error) *decoder {
 	return &decoder{
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
@@ -87,44 +79,44 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 // decode takes one message. It returns a commit if that ends a transaction with ops or notes, or a heartbeat, so which
 // commits are versions is the same for every tailer.
 func (d *decoder) decode(message []byte) (c commit, err error) {
-	w := &binaryReader{rest: message}
-	switch kind := w.byte(); kind {
+	w := &stream.Reader{Rest: message}
+	switch kind := w.Byte(); kind {
 	case 'B':
 		d.heartbeat, d.backfilling, d.claimed = false, false, false
 		d.migrated = len(d.awaited) > 0
-		d.anticipate(w.uint64())
-		w.take(8) // its time
-		d.xid = w.uint32()
+		d.anticipate(w.Uint64())
+		w.Take(8) // its time
+		d.xid = w.Uint32()
 	case 'C':
 		c, err = d.commit(w)
 	case 'M':
 		err = d.message(w)
 	case 'R':
-		oid := w.uint32()
-		d.relations[oid] = readRelation(w)
+		oid := w.Uint32()
+		d.relations[oid] = &relation{Relation: stream.ReadRelation(w)}
 	case 'I', 'U', 'D':
 		err = d.change(kind, w)
-	case longRow:
-		err = d.hideTables(w.uint32())
+	case stream.LongRow:
+		err = d.hideTables(w.Uint32())
 	case 'T':
 		err = d.truncate(w)
 	case 'Y', 'O': // a type's name; a transaction's origin
 	default:
 		err = errMalformed
 	}
-	if w.short {
+	if w.Short {
 		return commit{}, errMalformed
 	}
 	return c, err
 }
 
-func (d *decoder) commit(w *binaryReader) (c commit, err error) {
+func (d *decoder) commit(w *stream.Reader) (c commit, err error) {
 	if err := d.settle(); err != nil || len(d.awaited) > 0 {
 		return c, err
 	}
-	w.take(1 + 8) // flags, and where the commit's record starts
-	if version, micros := w.uint64(), w.uint64(); d.heartbeat || d.migrated || !d.spool.empty() {
-		c = commit{version: version, time: postgresEpoch.Add(time.Duration(micros) * time.Microsecond)}
+	w.Take(1 + 8) // flags, and where the commit's record starts
+	if version, micros := w.Uint64(), w.Uint64(); d.heartbeat || d.migrated || !d.spool.empty() {
+		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond)}
 		c.noHeartbeat = !d.heartbeat && d.spool.empty()
 	}
 	if d.migrated {
@@ -133,48 +125,34 @@ func (d *decoder) commit(w *binaryReader) (c commit, err error) {
 	return c, nil
 }
 
-func (d *decoder) message(w *binaryReader) error {
-	transactional := w.byte() == 1
-	w.take(8) // its position
-	switch prefix := w.text(); {
+func (d *decoder) message(w *stream.Reader) error {
+	transactional := w.Byte() == 1
+	w.Take(8) // its position
+	switch prefix := w.Text(); {
 	case !transactional:
 	case string(prefix) == heartbeatPrefix:
 		d.heartbeat = true
 	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
-		return d.generated(string(prefix), w.value())
+		return d.generated(string(prefix), w.Value())
 	case d.backfilling:
 		d.chunks++
-		return d.chunk(string(prefix), &binaryReader{rest: w.value()})
+		return d.chunk(string(prefix), &stream.Reader{Rest: w.Value()})
 	}
 	return nil
 }
 
-// readRelation reads what follows the OID in a message that describes a table.
-func readRelation(w *binaryReader) *relation {
-	namespace, name, identity := string(w.text()), string(w.text()), w.byte()
-	r := &relation{}
-	if namespace == "levada" && name != "ledger" {
-		r.own = name
-	}
-	for width := w.int16(); len(r.columns) < width && !w.short; w.take(4) { // the type's modifier
-		inIdentity := w.byte() == 1 || identity == 'f'
-		r.columns = append(r.columns, streamColumn{string(w.text()), w.uint32(), inIdentity})
-	}
-	return r
-}
-
-func (d *decoder) change(kind byte, w *binaryReader) error {
-	oid := w.uint32()
+func (d *decoder) change(kind byte, w *stream.Reader) error {
+	oid := w.Uint32()
 	r := d.relations[oid]
 	if r == nil {
 		return errMalformed
 	}
-	hasOld, width := len(w.rest) > 0 && w.rest[0] != 'N', len(r.columns)
+	hasOld, width := len(w.Rest) > 0 && w.Rest[0] != 'N', len(r.Columns)
 	if hasOld && !d.old.read(w, width) || kind != 'D' && !d.new.read(w, width) || kind == 'D' && !hasOld {
 		return errMalformed
 	}
-	if r.own != "" {
-		return d.ownChange(r.own, kind)
+	if r.Own != "" {
+		return d.ownChange(r.Own, kind)
 	}
 	return d.addOps(oid, r, func(t *target) error { return d.makeOp(t, kind, hasOld) })
 }
@@ -302,20 +280,20 @@ func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (row.Row, error
 }
 
 // read reports whether the next tuple is well formed.
-func (t *tuple) read(w *binaryReader, width int) bool {
-	w.take(1) // whether it is the old key, the old row or the new row
-	if w.int16() != width {
+func (t *tuple) read(w *stream.Reader, width int) bool {
+	w.Take(1) // whether it is the old key, the old row or the new row
+	if w.Int16() != width {
 		return false
 	}
 	t.values, t.printed, t.unchanged = t.values[:0], t.printed[:0], t.unchanged[:0]
 	for range width {
 		var value []byte
-		form := w.byte()
+		form := w.Byte()
 		if form == 'b' || form == 't' {
-			value = w.value()
+			value = w.Value()
 		}
 		t.printed = append(t.printed, form == 't')
 		t.values, t.unchanged = append(t.values, value), append(t.unchanged, form == 'u')
 	}
-	return !w.short
+	return !w.Short
 }

@@ -73,7 +73,7 @@ func TestSlowCallerKeepsTheSlot(t *testing.T) {
 	f.exec(`do $$ begin for i in 3..1000 loop
 		insert into t values (i, repeat(md5(i::text), 1000)); commit; end loop; end $$`)
 	f.awaitSQL(fmt.Sprintf(`exists (select from pg_stat_replication
-		where pid = %d and reply_time > backend_start + 2 * interval '%s')`, f.tail.stream.pid, holderTimeout))
+		where pid = %d and reply_time > backend_start + 2 * interval '%s')`, f.tail.stream.PID, holderTimeout))
 	if !f.tail.Buffered() {
 		t.Fatal("nothing is buffered")
 	}
@@ -85,7 +85,7 @@ func TestTailGivesUpOnASilentPostgres(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.db.silence = time.Second
 	f.retail(TailOptions{})
-	sender := int(f.tail.stream.pid)
+	sender := int(f.tail.stream.PID)
 	f.must(syscall.Kill(sender, syscall.SIGSTOP))
 	_, err := f.untilFailure()
 	f.must(syscall.Kill(sender, syscall.SIGCONT))
@@ -128,7 +128,7 @@ func TestATailEndsWhenAFirewallForgetsOneOfItsConnections(t *testing.T) {
 		return &forgetful{Conn: conn}, err
 	})
 	for name, connOf := range map[string]func() net.Conn{
-		"stream":     func() net.Conn { return f.tail.stream.conn },
+		"stream":     func() net.Conn { return f.tail.stream.Socket },
 		"heartbeats": func() net.Conn { return f.tail.guard.beats.conn.PgConn().Conn() },
 		"watcher":    func() net.Conn { return f.tail.guard.watcher.PgConn().Conn() },
 	} {
@@ -287,7 +287,7 @@ func (f *fixture) commitAlone(standby *localpg.Server) (before uint64) {
 	before = ask[uint64](f, "select pg_current_wal_insert_lsn() - '0/0'")
 	f.exec("set synchronous_commit = local", "insert into t values (666)")
 	f.awaitSQL(fmt.Sprintf("sent_lsn - '0/0' >= %d from pg_stat_replication where pid = %d",
-		ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"), f.tail.stream.pid))
+		ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"), f.tail.stream.PID))
 	return before
 }
 

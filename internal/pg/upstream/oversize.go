@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -19,10 +20,9 @@ import (
 // The backfill waits at the row until that is changed or deleted. The stream, the backfill and a first copy must agree exactly
 // on which values are too long, since a first copy leaves such rows of a hidden table to the backfill: appendText and
 // appendValue decide it in Go, and oversizeSQL in Postgres.
-const maxValueBytes = 32 << 20
+const maxValueBytes = stream.MaxValueBytes
 
-// maxTextBytes is more than the text of any value within maxValueBytes can take, with its escapes or its hex digits.
-const maxTextBytes = 4 * maxValueBytes
+const maxTextBytes = stream.MaxTextBytes
 
 // arraySize measures an array in the same way whether it came as text or in binary. Neither form is longer than the
 // trimmer allows if this is within bounds.
@@ -58,14 +58,13 @@ var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
 
 // maxRowBytes bounds what is read of one row, since a node needs about ten times that to take the row in. No one column
 // is at fault in such a row. So its whole table is hidden, and the backfill waits at the row until that is mended. In the
-// stream it ends the epoch instead, if it might not be too long for a tailer that reads the other form; see trimTuples.
-const maxRowBytes = 2 * maxTextBytes
+// stream it ends the epoch instead, if it might not be too long for a tailer that reads the other form; see package stream.
+const maxRowBytes = stream.MaxRowBytes
 
 // rowOverhead is more than a row takes besides the values that oversizeSQL measures.
 const rowOverhead = 1 << 20
 
-var errRowTooLong = fmt.Errorf(`a row takes over %d MiB: shorten or delete that row, `+
-	`or name its long columns under "exclude" in the configuration, and sync goes on by itself`, maxRowBytes>>20)
+var errRowTooLong = stream.ErrRowTooLong
 
 // oversizeSQL returns an expression for the name of the first column of the row t whose value is too long. If there is
 // none, it gives the empty text for a row that is too long as a whole, and otherwise NULL.
@@ -131,8 +130,8 @@ func (d *decoder) hideTables(oid uint32) error {
 	r := d.relations[oid]
 	if r == nil {
 		return errMalformed
-	} else if r.own != "" {
-		return ended("a row of levada.%s is too long to read", r.own)
+	} else if r.Own != "" {
+		return ended("a row of levada.%s is too long to read", r.Own)
 	}
 	if err := d.remap(oid, r); err != nil {
 		return err

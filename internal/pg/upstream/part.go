@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/planless"
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -101,23 +102,23 @@ type rowWriter struct {
 
 func (r *rowWriter) Write(message []byte) (_ int, err error) {
 	const signatureAndFlags, trailer = 11 + 4, -1
-	w := binaryReader{rest: message}
+	w := stream.Reader{Rest: message}
 	if !r.inBody {
-		w.take(signatureAndFlags)
-		w.value() // the header's extension
+		w.Take(signatureAndFlags)
+		w.Value() // the header's extension
 		r.inBody = true
 	}
-	width := w.int16()
+	width := w.Int16()
 	if width == trailer {
 		return len(message), nil
 	}
 	r.row = r.row[:0]
 	for i := range r.table.Columns {
-		if r.row, err = appendValue(r.row, r.table.Type(i), w.value()); err != nil {
+		if r.row, err = appendValue(r.row, r.table.Type(i), w.Value()); err != nil {
 			return 0, err
 		}
 	}
-	if w.short || len(w.rest) > 0 || width != len(r.table.Columns) {
+	if w.Short || len(w.Rest) > 0 || width != len(r.table.Columns) {
 		return 0, errMalformed
 	}
 	return len(message), r.sink(r.table, r.row)

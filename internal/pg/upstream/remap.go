@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -107,8 +108,8 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 			if misfits = append(misfits, d.displaced(t, oid, r, places)...); len(misfits) > 0 {
 				d.drafted().doubt(t.Name, misfits)
 			}
-			unknown := func(c streamColumn) bool { return e.Note.Shape.named(c.name).Number == 0 }
-			if !e.Outrun && slices.ContainsFunc(r.columns, unknown) {
+			unknown := func(c stream.Column) bool { return e.Note.Shape.named(c.Name).Number == 0 }
+			if !e.Outrun && slices.ContainsFunc(r.Columns, unknown) {
 				d.drafted().Entries[t.Name].Outrun = true
 			}
 		}
@@ -119,8 +120,8 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfits []string) {
 	for i, c := range t.Columns {
 		oid, isKey := shape.named(c.Name).OID, slices.Contains(t.Key, i)
-		place := slices.IndexFunc(r.columns, func(s streamColumn) bool {
-			return s.name == c.Name && s.oid == oid && (s.inIdentity || !isKey)
+		place := slices.IndexFunc(r.Columns, func(s stream.Column) bool {
+			return s.Name == c.Name && s.OID == oid && (s.InIdentity || !isKey)
 		})
 		places = append(places, place)
 		if place < 0 && !c.Generated {
@@ -133,7 +134,7 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 // mayBePartOf goes by the key, since the stream does not name a partition's table, and its other columns may have changed.
 func (r *relation) mayBePartOf(shape *tableShape) bool {
 	lacks := func(name string) bool {
-		return !slices.ContainsFunc(r.columns, func(c streamColumn) bool { return c.name == name })
+		return !slices.ContainsFunc(r.Columns, func(c stream.Column) bool { return c.Name == name })
 	}
 	return shape.Kind == "p" && !slices.ContainsFunc(shape.Key, lacks)
 }
@@ -143,8 +144,8 @@ func (r *relation) mayBePartOf(shape *tableShape) bool {
 // column has moved between the two, either place may be another column's, unless the whole relation is as that note says.
 func (d *decoder) displaced(t *row.Table, oid uint32, r *relation, places []int) (names []string) {
 	now, before := d.state.streamed(t.Name, oid), d.sure.streamed(t.Name, oid)
-	named := func(c streamColumn, name string) bool { return c.name == name }
-	if slices.EqualFunc(r.columns, now, named) || slices.EqualFunc(r.columns, before, named) {
+	named := func(c stream.Column, name string) bool { return c.Name == name }
+	if slices.EqualFunc(r.Columns, now, named) || slices.EqualFunc(r.Columns, before, named) {
 		return nil
 	}
 	for i, c := range t.Columns {
@@ -182,14 +183,14 @@ func (d *decoder) misfit(t *row.Table, column int, err error) error {
 }
 
 // truncate has a table backfilled anew if only some of its partitions were truncated: the copy does not know their rows.
-func (d *decoder) truncate(w *binaryReader) error {
+func (d *decoder) truncate(w *stream.Reader) error {
 	if err := d.settle(); err != nil {
 		return err
 	}
-	n, truncated := w.int32(), map[uint32]bool{}
-	for w.take(1); n > 0 && !w.short; n-- { // after the options
-		oid := w.uint32()
-		if r := d.relations[oid]; r != nil && r.own == "synced" { // the notes that follow may be a backup's
+	n, truncated := w.Int32(), map[uint32]bool{}
+	for w.Take(1); n > 0 && !w.Short; n-- { // after the options
+		oid := w.Uint32()
+		if r := d.relations[oid]; r != nil && r.Own == "synced" { // the notes that follow may be a backup's
 			return ended("levada.synced was truncated")
 		}
 		truncated[oid] = true
@@ -214,7 +215,7 @@ func (d *decoder) truncate(w *binaryReader) error {
 }
 
 // chunk reads the records that levada.fill_next made. It passes over those of a backfill that has since begun again.
-func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
+func (d *decoder) chunk(prefix string, w *stream.Reader) (err error) {
 	if err := d.settle(); err != nil {
 		return err
 	}
@@ -229,8 +230,8 @@ func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 	for _, c := range t.Columns {
 		oids = append(oids, d.state.Entries[t.Name].Note.Shape.named(c.Name).OID)
 	}
-	for cells := (row.Row{}); len(w.rest) > 0; cells = cells[:0] {
-		width, appendCell := w.int32(), appendValue
+	for cells := (row.Row{}); len(w.Rest) > 0; cells = cells[:0] {
+		width, appendCell := w.Int32(), appendValue
 		printed := width < 0 // see appendPrintedRecord
 		if printed {
 			width, appendCell = -width, appendText
@@ -242,15 +243,15 @@ func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 			if !printed && needsText(t.Type(column)) {
 				oid = pgtype.TextOID
 			}
-			if w.uint32() != oid {
+			if w.Uint32() != oid {
 				d.drafted().doubt(t.Name, []string{t.Columns[column].Name})
 				return nil
 			}
-			if cells, err = appendCell(cells, t.Type(column), w.value()); err != nil {
+			if cells, err = appendCell(cells, t.Type(column), w.Value()); err != nil {
 				return d.misfit(t, column, err)
 			}
 		}
-		if w.short {
+		if w.Short {
 			return errMalformed
 		}
 		if err := d.spool.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {

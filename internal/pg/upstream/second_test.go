@@ -56,9 +56,9 @@ func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 func TestSecondSlotGoesWithAHolderThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	silent, err := f.db.openStream(f.ctx, "", true, false)
+	silent, err := (&Tail{db: f.db, epoch: f.tail.epoch, second: true}).openStream(f.ctx, "", false)
 	f.must(err)
-	defer silent.conn.Close()
+	defer silent.Socket.Close()
 	_, err = f.db.SecondTail(f.ctx, TailOptions{})
 	f.wantError(err, ErrSlotBusy)
 	f.awaitSQL(noSecondSlot)

@@ -120,7 +120,7 @@ func (db *DB) watchConn(conn *watchedConn, pid uint32, patience time.Duration) {
 // TCP would notice that only after a quarter of an hour, and no timeout can tell it from a Postgres that is at work. So
 // the task asks Postgres, on a new connection. It must be made before the Tail's goroutines start to use theirs.
 func (t *Tail) watchForSilence() func() error {
-	conns := map[uint32]*watchedConn{t.stream.pid: watched(t.stream.conn)}
+	conns := map[uint32]*watchedConn{t.stream.PID: watched(t.stream.Socket)}
 	for _, conn := range t.guard.conns {
 		conns[conn.PgConn().PID()] = watched(conn.PgConn().Conn())
 	}
@@ -135,7 +135,7 @@ func (t *Tail) watchForSilence() func() error {
 				if since == 0 || time.Since(time.Unix(0, since)) < suspectAfter {
 					continue
 				}
-				if asked = time.Now(); t.db.says(t.running, abandonedSQL, pid, pid == t.stream.pid) && conn.waitingSince.Load() == since {
+				if asked = time.Now(); t.db.says(t.running, abandonedSQL, pid, pid == t.stream.PID) && conn.waitingSince.Load() == since {
 					t.fail(errSilent)
 					_ = conn.Close() // or the Tail would wait for Postgres to hang up
 					return errSilent

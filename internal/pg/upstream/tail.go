@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -49,7 +50,7 @@ type Tail struct {
 	start   uint64
 	options TailOptions
 	second  bool
-	stream  *stream
+	stream  *stream.Conn
 	guard   *guard
 	poller  *ddlPoller // nil if no migration can avoid the event triggers
 	written int        // how many tables the stream's reader has put in levada.written
@@ -119,18 +120,17 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	if t.guard, err = t.db.openGuard(ctx, t.epoch, t.second); err != nil {
 		return err
 	}
-	if t.stream, err = t.db.openStream(ctx, s.Name, t.second, text); err != nil {
+	if t.stream, err = t.openStream(ctx, s.Name, text); err != nil {
 		t.guard.close()
 		return err
 	}
-	t.stream.epoch = t.epoch.ID
 	nameSQL := slotNameSQL
 	if t.second {
 		nameSQL = secondNameSQL
 	}
 	// That each connection sees our stream as the holder also shows that all of them reached one server.
 	for _, conn := range append([]*pgx.Conn{conn}, t.guard.conns...) {
-		if s, err = readSlot(ctx, conn, nameSQL); err == nil && s.Holder != t.stream.pid {
+		if s, err = readSlot(ctx, conn, nameSQL); err == nil && s.Holder != t.stream.PID {
 			err = t.whyNotHolder(ctx)
 		}
 		if err != nil {
@@ -151,9 +151,9 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 
 // whyNotHolder ends a stream that Postgres does not list as the slot's holder. It may have failed as soon as it began.
 func (t *Tail) whyNotHolder(ctx context.Context) error {
-	t.stream.release()
+	t.stream.Release()
 	for {
-		if _, err := t.stream.next(false); sqlState(err) != "" {
+		if _, err := t.stream.Next(false); sqlState(err) != "" {
 			return t.streamFailed(ctx, err)
 		} else if err != nil {
 			return ErrSlotBusy
@@ -164,7 +164,7 @@ func (t *Tail) whyNotHolder(ctx context.Context) error {
 // abandon undoes takeSlot.
 func (t *Tail) abandon() {
 	t.guard.close()
-	_ = t.stream.conn.Close()
+	_ = t.stream.Socket.Close()
 }
 
 // run owns the Tail's goroutines. The first to fail stops the others.
@@ -185,11 +185,11 @@ func (t *Tail) run() {
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
-		t.stream.release()
+		t.stream.Release()
 	})
 	t.fail(t.read())
 	group.Wait()
-	t.stream.close()
+	t.stream.Close()
 	t.guard.close()
 	close(t.queue)
 }
@@ -197,9 +197,9 @@ func (t *Tail) run() {
 func (t *Tail) report() error {
 	send := func() error {
 		if t.second {
-			return t.stream.sendStatus(t.confirmed.Load())
+			return t.stream.SendStatus(t.confirmed.Load())
 		}
-		return t.stream.sendStatus(max(t.start, t.recorded.Load()))
+		return t.stream.SendStatus(max(t.start, t.recorded.Load()))
 	}
 	err := repeat(t.running, statusInterval, send)
 	if !t.second && errors.Is(context.Cause(t.running), errClosed) {
@@ -280,7 +280,7 @@ func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
 }
 
 func (t *Tail) receive(bulk bool) ([]byte, error) {
-	message, err := t.stream.next(bulk)
+	message, err := t.stream.Next(bulk)
 	if err != nil {
 		return nil, t.streamFailed(t.running, err)
 	}
@@ -313,9 +313,9 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 
 // passed takes note of a commit's message.
 func (db *DB) passed(commit []byte) {
-	w := binaryReader{rest: commit}
-	w.take(1 + 1) // its kind and its flags
-	if position := w.uint64(); position > db.furthest.Load() {
+	w := stream.Reader{Rest: commit}
+	w.Take(1 + 1) // its kind and its flags
+	if position := w.Uint64(); position > db.furthest.Load() {
 		db.furthest.Store(position)
 		db.silences.Store(0)
 	}

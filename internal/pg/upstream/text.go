@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -150,7 +151,7 @@ func parseMoment(kind row.Kind, text []byte) (int64, error) {
 	if beforeChrist {
 		fields[0] = 1 - fields[0]
 	}
-	seconds := time.Date(fields[0], time.Month(fields[1]), fields[2], 0, 0, 0, 0, time.UTC).Unix() - postgresEpoch.Unix()
+	seconds := time.Date(fields[0], time.Month(fields[1]), fields[2], 0, 0, 0, 0, time.UTC).Unix() - stream.Epoch.Unix()
 	if kind == row.Date {
 		return seconds / (24 * 60 * 60), nil
 	}

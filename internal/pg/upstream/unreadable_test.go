@@ -55,25 +55,25 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 	last := f.heartbeat()
 	f.db.silence = time.Second
 	for silences := range 6 {
-		tail := &Tail{db: f.db, running: f.ctx}
+		tail := &Tail{db: f.db, epoch: f.tail.epoch, running: f.ctx}
 		f.await("the slot is free", func() bool {
 			var err error
-			tail.stream, err = f.db.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), false, false)
+			tail.stream, err = tail.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), false)
 			return err == nil
 		})
-		if want := time.Second << silences; tail.stream.silence != want {
-			t.Fatalf("after %d silences the patience is %v; want %v", silences, tail.stream.silence, want)
+		if want := time.Second << silences; tail.stream.Silence != want {
+			t.Fatalf("after %d silences the patience is %v; want %v", silences, tail.stream.Silence, want)
 		}
 		// No tailer commits anything, so after the first stream there is nothing new.
 		var err error
-		tail.stream.silence = patience
+		tail.stream.Silence = patience
 		for message := []byte{0}; err == nil && (message[0] != 'C' || f.db.furthest.Load() < last); {
 			message, err = tail.receive(false)
 		}
-		for tail.stream.silence = -time.Second; err == nil; {
+		for tail.stream.Silence = -time.Second; err == nil; {
 			_, err = tail.receive(false)
 		}
-		_ = tail.stream.conn.Close()
+		_ = tail.stream.Socket.Close()
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatal(err)
 		}

@@ -1,0 +1,166 @@
+package stream
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+const (
+	closeTimeout = time.Second
+
+	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
+	// transaction nothing can be delivered yet, so we let rows gather.
+	bulkPause = 500 * time.Microsecond
+)
+
+// Options are the choices for a Conn. Its reader may change Silence and Pause between two messages.
+type Options struct {
+	Epoch   string        // whose backfills are read whole
+	Text    bool          // values come as text, and not in binary
+	Silence time.Duration // after which a read or a write fails
+	Pause   time.Duration // for which messages gather whenever the socket is empty
+}
+
+// Conn is the connection that holds a slot. One goroutine reads it while another writes, so that the slot is kept
+// while the reader waits for a slow caller.
+type Conn struct {
+	Options
+	Postgres *pgconn.PgConn // for commands before Start
+
+	// These are set by Start.
+	PID      uint32
+	Socket   net.Conn
+	frontend *pgproto3.Frontend
+
+	source  io.Reader // the socket, by way of pgconn
+	drained bool      // the last read emptied the socket
+	bulk    bool
+
+	relations   map[uint32]*Relation // by OID; the decoder has its own, since it may be behind
+	backfilling bool                 // the open transaction has changed levada.fill, which no forger can
+}
+
+// trim rewrites a long message. The frontend asks for it only after Next has returned the message before.
+func (s *Conn) trim(t *trimmer) {
+	if s.backfilling {
+		trimChange(t, s.Epoch, s.relations)
+	} else {
+		trimChange(t, "", s.relations)
+	}
+}
+
+// follow keeps relations and backfilling true to a message of pgoutput.
+func (s *Conn) follow(message []byte) {
+	switch w := (Reader{Rest: message}); w.Byte() {
+	case 'B':
+		s.backfilling = false
+	case 'R':
+		oid := w.Uint32()
+		s.relations[oid] = ReadRelation(&w)
+	case 'I', 'U':
+		if r := s.relations[w.Uint32()]; r != nil && r.Own == "fill" {
+			s.backfilling = true
+		}
+	}
+}
+
+// Connect opens a connection for replication. It reads through what watch makes of the driver's reader and writer.
+func Connect(
+	ctx context.Context, config *pgconn.Config, options Options, watch func(io.Reader, io.Writer) io.Reader,
+) (*Conn, error) {
+	s := &Conn{Options: options, relations: map[uint32]*Relation{}}
+	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+		s.source = watch(r, w)
+		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
+	}
+	var err error
+	s.Postgres, err = pgconn.ConnectConfig(ctx, config)
+	return s, err
+}
+
+// Start takes a slot, and begins at its confirmed position.
+func (s *Conn) Start(ctx context.Context, slot string) error {
+	err := pglogrepl.StartReplication(ctx, s.Postgres, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
+		"proto_version '1'", "publication_names 'levada'", fmt.Sprintf("binary '%t'", !s.Text), "messages 'true'"}})
+	if err == nil {
+		s.PID, s.Socket, s.frontend = s.Postgres.PID(), s.Postgres.Conn(), s.Postgres.Frontend()
+	}
+	return err
+}
+
+// Read feeds the frontend. Until the stream has started, the deadlines are pgconn's.
+func (s *Conn) Read(p []byte) (int, error) {
+	if s.bulk && s.drained {
+		time.Sleep(bulkPause)
+	} else if s.Pause > 0 && s.drained && s.Socket != nil {
+		time.Sleep(s.Pause)
+	}
+	if s.Socket != nil {
+		_ = s.Socket.SetReadDeadline(time.Now().Add(s.Silence))
+	}
+	n, err := s.source.Read(p)
+	s.drained = n < len(p)
+	return n, err
+}
+
+// Next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.
+func (s *Conn) Next(bulk bool) ([]byte, error) {
+	const walData, header = 'w', 1 + 3*8
+	for s.bulk = bulk; ; {
+		received, err := s.frontend.Receive()
+		switch message := received.(type) {
+		case nil:
+			return nil, fmt.Errorf("reading the slot: %w", err)
+		case *pgproto3.CopyData:
+			if len(message.Data) > header && message.Data[0] == walData {
+				s.follow(message.Data[header:])
+				return message.Data[header:], nil
+			}
+		case *pgproto3.ErrorResponse:
+			return nil, fmt.Errorf("reading the slot: %w", pgconn.ErrorResponseToPgError(message))
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return nil, errors.New("reading the slot: Postgres ended the stream")
+		}
+	}
+}
+
+// SendStatus keeps the slot ours, and lets Postgres forget all up to a position.
+func (s *Conn) SendStatus(confirmed uint64) error {
+	const status, replyPlease = 'r', 1
+	data := []byte{status}
+	for range 3 { // written, flushed, applied
+		data = binary.BigEndian.AppendUint64(data, confirmed)
+	}
+	data = binary.BigEndian.AppendUint64(data, uint64(time.Since(Epoch).Microseconds()))
+	return s.send(&pgproto3.CopyData{Data: append(data, replyPlease)}, s.Silence)
+}
+
+func (s *Conn) send(message pgproto3.FrontendMessage, timeout time.Duration) error {
+	encoded, err := message.Encode(nil)
+	if err == nil {
+		_ = s.Socket.SetWriteDeadline(time.Now().Add(timeout))
+		_, err = s.Socket.Write(encoded)
+	}
+	return err
+}
+
+// Release asks Postgres to end the session, which also wakes the reader.
+func (s *Conn) Release() {
+	_ = s.send(&pgproto3.Terminate{}, closeTimeout)
+	time.AfterFunc(closeTimeout, func() { _ = s.Socket.Close() })
+}
+
+// Close waits for Postgres to hang up after Release, by when the slot is free for the next tailer.
+func (s *Conn) Close() {
+	_, _ = io.Copy(io.Discard, s.Socket)
+	_ = s.Socket.Close()
+}
