@@ -36,6 +36,7 @@ import (
 	"github.com/levada-sync/levada/internal/net/wire"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/load"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -53,6 +54,7 @@ type Server struct {
 	outbox      *egress.Outbox
 	heartbeats  heartbeatPlan
 	cpu         cpuMonitor
+	load        load.Meter
 	poller      *wire.Poller // nil where there is none
 	counters    counters
 	claims      claimMonitor
@@ -128,6 +130,7 @@ func New(cfg Config) *Server {
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	s.http.SetKeepAlivesEnabled(false)
+	go s.load.Run(s.ctx, cores.Most(), cores.TimeUsed)
 	go s.shedSlowly()
 	go s.runHeartbeats()
 	if cfg.AdmitEvery > 0 {
@@ -163,6 +166,9 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 	return nil
 }
+
+// Load returns the measure of the whole process's load.
+func (s *Server) Load() *load.Meter { return &s.load }
 
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool {
