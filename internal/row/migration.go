@@ -41,10 +41,11 @@ func Vacancy() *Table { return &Table{Hidden: true, Columns: []Column{{}}, Key: 
 
 // Heir returns the table that has the stored rows of one from another schema of the epoch, or nil.
 func (s *Schema) Heir(old *Table) *Table {
-	for _, t := range s.Tables {
-		if t.Birth == old.Birth && t.Name == old.Name {
-			return t
-		}
+	inherits := func(t *Table) bool { return t.Birth == old.Birth && t.Name == old.Name }
+	if int(old.ID) < len(s.Tables) && inherits(s.Tables[old.ID]) {
+		return s.Tables[old.ID]
+	} else if i := slices.IndexFunc(s.Tables, inherits); i >= 0 {
+		return s.Tables[i]
 	}
 	return nil
 }

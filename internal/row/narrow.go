@@ -42,20 +42,31 @@ func (s *Schema) ReadRules() map[string]ReadRule {
 // have what matters of it.
 func (s *Schema) Inherit(old *Schema) {
 	s.generation = old.generation + 1
-	was, now := old.ReadRules(), s.ReadRules()
+	var was, now map[string]ReadRule
+	if !bytes.Equal(old.Rules, s.Rules) {
+		was, now = old.ReadRules(), s.ReadRules()
+	}
 	for id, t := range s.Tables {
-		t.Generation = s.generation
-		if id >= len(old.Tables) || was[t.Name].Secret != now[t.Name].Secret || !t.same(old.Tables[id]) {
+		if id < len(old.Tables) && was[t.Name].Secret == now[t.Name].Secret && t.Same(old.Tables[id]) {
+			s.Tables[id] = old.Tables[id]
 			continue
 		}
-		s.Tables[id] = old.Tables[id]
-		if s.byName[t.Name] == t {
-			s.byName[t.Name] = old.Tables[id]
+		if old.Has(t) {
+			s.Tables[id] = t.Clone()
+			for i, x := range t.Indexes {
+				s.Tables[id].Indexes[i].Unbuilt = x.Unbuilt
+			}
 		}
+		s.Tables[id].Generation = s.generation
 	}
+	s.index()
 }
 
-func (t *Table) same(other *Table) bool {
+// Same reports whether two tables differ in nothing but their generation.
+func (t *Table) Same(other *Table) bool {
+	if t == other {
+		return true
+	}
 	a, _ := json.Marshal(t) // nothing in a Table can fail to marshal
 	b, _ := json.Marshal(other)
 	return bytes.Equal(a, b) && slices.EqualFunc(t.Indexes, other.Indexes, func(x, y *Index) bool {

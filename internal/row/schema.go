@@ -218,10 +218,16 @@ func NewSchema(tables []*Table) *Schema {
 }
 
 func (s *Schema) complete() {
-	s.byName = make(map[string]*Table, len(s.Tables))
 	for id, t := range s.Tables {
 		t.ID = uint32(id)
 		t.Complete()
+	}
+	s.index()
+}
+
+func (s *Schema) index() {
+	s.byName = make(map[string]*Table, len(s.Tables))
+	for id, t := range s.Tables {
 		if id != LedgerTable && !t.Hidden {
 			s.byName[t.Name] = t
 		}

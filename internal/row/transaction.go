@@ -29,7 +29,7 @@ const (
 	Delete
 	Truncate
 	Backfill // puts Row in a hidden table, whether or not that has its key
-	Migrate  // Row is the text of the schema that holds from here on
+	Migrate  // Row amends the schema from here on; see Schema.Amended
 )
 
 // Op is one change as Postgres reports it: without the old row, and perhaps without large values that stayed the same.

@@ -27,6 +27,7 @@ type tuning struct {
 	flushEvery       time.Duration // the longest time between flushes, which bounds the log that a restart must replay
 	flushBytes       int           // the size of the memtables at which a flush starts
 	memtableLimit    int           // their size at which ticks wait for the flush under way
+	mostCarried      int           // how many rows a migration moves to new memtables, in place of a flush
 	trimEvery        uint64        // how many ticks pass between calls of trimDeaths
 	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
 	smallRun         int64         // runs below this size count as this size
@@ -37,7 +38,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
-	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20,
+	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 6,
 	leastIndexBudget: 64 << 20,
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/memtable"
 )
 
 // Cut splits transactions into those for the next Apply and the rest. A migration's commit is kept apart from earlier
@@ -60,71 +62,110 @@ func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *ro
 	return transactions, schema, nil
 }
 
-// enterSchema moves the copy to the next schema. A memtable has one set of columns and indexes, so the active ones are
-// frozen first. Nothing more may be saved until the migration's transaction ends, or a manifest would have the new
-// schema at the old version.
+// enterSchema moves the copy to the next schema. A memtable has one set of columns and indexes, so each table that has
+// changed gets a new one, with the rows of the old. If those are many, they are frozen instead. Nothing more may be saved
+// until the migration's transaction ends, or a manifest would have the new schema at the old version.
 func (e *engine) enterSchema(text []byte) error {
-	schema, err := row.ParseSchema(text)
+	was := e.current.layout.schema
+	schema, err := was.Amended(text)
 	if err != nil {
 		return damaged("%v", err)
-	}
-	if was := e.current.layout.schema; schema.Number != was.Number+1 {
+	} else if schema.Number != was.Number+1 {
 		return damaged("schema %d does not follow its own, %d", schema.Number, was.Number)
 	}
-	for e.flush != nil && e.failed() == nil {
-		e.changed.Wait()
-	}
-	if err := e.failed(); err != nil {
-		return err
-	}
-	if err := e.startFlush(0); err != nil {
-		return err
+	l, carried, need := e.layoutFor(schema)
+	if len(carried) > e.mostCarried || need > l.active.Room() {
+		for e.flush != nil && e.failed() == nil {
+			e.changed.Wait()
+		}
+		if err := e.failed(); err != nil {
+			return err
+		}
+		if err := e.startFlush(need); err != nil {
+			return err
+		}
+		l, carried, _ = e.layoutFor(schema)
 	}
 	e.midTransaction = true
-	old := e.current.layout
-	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables)), frozen: old.frozen}
-	for id, t := range old.tables {
-		if heir := schema.Heir(old.schema.Tables[id]); heir != nil {
-			l.tables[heir.ID] = layers{frozen: t.frozen, runs: slices.Clone(t.runs), locals: t.locals}
-		} else {
+	for id, t := range e.current.layout.tables {
+		if schema.Heir(was.Tables[id]) == nil {
 			e.retire(t.runs...)
 		}
 	}
 	l.schema, e.building = l.markUnbuilt()
-	l.schema.Inherit(old.schema)
+	l.schema.Inherit(was)
 	l.carryLocals()
-	if err := e.renewArena(l, 0); err != nil {
-		return err
+	for id, t := range l.schema.Tables {
+		if l.tables[id].active == nil {
+			l.tables[id].active = l.active.NewTable(t, l.tables[id].localSpecs())
+		}
 	}
+	for _, c := range carried {
+		l.tables[c.Table.ID].active.Insert(c.New.Row, c.New.Version, e.current.tick)
+	}
+	l.active.Finish()
 	e.publish(l, e.current.tick)
 	return nil
 }
 
+// layoutFor returns the present layers under the next schema, but no active memtable for a table that has changed. It also
+// returns the rows for the new memtables, up to one more than mostCarried, and the room that those need in the arena.
+func (e *engine) layoutFor(schema *row.Schema) (l *layout, carried []Change, need int) {
+	old := e.current.layout
+	l = &layout{schema: schema, tables: make([]layers, len(schema.Tables)), active: old.active, frozen: old.frozen}
+	for id, t := range old.tables {
+		heir := schema.Heir(old.schema.Tables[id])
+		if heir == nil {
+			continue
+		}
+		t.runs = slices.Clone(t.runs)
+		if l.tables[heir.ID] = t; heir.Same(old.schema.Tables[id]) {
+			continue
+		}
+		l.tables[heir.ID] = layers{frozen: t.frozen, runs: t.runs, locals: t.locals}
+		var scan memtable.Scan
+		cast := heir.From(t.active.Table())
+		more := scan.Start(t.active, 0, nil, []byte{0xff}, filter.Any, false, e.current.tick)
+		for ; more && len(carried) <= e.mostCarried; more = scan.Next() {
+			cells, version := scan.Row()
+			carried = append(carried, Change{Table: heir, New: Stored{cast.Row(cells), version}})
+			need += t.active.Need(cells) + memtable.Need(heir, nil, cast.Row(cells)) // the first is for local indexes
+		}
+	}
+	for id, t := range schema.Tables {
+		if l.tables[id].active == nil {
+			need += memtable.Need(t, l.tables[id].localSpecs(), nil)
+		}
+	}
+	return l, carried, need
+}
+
 // markUnbuilt returns a schema in which exactly those indexes are marked Unbuilt that some layer lacks, and whether
-// there are any. That is the layout's own schema if its marks are already right, and otherwise a clone.
+// there are any. That is the layout's own schema if its marks are already right.
 func (l *layout) markUnbuilt() (schema *row.Schema, some bool) {
-	schema = l.schema
+	var tables []*row.Table
 	for id, t := range l.schema.Tables {
-		for _, x := range t.Indexes {
-			unbuilt := l.tables[id].lack(x)
-			if unbuilt != x.Unbuilt && schema == l.schema {
-				schema = l.schema.Clone()
+		layers := &l.tables[id]
+		if slices.ContainsFunc(t.Indexes, func(x *row.Index) bool { return x.Unbuilt != layers.lack(x) }) {
+			if tables == nil {
+				tables = slices.Clone(l.schema.Tables)
 			}
-			some = some || unbuilt
-		}
-	}
-	if schema != l.schema {
-		for id, t := range schema.Tables {
+			t = t.Clone()
 			for _, x := range t.Indexes {
-				x.Unbuilt = l.tables[id].lack(x)
+				x.Unbuilt = layers.lack(x)
 			}
+			tables[id] = t
 		}
+		some = some || slices.ContainsFunc(t.Indexes, func(x *row.Index) bool { return x.Unbuilt })
 	}
-	return schema, some
+	if tables == nil {
+		return l.schema, some
+	}
+	return l.schema.Replacing(tables), some
 }
 
 func (t *layers) lack(x *row.Index) bool {
-	lacks := func(source *row.Table) bool { return x.Table.From(source).Indexes[x.Number] < 0 }
+	lacks := func(source *row.Table) bool { return source != x.Table && x.Table.From(source).Indexes[x.Number] < 0 }
 	return t.frozen != nil && lacks(t.frozen.Table()) ||
 		slices.ContainsFunc(t.runs, func(r *runFile) bool { return lacks(r.Table) })
 }

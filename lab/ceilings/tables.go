@@ -27,6 +27,7 @@ func manyTables(s *stack) {
 	run := func(count int) (cores float64) {
 		for i := range count {
 			s.syncTable(fmt.Sprint("t", i))
+			s.config["tables"].(object)[fmt.Sprint("t", i)] = object{"sync_new_columns": true} // so each migration is a new schema
 		}
 		var node *process
 		start := func() { node = s.levada("serve", fmt.Sprint("node", count), 10).awaitReady() }
@@ -55,7 +56,7 @@ func manyTables(s *stack) {
 		fmt.Printf("  %d commits/s over all tables: %v%s\n", turn / *seconds, finish(), used())
 
 		listCosts, finish = s.trackCosts(), probe(node)
-		node.profile("migrate", 1+count/100)
+		node.profile("migrate", 1)
 		took := timed(func() {
 			for i := range 20 {
 				s.sql(fmt.Sprintf("alter table t%d add added_%d_%d int", i%5, count, i))

@@ -222,13 +222,18 @@ func (m *migration) take(ctx context.Context, s step) error {
 
 // make does a move, and waits until nothing is left to fill, and every group has moved on to a later schema.
 func (m *migration) make(ctx context.Context, next move) error {
-	const latest = `SELECT id, (state::json->>'Number')::int8,
-		NOT jsonb_path_exists(state::jsonb, '$.Entries.*.Twin ? (@ != null)')
-		AND NOT jsonb_path_exists(state::jsonb, '$.Entries.* ? (@.Served == null && @.Note.Wanted != null)'),
+	// A row of levada.revision may have only the entries that have changed.
+	const latest = `SELECT id, number,
+		NOT jsonb_path_exists(entries, '$.*.Twin ? (@ != null)')
+		AND NOT jsonb_path_exists(entries, '$.* ? (@.Served == null && @.Note.Wanted != null)'),
 		array_to_string(ARRAY(SELECT c->>'name'
-			FROM json_array_elements(state::json->'Entries'->%s->'Served'->'columns') c
+			FROM jsonb_array_elements(nullif(entries->%s->'Served'->'columns', 'null')) c
 			WHERE c->>'name' ~ '^lab_.$'), ' ')
-		FROM levada.revision, levada.epoch WHERE id IS NOT NULL ORDER BY version DESC LIMIT 1`
+		FROM levada.epoch, (
+			SELECT max((s->>'Number')::int8) number, jsonb_object_agg(key, value ORDER BY version) entries
+			FROM levada.revision, CAST(state AS jsonb) s, jsonb_each(coalesce(s->'Entries', s->'Changed'))
+			WHERE version >= (SELECT max(version) FROM levada.revision WHERE NOT partial)) latest
+		WHERE id IS NOT NULL`
 	var number int64
 	var filled bool
 	var epoch, columns string

@@ -221,7 +221,7 @@ func (h *history) engineOps(v *version, toast bool) (ops []row.Op) {
 			add(before, changes[0])
 			changes = changes[1:]
 		}
-		ops = append(ops, row.Op{Kind: row.Migrate, Row: v.engine.Text()})
+		ops = append(ops, row.Op{Kind: row.Migrate, Row: amendment(before.engine, v.engine)})
 	}
 	refilled := func(c change) bool { return m != nil && m.Does == hideTable && c.table.Name == m.Table }
 	for _, c := range changes {
@@ -276,4 +276,15 @@ func (g *generator) migrateEarly() {
 		m := &Migration{Table: t.Name, Does: pick(g, addColumn, renameColumn, renameColumn, retireIndex)}
 		g.c.Steps = slices.Insert(g.c.Steps, max(at, 1), Step{Do: doCommit, Migration: m})
 	}
+}
+
+// amendment leaves out the tables that have not changed, as a tailer does.
+func amendment(was, now *row.Schema) []byte {
+	tables := slices.Clone(now.Tables)
+	for id, t := range tables {
+		if id < len(was.Tables) && t.Same(was.Tables[id]) {
+			tables[id] = was.Tables[id]
+		}
+	}
+	return now.Replacing(tables).TextAfter(was)
 }

@@ -70,7 +70,7 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 	for _, transaction := range transactions {
 		for _, op := range transaction.Ops {
 			if op.Kind == row.Migrate {
-				if schema, err = row.ParseSchema(op.Row); err != nil {
+				if schema, err = schema.Amended(op.Row); err != nil {
 					return err
 				}
 			}

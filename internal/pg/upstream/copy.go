@@ -125,7 +125,9 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	c.state = e.state
+	if c.state, err = latestState(ctx, control.conn, c.epoch); err != nil {
+		return 0, err
+	}
 	allowed, err := room.Ask(ctx, control.conn.PgConn())
 	if err != nil {
 		return 0, err

@@ -166,7 +166,7 @@ func (d *decoder) takeNote(name string, n note) {
 		return
 	} else if ok {
 		delete(d.awaited, name)
-		if e := d.drafted().Entries[name]; e.Shadow != nil && e.Shadow.Birth > d.sure.Serial {
+		if e := d.drafted().edit(name); e.Shadow != nil && e.Shadow.Birth > d.sure.Serial {
 			e.Shadow = nil
 		}
 		if len(d.awaited) == 0 {

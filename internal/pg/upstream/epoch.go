@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,7 +30,6 @@ const (
 // epochRow is the last epoch minted, and how it stands now.
 type epochRow struct {
 	row.Epoch
-	state       *state // the latest that a tailer has recorded
 	triggered   bool   // the event trigger notes a migration in its own transaction
 	polled      bool   // but not every migration, so a tailer looks at the catalog before each delivery
 	began       uint64 // a place in the WAL before its slot was made
@@ -43,30 +43,36 @@ type epochRow struct {
 	history     uint64
 }
 
-// readEpoch returns ErrNoEpoch if there is no row, or one still being minted.
+// readEpoch returns ErrNoEpoch if there is no row, or one still being minted. It leaves out the state and the schema.
 func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) {
 	var e epochRow
-	var latest []byte
 	err := conn.QueryRow(ctx, `
-		select id, (select state from levada.revision order by version desc limit 1),
-			(footing->'triggered')::bool, levada.polled(e), began - '0/0', (footing->'publication'->>0)::oid,
+		select id, (footing->'triggered')::bool, levada.polled(e), began - '0/0', (footing->'publication'->>0)::oid,
 			timeline, synchronous, coalesce(
 			case when `+elsewhereSQL+` or not levada.in_place() then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
-		Scan(&e.ID, &latest, &e.triggered, &e.polled, &e.began, &e.publication, &e.timeline, &e.awaited, &e.ended,
+		Scan(&e.ID, &e.triggered, &e.polled, &e.began, &e.publication, &e.timeline, &e.awaited, &e.ended,
 			&e.nowTimeline, &e.walEnd, &e.history)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, ErrNoEpoch
 	} else if err != nil {
 		return nil, explainMissing(err)
 	}
-	if e.state, err = parseState(latest); err != nil {
+	return &e, nil
+}
+
+// latestState returns the latest state that a tailer has recorded in an epoch.
+func latestState(ctx context.Context, conn *pgx.Conn, epoch string) (*state, error) {
+	var texts [][]byte
+	err := conn.QueryRow(ctx, "select "+revisionsSQL+" from levada.epoch where id = $2", math.MaxInt64, epoch).Scan(&texts)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, ended(replaced)
+	} else if err != nil {
 		return nil, err
 	}
-	e.Schema = e.state.schema
-	return &e, nil
+	return parseState(texts...)
 }
 
 // CurrentEpoch returns the epoch that Postgres is in, or ErrNoEpoch. Each call makes a connection.
@@ -85,7 +91,13 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 	case e.timeline != e.nowTimeline:
 		return row.Epoch{}, errUndecided
 	}
-	return e.Epoch, nil
+	s, err := latestState(ctx, conn, e.ID)
+	if errors.Is(err, ErrEpochEnded) {
+		return row.Epoch{}, ErrNoEpoch
+	} else if err != nil {
+		return row.Epoch{}, err
+	}
+	return row.Epoch{ID: e.ID, Schema: s.schema}, nil
 }
 
 const (

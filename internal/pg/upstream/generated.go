@@ -71,8 +71,9 @@ func (d *decoder) generated(prefix string, content []byte) error {
 		return err // or else the message is forged
 	}
 	r := d.relations[sent.Leaf]
-	for _, e := range d.state.Entries {
-		if leaf := e.Note.Shape.leaf(sent.Leaf); r != nil && leaf != nil && leaf.Emitted != nil && leaf.Emitted.Prefix == prefix {
+	for _, name := range d.state.namesOf(sent.Leaf) {
+		leaf := d.state.Entries[name].Note.Shape.leaf(sent.Leaf)
+		if r != nil && leaf != nil && leaf.Emitted != nil && leaf.Emitted.Prefix == prefix {
 			return d.addOps(sent.Leaf, r, func(t *target) error { return d.makeGeneratedOp(t, sent.Values) })
 		}
 	}

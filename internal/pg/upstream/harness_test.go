@@ -245,7 +245,7 @@ func (f *fixture) step() (row.Transaction, error) {
 
 func (f *fixture) migrate(text []byte) {
 	f.Helper()
-	next, err := row.ParseSchema(text)
+	next, err := f.schema.Amended(text)
 	f.must(err)
 	if next.Number != f.schema.Number+1 {
 		f.Fatalf("schema %d follows %d", next.Number, f.schema.Number)

@@ -26,11 +26,7 @@ type migration struct {
 
 // take applies a note to a draft.
 func (s *state) take(name string, next note) {
-	e := s.Entries[name]
-	if e == nil {
-		e = &entry{}
-		s.Entries[name] = e
-	}
+	e := s.edit(name)
 	if was := e.Note.Shape; was.OID != 0 && was.OID != next.Shape.OID {
 		e.Left = was.leafOIDs()
 	}
@@ -53,7 +49,7 @@ func (s *state) take(name string, next note) {
 
 // doubt gives up columns that are not in the stream as the note says, until the next note.
 func (s *state) doubt(name string, columns []string) {
-	e := s.Entries[name]
+	e := s.edit(name)
 	for _, column := range columns {
 		e.Doubted = append(e.Doubted, e.Note.Shape.named(column).Number)
 	}
@@ -61,7 +57,7 @@ func (s *state) doubt(name string, columns []string) {
 }
 
 // refill gives up a table's rows.
-func (s *state) refill(name string) { s.migrate(s.Entries[name], s.Entries[name].Note, false) }
+func (s *state) refill(name string) { s.migrate(s.edit(name), s.Entries[name].Note, false) }
 
 func sameRows(was, next *note) bool {
 	a, b := &was.Shape, &next.Shape
@@ -309,10 +305,19 @@ func (m *migration) place() {
 		need = 2
 	}
 	e.Slots = e.Slots[:min(len(e.Slots), need)]
-	for id := uint32(0); len(e.Slots) < need; id++ {
-		taken := func(other *entry) bool { return slices.Contains(other.Slots, id) }
-		if !slices.ContainsFunc(slices.Collect(maps.Values(m.Entries)), taken) {
-			e.Slots = append(e.Slots, id)
+	if len(e.Slots) < need {
+		taken := make([]bool, 2*len(m.Entries)+need) // so the first free ones are among these
+		for _, other := range m.Entries {
+			for _, id := range other.Slots {
+				if int(id) < len(taken) {
+					taken[id] = true
+				}
+			}
+		}
+		for id := uint32(0); len(e.Slots) < need; id++ {
+			if !taken[id] {
+				e.Slots = append(e.Slots, id)
+			}
 		}
 	}
 	if e.Served != nil {

@@ -217,8 +217,12 @@ func (db *DB) Obstacles(ctx context.Context) (obstacles []Obstacle, err error) {
 	if err != nil {
 		return nil, err
 	}
+	s, err := latestState(ctx, conn, e.ID)
+	if err != nil {
+		return nil, err
+	}
 	err = conn.QueryRow(ctx, `select jsonb_agg(obstacle order by name) from levada.fill
-		where obstacle is not null and epoch = $1 and birth = any ($2::int8[])`, e.ID, hiddenBirths(e.Schema)).Scan(&obstacles)
+		where obstacle is not null and epoch = $1 and birth = any ($2::int8[])`, e.ID, hiddenBirths(s.schema)).Scan(&obstacles)
 	return obstacles, err
 }
 

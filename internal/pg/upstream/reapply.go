@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -103,9 +102,8 @@ func (c *configuration) closeDiffering(ctx context.Context, conn *pgx.Conn) (dif
 	}
 	for _, n := range notes {
 		name := n.Wanted.Name
-		earlier, _ := json.Marshal(n.Wanted) // both came out of JSON
-		later, _ := json.Marshal(c.Tables[name])
-		tables[name], alike[name] = *n.Wanted, alike[name] || bytes.Equal(earlier, later)
+		later := c.Tables[name]
+		tables[name], alike[name] = *n.Wanted, alike[name] || sameWanted(n.Wanted, &later)
 	}
 	var wanted []wantedTable
 	for _, name := range slices.Sorted(maps.Keys(tables)) {

@@ -35,6 +35,7 @@ type reconciler struct {
 	warned    map[string]time.Time
 
 	compared   time.Time
+	madeWhole  time.Time
 	identifyAt time.Time // when to set the replica identities that are lacking; zero while none is
 	published  *state    // for which the publication was last looked at
 	publishAt  time.Time // when to look again even so; zero for never
@@ -57,6 +58,10 @@ func (t *Tail) reconcile() error {
 			r.try("ask how Postgres lowercases text", err)
 		}
 		r.try("compare the catalog", r.compare(s))
+		if time.Since(r.madeWhole) > catalogInterval && t.lastRevision.Load() != nil {
+			r.madeWhole = time.Now()
+			r.try("record the schema", t.makeWhole(t.running, r.conn))
+		}
 		r.try("set a replica identity", r.identify(s))
 		r.try("change the publication", r.publish(s))
 		for until := time.Now().Add(reconcileInterval); time.Now().Before(until) && t.running.Err() == nil; {

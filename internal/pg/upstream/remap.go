@@ -32,11 +32,12 @@ func (d *decoder) settle() error {
 	if err != nil {
 		return err
 	}
+	was := d.state.schema
 	d.state, d.draft, d.migrated = d.draft, nil, true
 	if !changed {
 		return nil
 	}
-	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.Text()})
+	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.TextAfter(was)})
 }
 
 // ownChange reads a change of one of our tables. Only its first two columns are read.
@@ -47,8 +48,12 @@ func (d *decoder) ownChange(table string, kind byte) error {
 	case table == "synced" && kind == 'D':
 		return ended("a row of levada.synced was deleted")
 	case table == "unnoted" && kind == 'D':
-		for _, e := range d.drafted().Entries {
-			e.Unnoted = slices.DeleteFunc(e.Unnoted, func(id string) bool { return id == d.old.leadingUUID() })
+		id := d.old.leadingUUID()
+		for name, e := range d.drafted().Entries {
+			if i := slices.Index(e.Unnoted, id); i >= 0 {
+				e = d.draft.edit(name)
+				e.Unnoted = slices.Delete(e.Unnoted, i, i+1)
+			}
 		}
 	case kind == 'D':
 	case len(values) < 2 || len(values[1]) == 0:
@@ -56,9 +61,10 @@ func (d *decoder) ownChange(table string, kind byte) error {
 	case table == "ended" && kind == 'I':
 		return ended("%s", values[1])
 	case table == "unnoted":
-		if e := d.drafted().Entries[string(values[1])]; e != nil {
+		if name := string(values[1]); d.drafted().Entries[name] != nil {
+			e := d.draft.edit(name)
 			e.Unnoted = append(e.Unnoted, d.new.leadingUUID())
-			d.draft.doubt(string(values[1]), e.Note.Shape.Key) // without which nothing of the table is served
+			d.draft.doubt(name, e.Note.Shape.Key) // without which nothing of the table is served
 		}
 	case table == "touched":
 		var c command
@@ -94,15 +100,11 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 			return err
 		}
 		r.mapped, r.targets = d.state, nil
-		stray := !d.state.knows(oid) && !d.sure.knows(oid)
-		for _, t := range d.state.schema.Tables {
+		if d.state.namesOf(oid) == nil && d.sure.namesOf(oid) == nil {
+			d.doubtPartitioned(r)
+		}
+		for _, t := range d.state.tablesOf(oid) {
 			e := d.state.Entries[t.Name]
-			if e != nil && stray && r.mayBePartOf(&e.Note.Shape) { // a partition that no note has shown, and perhaps none will
-				d.drafted().doubt(t.Name, e.Note.Shape.Key)
-			}
-			if e == nil || e.Note.Shape.leaf(oid) == nil {
-				continue
-			}
 			places, misfits := r.places(t, &e.Note.Shape)
 			r.targets = append(r.targets, &target{table: t, places: places})
 			if misfits = append(misfits, d.displaced(t, oid, r, places)...); len(misfits) > 0 {
@@ -110,11 +112,20 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 			}
 			unknown := func(c stream.Column) bool { return e.Note.Shape.named(c.Name).Number == 0 }
 			if !e.Outrun && slices.ContainsFunc(r.Columns, unknown) {
-				d.drafted().Entries[t.Name].Outrun = true
+				d.drafted().edit(t.Name).Outrun = true
 			}
 		}
 	}
 	return nil
+}
+
+// doubtPartitioned takes a relation that no note has shown, and perhaps none will. It may be a new partition.
+func (d *decoder) doubtPartitioned(r *relation) {
+	for _, t := range d.state.schema.Tables {
+		if e := d.state.Entries[t.Name]; e != nil && r.mayBePartOf(&e.Note.Shape) {
+			d.drafted().doubt(t.Name, e.Note.Shape.Key)
+		}
+	}
 }
 
 func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfits []string) {

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -276,9 +277,23 @@ var ownPublished = []string{"levada.ended", "levada.synced", "levada.fill", "lev
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
 func (c *slotClaim) publish(ctx context.Context, attempt int) (*state, error) {
 	notes, err := c.freshNotes(ctx)
+	if err == nil && len(notes) == 0 {
+		notes, err = c.publishFirst(ctx, attempt)
+	} else if err == nil {
+		notes, err = c.publishStored(ctx, notes, attempt)
+	}
 	if err != nil {
 		return nil, err
 	}
+	first := firstState(notes)
+	_, err = c.conn.Exec(ctx, `with revision as (insert into levada.revision values (0, $1))
+		insert into levada.epoch (system_id, timeline, slot, footing)
+		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, levada.footing())`, first.text())
+	return first, err
+}
+
+// publishStored returns the notes as they are afterwards, since a shape covers the publication.
+func (c *slotClaim) publishStored(ctx context.Context, notes []note, attempt int) (_ []note, err error) {
 	if err := lockTables(ctx, c.conn, notes, attempt); err != nil {
 		return nil, err
 	}
@@ -297,20 +312,60 @@ func (c *slotClaim) publish(ctx context.Context, attempt int) (*state, error) {
 			return nil, err
 		}
 	}
-	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")+handOverSQL); err != nil {
+	if err := createPublication(ctx, c.conn, names); err != nil {
 		return nil, err
 	}
-	if notes, err = c.freshNotes(ctx); err != nil { // again, since a shape covers the publication
-		return nil, err
-	}
-	first := firstState(notes)
-	_, err = c.conn.Exec(ctx, `with revision as (insert into levada.revision values (0, $1))
-		insert into levada.epoch (system_id, timeline, slot, footing)
-		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, levada.footing())`, first.text())
-	return first, err
+	return c.freshNotes(ctx)
 }
 
-// freshNotes clears away the last epoch, and stores this process's configuration if Postgres has none.
+func createPublication(ctx context.Context, conn *pgx.Conn, tables []string) error {
+	_, err := conn.Exec(ctx, "create publication levada for table "+strings.Join(tables, ", ")+handOverSQL)
+	return err
+}
+
+// publishFirst gives a new installation this process's configuration. That is the file as it was when the process
+// started, and rules may have been tightened since. So it never replaces another, and never follows a restore.
+// The tables are noted last, and so only once.
+func (c *slotClaim) publishFirst(ctx context.Context, attempt int) ([]note, error) {
+	if _, err := c.conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+		return nil, err
+	}
+	if notes, err := readNotes(ctx, c.conn); err != nil {
+		return nil, err
+	} else if len(notes) > 0 {
+		return c.publishStored(ctx, notes, attempt)
+	}
+	if err := checkInstalled(ctx, c.conn); err != nil {
+		return nil, err
+	}
+	described, err := c.db.describe(ctx, c.conn)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockTables(ctx, c.conn, described.notes, attempt); err != nil {
+		return nil, err
+	}
+	if err := prepare(ctx, c.conn, described.notes); err != nil {
+		return nil, err
+	}
+	names := slices.Clone(ownPublished)
+	for _, n := range described.notes {
+		names = append(names, n.Wanted.quoted())
+	}
+	if err := createPublication(ctx, c.conn, names); err != nil {
+		return nil, err
+	}
+	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources); err != nil {
+		return nil, err
+	}
+	notes, err := readNotes(ctx, c.conn)
+	for _, n := range notes { // a migration may have come before the locks
+		err = cmp.Or(err, setupError(n.read(nil).fatal...))
+	}
+	return notes, err
+}
+
+// freshNotes clears away the last epoch, and returns the notes of the stored configuration, if there is one.
 func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
 		delete from levada.late; select levada.lock_vouched();
@@ -322,31 +377,5 @@ func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	if err != nil {
 		return nil, err
 	}
-	notes, err := readNotes(ctx, c.conn)
-	if err != nil || len(notes) > 0 {
-		return notes, err
-	}
-	if err := c.storeFirstTables(ctx); err != nil {
-		return nil, err
-	}
 	return readNotes(ctx, c.conn)
-}
-
-// storeFirstTables gives a new installation this process's configuration. That is the file as it was when the process
-// started, and rules may have been tightened since. So it never replaces another, and never follows a restore.
-func (c *slotClaim) storeFirstTables(ctx context.Context) error {
-	if _, err := c.conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
-		return err
-	}
-	if notes, err := readNotes(ctx, c.conn); err != nil || len(notes) > 0 {
-		return err
-	}
-	if err := checkInstalled(ctx, c.conn); err != nil {
-		return err
-	}
-	if _, err := c.db.describe(ctx, c.conn); err != nil {
-		return err
-	}
-	_, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources)
-	return err
 }

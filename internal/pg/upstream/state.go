@@ -64,7 +64,13 @@ type state struct {
 	Stored json.RawMessage `json:",omitempty"`
 
 	schema *row.Schema
+	texts  *configuredTexts    // nil until they are needed
+	edited map[string]*entry   // in a draft, the entries that it has replaced by its own; nil for a new one
+	byLeaf map[uint32][]string // see namesOf
 }
+
+// configuredTexts are the parts of a schema that only the configuration changes, or a table's coming and going.
+type configuredTexts struct{ rules, queries, stored json.RawMessage }
 
 // entry is one table of the configuration, or one that it had.
 type entry struct {
@@ -95,7 +101,7 @@ type entry struct {
 
 // firstState has every table served at once, since every node begins an epoch with a whole copy.
 func firstState(notes []note) *state {
-	s := &state{Entries: map[string]*entry{}}
+	s := &state{Entries: map[string]*entry{}, edited: map[string]*entry{}}
 	for _, n := range notes {
 		s.take(n.Wanted.Name, n)
 		e := s.Entries[n.Wanted.Name]
@@ -109,34 +115,55 @@ func firstState(notes []note) *state {
 }
 
 func (s *state) beginSchema() {
-	s.Stored, _ = json.Marshal(s.configuration()) // nothing in it can fail to marshal
+	s.Stored = s.configured().stored
 	s.schema = s.assemble()
 }
 
-func (s *state) text() string {
-	text, _ := json.Marshal(s) // nothing in it can fail to marshal
-	return string(text)
-}
-
-func parseState(text []byte) (*state, error) {
-	s := new(state)
-	if err := json.Unmarshal(text, s); err != nil || s.Entries[row.Ledger().Name] == nil {
-		return nil, setupError("levada.revision is damaged: run DELETE FROM levada.epoch, which starts a new epoch")
-	}
-	for _, e := range s.Entries {
-		e.Note.inferAdmitted()
-		for _, t := range e.tables() {
-			t.Complete()
-		}
-	}
-	s.schema = s.assemble()
-	return s, nil
-}
-
-// draft returns a copy that may be changed.
+// draft returns a state that may be changed, through edit.
 func (s *state) draft() *state {
-	draft, _ := parseState([]byte(s.text())) // it is well formed
-	return draft
+	return &state{
+		Number: s.Number, Serial: s.Serial, Entries: maps.Clone(s.Entries), Stored: s.Stored,
+		schema: s.schema, texts: s.texts, edited: map[string]*entry{},
+	}
+}
+
+// edit returns a draft's own copy of an entry, which it adds if there is none.
+func (s *state) edit(name string) *entry {
+	if !s.owns(name) {
+		e := new(entry)
+		if shared := s.Entries[name]; shared != nil {
+			text, _ := json.Marshal(shared) // nothing in it can fail to marshal
+			_ = json.Unmarshal(text, e)
+			e.complete()
+		}
+		s.Entries[name], s.edited[name] = e, s.Entries[name]
+	}
+	return s.Entries[name]
+}
+
+func (s *state) owns(name string) bool {
+	_, owns := s.edited[name]
+	return owns
+}
+
+// configuredAs reports whether an entry adds the same to the configuredTexts as another, which may be nil.
+func (e *entry) configuredAs(other *entry) bool {
+	return other != nil && (len(e.tables()) > 0) == (len(other.tables()) > 0) && sameWanted(e.Note.Wanted, other.Note.Wanted) &&
+		e.Note.AppliedAt == other.Note.AppliedAt && e.Note.AppliedIn == other.Note.AppliedIn
+}
+
+func sameWanted(a, b *wantedTable) bool {
+	x, _ := json.Marshal(a) // both came out of JSON
+	y, _ := json.Marshal(b)
+	return bytes.Equal(x, y)
+}
+
+// complete readies an entry that has come out of JSON.
+func (e *entry) complete() {
+	e.Note.inferAdmitted()
+	for _, t := range e.tables() {
+		t.Complete()
+	}
 }
 
 func (e *entry) tables() []*row.Table {
@@ -151,30 +178,44 @@ func (s *state) leaves(t *row.Table) []leafShape {
 	return nil
 }
 
-// knows reports whether a relation is a leaf of a table that is wanted, or of one that was. The state may be nil.
-func (s *state) knows(oid uint32) bool {
-	return s != nil && slices.ContainsFunc(slices.Collect(maps.Values(s.Entries)), func(e *entry) bool {
-		return e.Note.Shape.leaf(oid) != nil || slices.Contains(e.Left, oid)
-	})
+// namesOf returns the tables that have a relation as a leaf, or once had. The state may be nil, and is not a draft. Only the
+// decoder's goroutine may call it.
+func (s *state) namesOf(oid uint32) []string {
+	if s == nil {
+		return nil
+	}
+	if s.byLeaf == nil {
+		s.byLeaf = make(map[uint32][]string, len(s.Entries))
+		for name, e := range s.Entries {
+			for _, leaf := range append(e.Note.Shape.leafOIDs(), e.Left...) {
+				if !slices.Contains(s.byLeaf[leaf], name) {
+					s.byLeaf[leaf] = append(s.byLeaf[leaf], name)
+				}
+			}
+		}
+	}
+	return s.byLeaf[oid]
 }
 
-func (s *state) assemble() *row.Schema {
-	schema := &row.Schema{Number: s.Number, Stored: s.Stored, Lacks: map[string]row.Absence{}}
+// tablesOf returns the schema's tables that have a leaf's rows, in the order of their ids.
+func (s *state) tablesOf(leaf uint32) (tables []*row.Table) {
+	for _, name := range s.namesOf(leaf) {
+		if e := s.Entries[name]; e.Note.Shape.leaf(leaf) != nil {
+			for _, t := range e.tables() {
+				tables = append(tables, s.schema.Tables[t.ID])
+			}
+		}
+	}
+	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(a.ID, b.ID) })
+	return tables
+}
+
+func (s *state) configured() *configuredTexts {
+	if s.texts != nil {
+		return s.texts
+	}
 	rules, queries := map[string]json.RawMessage{}, map[string]json.RawMessage{}
 	for name, e := range s.Entries {
-		schema.Applied = cmp.Or(schema.Applied, e.Note.Applied)
-		for _, t := range e.tables() {
-			for len(schema.Tables) <= int(t.ID) {
-				vacancy := row.Vacancy()
-				vacancy.ID, schema.Tables = uint32(len(schema.Tables)), append(schema.Tables, vacancy)
-			}
-			schema.Tables[t.ID] = t
-		}
-		if e.Served == nil {
-			schema.Lacks[name] = e.Absence
-		} else {
-			e.Served.Lacks = e.Lacks
-		}
 		if len(e.tables()) > 0 && e.Note.Wanted.Rules != nil {
 			rules[name] = e.Note.Wanted.Rules
 		}
@@ -182,11 +223,52 @@ func (s *state) assemble() *row.Schema {
 			maps.Copy(queries, e.Note.Wanted.Queries)
 		}
 	}
+	s.texts = new(configuredTexts)
 	if len(queries) > 0 {
-		schema.Queries, _ = json.Marshal(queries) // they came out of JSON
+		s.texts.queries, _ = json.Marshal(queries) // they came out of JSON
 	}
-	schema.Rules, _ = json.Marshal(rules) // they came out of JSON
-	return schema.Clone()
+	s.texts.rules, _ = json.Marshal(rules)
+	s.texts.stored, _ = json.Marshal(s.configuration())
+	return s.texts
+}
+
+// assemble makes the entries' schema. It shares the tables that are still as the state's last schema has them.
+func (s *state) assemble() *row.Schema {
+	var tables, had []*row.Table
+	if s.schema != nil {
+		had = s.schema.Tables
+	}
+	put := func(t *row.Table, mayDiffer bool) {
+		tables = append(tables, make([]*row.Table, max(0, int(t.ID)+1-len(tables)))...)
+		if int(t.ID) < len(had) && (!mayDiffer || t.Same(had[t.ID])) {
+			tables[t.ID] = had[t.ID]
+		} else {
+			tables[t.ID] = t.Clone()
+		}
+	}
+	schema := &row.Schema{
+		Number: s.Number, Stored: s.Stored, Lacks: map[string]row.Absence{},
+		Rules: s.configured().rules, Queries: s.configured().queries, Applied: s.Entries[row.Ledger().Name].Note.Applied,
+	}
+	for name, e := range s.Entries {
+		if e.Served == nil {
+			schema.Lacks[name] = e.Absence
+		} else if s.owns(name) {
+			e.Served.Lacks = e.Lacks
+		}
+		for _, t := range e.tables() {
+			put(t, s.owns(name))
+		}
+	}
+	for id, t := range tables {
+		if t == nil {
+			vacancy := row.Vacancy()
+			vacancy.ID = uint32(id)
+			vacancy.Complete()
+			put(vacancy, true)
+		}
+	}
+	return schema.Replacing(tables)
 }
 
 // seal ends a draft, and reports whether its schema is another than the one that it began with.
@@ -195,8 +277,13 @@ func (s *state) seal() (changed bool, err error) {
 		!reflect.DeepEqual(ledger.Served.Public().Columns, row.Ledger().Public().Columns) {
 		return false, ended("the definition of levada.ledger changed")
 	}
+	defer func() { s.edited = nil }()
 	was := s.schema
-	for name, e := range s.Entries {
+	for name, before := range s.edited {
+		e := s.Entries[name]
+		if !e.configuredAs(before) {
+			s.texts = nil
+		}
 		if e.Served == nil || name == row.Ledger().Name {
 			continue
 		}
@@ -206,7 +293,7 @@ func (s *state) seal() (changed bool, err error) {
 			e.Served.Revision = old.Revision
 		}
 	}
-	if bytes.Equal(s.assemble().Text(), was.Text()) {
+	if bytes.Equal(s.assemble().TextAfter(was), was.TextAfter(was)) {
 		return false, nil
 	}
 	s.Number++
@@ -229,10 +316,15 @@ var errMigrating = errors.New("the tailer has yet to follow a migration")
 
 // check returns errMigrating unless the state has taken every note that a connection sees, and fits its catalog.
 func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
-	var notes map[string]note
-	err := conn.QueryRow(ctx, `select jsonb_object_agg(name,
-		note || jsonb_build_object('shape', levada.table_shape(note->'wanted'), 'exact', false)) from levada.synced`).
-		Scan(&notes)
+	var notes map[string]struct {
+		note
+		Restamped bool
+	}
+	err := conn.QueryRow(ctx, `select jsonb_object_agg(name, case
+			when r.name is null then jsonb_build_object('number', note->'number', 'shape', jsonb_build_object('leaves', (
+				select jsonb_agg(jsonb_build_object('file', file)) from jsonb_path_query(note, '$.shape.leaves[*].file') file)))
+			else note || jsonb_build_object('restamped', true, 'exact', false, 'shape', levada.table_shape(note->'wanted')) end)
+		from levada.synced left join levada.restamped() r using (name)`).Scan(&notes)
 	if err != nil {
 		return err
 	}
@@ -243,7 +335,13 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 		} else if e.mayLackATruncation(notes[name].Shape) {
 			return fmt.Errorf("%w of a partition of %s", errMigrating, name)
 		}
-		draft.take(name, notes[name])
+		if notes[name].Restamped {
+			draft.take(name, notes[name].note)
+		} else if e := s.Entries[name]; len(e.Doubted) > 0 {
+			again := e.Note
+			again.Exact = false
+			draft.take(name, again)
+		}
 	}
 	changed, err := draft.seal()
 	if changed {
@@ -258,47 +356,4 @@ func (e *entry) mayLackATruncation(now tableShape) bool {
 	return len(now.Leaves) > 1 && !slices.EqualFunc(e.Note.Shape.Leaves, now.Leaves, func(a, b leafShape) bool {
 		return a.File == b.File
 	})
-}
-
-// recallState finds the state at the Tail's start. The tailer that confirmed that version had recorded it first.
-func (t *Tail) recallState(ctx context.Context, conn *pgx.Conn) error {
-	var text []byte
-	err := conn.QueryRow(ctx, "select state from levada.revision where version <= $1 order by version desc limit 1",
-		t.start).Scan(&text)
-	if errors.Is(err, pgx.ErrNoRows) {
-		const reason = "the slot is older than any schema on record"
-		if t.second {
-			return ended(reason)
-		}
-		return errors.Join(ended(reason), endEpoch(ctx, conn, t.epoch.ID, reason))
-	} else if err != nil {
-		return err
-	}
-	s, err := parseState(text)
-	if err == nil {
-		t.state.Store(s)
-		t.epoch.Schema = s.schema
-	}
-	return err
-}
-
-// recordState comes before the commit is delivered. It keeps a few states from before the slot's oldest WAL, for a
-// standby's slot that lags.
-func (t *Tail) recordState(c commit) error {
-	was := t.state.Swap(c.state)
-	if t.second {
-		return nil
-	}
-	if c.state.Number != was.Number {
-		t.db.log.Info("following a migration", "schema", c.state.Number, "version", c.version)
-	}
-	_, err := t.guard.barriers.conn.Exec(t.running, `
-		with forgotten as (
-			delete from levada.revision where version in (
-				select version from levada.revision, pg_replication_slots
-				where slot_name = `+slotNameSQL+` and version <= restart_lsn - '0/0' order by version desc offset 32)),
-		passed as (delete from levada.late where noted < (select min(version) from levada.revision))
-		insert into levada.revision select $1, $2 from levada.epoch where id = $3 for share on conflict do nothing`,
-		c.version, c.state.text(), t.epoch.ID)
-	return err
 }

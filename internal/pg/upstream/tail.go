@@ -60,6 +60,8 @@ type Tail struct {
 	decoded atomic.Uint64
 	chunks  atomic.Uint64 // as in decoder
 
+	lastRevision atomic.Pointer[revision] // nil once its row is whole
+
 	queue     chan row.Transaction // closed once the Tail has failed
 	room      *semaphore.Weighted  // for the bytes in queue
 	delivered atomic.Uint64

@@ -44,7 +44,7 @@ func TestTheStoredConfigurationAloneMakesNoNewSchema(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	draft := f.tail.state.Load().draft()
-	draft.Entries["levada.ledger"].Note.AppliedAt++
+	draft.edit("levada.ledger").Note.AppliedAt++
 	changed, err := draft.seal()
 	if f.must(err); changed {
 		t.Error("there is a new schema")

@@ -32,6 +32,8 @@ create table if not exists levada.synced (
 );
 -- A row's next version should fit on its page. A new entry in the index would conflict with every SERIALIZABLE migration.
 alter table levada.synced set (fillfactor = 10, toast_tuple_target = 128);
+-- The table's stamp as the note's shape was read. See levada.stamps.
+alter table levada.synced add if not exists stamp numeric;
 
 -- The relations of each note's shape, as levada.depended_on has them. The event triggers and levada.vouch look here.
 create table if not exists levada.watched (
@@ -61,6 +63,7 @@ create table if not exists levada.revision (
   version bigint primary key,
   state   text not null
 );
+alter table levada.revision add if not exists partial boolean not null default false;
 
 -- How far each hidden table has been filled. It is published: a chunk counts only in a transaction that changes it.
 create table if not exists levada.fill (

@@ -1,15 +1,20 @@
 -- What a column or a domain adds to its type: a length, and a collation, which is named if different bytes can be equal.
 create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
-language sql stable set search_path = pg_catalog, pg_temp
-return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
-  'locale', case when collation_oid <> 0 then levada.locale(collation_oid) end,
-  'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic),
-  -- Text is in Levada's order unless Postgres orders it by bytes.
-  'collated', (
-    select true from pg_collation c, pg_database d
-    where c.oid = collation_oid and datname = current_database()
-      and case when collprovider = 'd' then datlocprovider = 'i' or datlocprovider = 'c' and datcollate !~* '^(C|POSIX)([.]|$)'
-          else collprovider = 'i' or collprovider = 'c' and collcollate !~* '^(C|POSIX)([.]|$)' end)));
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  if collation_oid = 0 then
+    return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1)));
+  end if;
+  return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
+    'locale', levada.locale(collation_oid),
+    'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic),
+    -- Text is in Levada's order unless Postgres orders it by bytes.
+    'collated', (
+      select true from pg_collation c, pg_database d
+      where c.oid = collation_oid and datname = current_database()
+        and case when collprovider = 'd' then datlocprovider = 'i' or datlocprovider = 'c' and datcollate !~* '^(C|POSIX)([.]|$)'
+            else collprovider = 'i' or collprovider = 'c' and collcollate !~* '^(C|POSIX)([.]|$)' end)));
+end $$;
 
 create or replace function levada.type_shape(type oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$

@@ -84,7 +84,7 @@ end $$;
 
 -- Stands for the predicate of a partial index, which cannot be printed without locking the table.
 create or replace function levada.predicate_hash(predicate text) returns text
-language sql immutable set search_path = pg_catalog, pg_temp
+language sql stable strict
 return encode(sha256(convert_to(regexp_replace(predicate, ' :location -?[0-9]+', '', 'g'), 'UTF8')), 'hex');
 
 -- A table's distinct b-tree and hash indexes, each cut before its first expression.
@@ -103,21 +103,35 @@ begin
     where indrelid = root and indisvalid and sorts is not null);
 end $$;
 
--- Whether a column is in a foreign key, or in a unique index other than the primary key, perhaps inside an expression.
-create or replace function levada.keyed(root oid, number smallint) returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return exists (select from pg_constraint where conrelid = root and contype = 'f' and number = any (conkey))
-    or exists (select from pg_index where indrelid = root and indisunique and not indisprimary
-               and (number = any (indkey[0:indnkeyatts - 1]) or indexprs::text like '%:varattno ' || number || ' %'));
-end $$;
+drop function if exists levada.keyed, levada.serial;
 
--- Whether a column's default takes the next value of a sequence.
-create or replace function levada.serial(root oid, number smallint) returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+-- A table's columns. A column is keyed if it is in a foreign key, or in a unique index other than the primary key, perhaps
+-- inside an expression. It is serial if its default takes the next value of a sequence. Each type is described once.
+create or replace function levada.columns(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan as $$
+declare
+  keyed constant int2[] := array(
+    select unnest(conkey) from pg_constraint where conrelid = root and contype = 'f'
+    union all select unnest(indkey[0:indnkeyatts - 1]) from pg_index where indrelid = root and indisunique and not indisprimary
+    union all select number[1]::int2 from pg_index, regexp_matches(indexprs::text, ':varattno ([0-9]+) ', 'g') number
+    where indrelid = root and indisunique and not indisprimary);
+  serial constant int2[] := array(
+    select adnum from pg_attrdef where adrelid = root and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
 begin
-  return exists (select from pg_attrdef where (adrelid, adnum) = (root, number)
-                 and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
+  return (
+    with attributes as (
+      select attname, attnum, atttypid, atttypmod, attcollation, attidentity, attnotnull, attgenerated
+      from pg_attribute where attrelid = root and attnum > 0 and not attisdropped),
+    types as materialized (
+      select atttypid, atttypmod, attcollation, levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation) type
+      from attributes group by 1, 2, 3)
+    select jsonb_agg(jsonb_build_object(
+      'name', attname, 'number', attnum, 'oid', atttypid::bigint, 'type', type,
+      'keyed', attnum = any (keyed), 'serial', attidentity <> '' or attnum = any (serial),
+      'always', attidentity = 'a', 'nullable', not attnotnull or levada.nullable(root, attnum, attnotnull),
+      'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
+      'sources', case when attgenerated <> '' then levada.sources(root, attnum) end) order by attnum)
+    from attributes join types using (atttypid, atttypmod, attcollation));
 end $$;
 
 -- The keys that a table had before its next shape, oldest first, each as its columns' names in that shape. A column is
@@ -147,10 +161,13 @@ end $$;
 create or replace function levada.key_of(root oid, of_name text) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 declare
-  earlier jsonb := levada.earlier_keys((select note from levada.synced where name = of_name), (
-    select jsonb_build_object('oid', root::bigint, 'columns', jsonb_agg(jsonb_build_object('name', attname, 'number', attnum)))
-    from pg_attribute where attrelid = root and attnum > 0 and not attisdropped));
+  earlier jsonb := '[]';
 begin
+  if not exists (select from pg_index where indrelid = root and indisprimary and indimmediate) then
+    earlier := levada.earlier_keys((select note from levada.synced where name = of_name), (
+      select jsonb_build_object('oid', root::bigint, 'columns', jsonb_agg(jsonb_build_object('name', attname, 'number', attnum)))
+      from pg_attribute where attrelid = root and attnum > 0 and not attisdropped));
+  end if;
   return (
     select names from levada.keys(root), lateral (
       select jsonb_agg(attname order by i) as names
@@ -172,15 +189,7 @@ begin
       'published', (
         select r.oid::bigint from pg_publication_rel r join pg_publication p on p.oid = prpubid
         where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
-      'columns', (
-        select jsonb_agg(jsonb_build_object(
-          'name', attname, 'number', attnum, 'oid', atttypid::bigint,
-          'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
-          'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
-          'always', attidentity = 'a', 'nullable', levada.nullable(attrelid, attnum, attnotnull),
-          'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
-          'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
-        from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
+      'columns', levada.columns(c.oid),
       'key', levada.key_of(c.oid, wanted->>'name'),
       'defaults', (select coalesce(jsonb_object_agg(column_name, levada.predicate_hash(expression::text)), '{}')
                    from levada.defaults(c.oid)),
@@ -196,19 +205,23 @@ end $$;
 
 -- The relations that a shape was read from: those of levada.relations, and the composite types and enums inside its columns.
 create or replace function levada.depended_on(shape jsonb) returns oid[]
-language sql immutable set search_path = pg_catalog, pg_temp
-return array(
-  select r::text::oid from jsonb_path_query(shape, '$.relations[*]') r
-  union select r::text::oid from jsonb_path_query(shape, '$.columns.**.relation ? (@ != null)') r order by 1);
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return array(
+    select r::text::oid from jsonb_path_query(shape, '$.relations[*]') r
+    union select r::text::oid from jsonb_path_query(shape, '$.columns[*].type.**.relation ? (@ != null)') r order by 1);
+end $$;
 
 -- The SQL of a table's index predicates and defaults, by hash. Unlike the functions above, this locks the table.
 create or replace function levada.predicates(root oid) returns jsonb
-language sql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
-  set standard_conforming_strings = on set extra_float_digits = 1 set intervalstyle = 'postgres' set bytea_output = 'hex'
-return (select jsonb_object_agg(levada.predicate_hash(tree), printed) from (
-  select indpred::text, pg_get_expr(indpred, indrelid) from pg_index where indrelid = root and indpred is not null
-  union all select expression::text, pg_get_expr(expression, 0) from levada.defaults(root) where expression is not null
-) expressions(tree, printed));
+language plpgsql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
+  set standard_conforming_strings = on set extra_float_digits = 1 set intervalstyle = 'postgres' set bytea_output = 'hex' as $$
+begin
+  return (select jsonb_object_agg(levada.predicate_hash(tree), printed) from (
+    select indpred::text, pg_get_expr(indpred, indrelid) from pg_index where indrelid = root and indpred is not null
+    union all select expression::text, pg_get_expr(expression, 0) from levada.defaults(root) where expression is not null
+  ) expressions(tree, printed));
+end $$;
 
 -- Null if the table is locked, as it is by the next migration of a run.
 create or replace function levada.predicates_at_once(root oid) returns jsonb

@@ -1,16 +1,3 @@
--- The xmin and xmax of each catalog row that bears on the rows of these relations and enums. With no settings of its
--- own, it is planned as a part of its caller's query, under that caller's search path.
-create or replace function levada.catalog_rows(watched oid[]) returns table (made xid, replaced xid)
-language sql stable as $$
-  select xmin, xmax from pg_class where oid = any (watched)
-  union all select xmin, xmax from pg_attribute where attrelid = any (watched) and attnum > 0
-  union all select xmin, xmax from pg_index where indrelid = any (watched)
-  union all select xmin, xmax from pg_trigger where tgrelid = any (watched)
-  union all select xmin, xmax from pg_inherits where inhparent = any (watched)
-  union all select xmin, xmax from pg_publication_rel where prrelid = any (watched)
-  union all select xmin, xmax from pg_enum where enumtypid = any (watched);
-$$;
-
 -- Changes whenever a note does, or one of those rows, or their ghosts, or any enum.
 create or replace function levada.stamp(watched oid[]) returns bigint
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off

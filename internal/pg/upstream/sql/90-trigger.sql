@@ -279,10 +279,11 @@ begin
            when classid = 'pg_class'::regclass then command_tag = 'ALTER TYPE' -- of a table made OF that type
            when classid = 'pg_namespace'::regclass then command_tag <> 'CREATE SCHEMA'
            else classid::regclass <> all (array['pg_type', 'pg_proc', 'pg_trigger', 'pg_policy', 'pg_rewrite',
-             'pg_constraint', 'pg_statistic_ext']::regclass[]) end), tag like 'ALTER %')
+             'pg_constraint', 'pg_statistic_ext', 'pg_publication_rel']::regclass[]) end), tag like 'ALTER %')
   into relations, types, unforeseen from pg_event_trigger_ddl_commands(), lateral (select case classid
     when 'pg_class'::regclass then objid
     when 'pg_trigger'::regclass then (select tgrelid from pg_trigger where oid = objid and levada.fills_in(objid))
+    when 'pg_publication_rel'::regclass then (select prrelid from pg_publication_rel where oid = objid)
     when 'pg_rewrite'::regclass then (select ev_class from pg_rewrite where oid = objid) end) altered(relation);
   if unforeseen then
     return null;
@@ -418,6 +419,8 @@ declare
 begin
   if not levada.triggered() then
     return '{}'; -- the tailers look for migrations themselves, and expect no exact notes
+  elsif tag like '% PUBLICATION' and not exists (select from levada.epoch) then
+    return '{}'; -- a mint makes its own notes, for a fifth of the work
   elsif event = 'ddl_command_start' then
     insert into levada.detaching select where tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
     return '{}';
@@ -431,7 +434,8 @@ begin
     insert into levada.ended (reason)
     select reason from levada.epoch e, levada.drift(e) reason
     where reason is not null and not exists (select from levada.ended);
-    names := array(select name from levada.synced);
+    names := case when levada.reads_afresh() then array(select name from levada.restamped())
+             else array(select name from levada.synced) end;
   end if;
   return names;
 end $$;

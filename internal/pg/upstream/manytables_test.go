@@ -1,0 +1,114 @@
+package upstream
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func manyTables(count int) (ddl string, list []Table) {
+	for i := range count {
+		ddl += fmt.Sprintf("create table t%d (id int primary key, v text); insert into t%[1]d values (1, 'a');", i)
+		list = append(list, tables(fmt.Sprint("t", i))...)
+	}
+	return ddl, list
+}
+
+func TestAMigrationSendsAndRecordsOnlyItsTable(t *testing.T) {
+	t.Parallel()
+	ddl, list := manyTables(60)
+	f := follow(t, pgtest.Database(t, ddl), list)
+	f.exec("alter table levada.revision add check (version = 0 or partial) not valid") // so that none is made whole
+	for i := range 3 {
+		f.exec(fmt.Sprintf("alter table t%d add n int default 7", i))
+		amendments := 0
+		for _, op := range f.catchUp() {
+			if op.Kind == row.Migrate {
+				amendments += strings.Count(string(op.Row), `"key"`)
+			}
+		}
+		recorded := ask[[]string](f, `select array(select jsonb_object_keys(state::jsonb->'Changed'))
+			from levada.revision order by version desc limit 1`)
+		if amendments != 1 || fmt.Sprint(recorded) != fmt.Sprintf("[t%d]", i) {
+			t.Fatalf("%d tables were sent, and these recorded: %v", amendments, recorded)
+		}
+	}
+	want := f.tail.state.Load().text()
+	f.tail.Confirm(f.version)
+	if f.retail(TailOptions{}); f.tail.state.Load().text() != want {
+		t.Error("the next tailer has another state")
+	}
+	f.exec("alter table levada.revision drop constraint revision_check", "alter table t9 drop v")
+	f.verify()
+	f.awaitSQL("(select not partial from levada.revision order by version desc limit 1)")
+	f.verify()
+}
+
+func TestALookReadsOnlyTheShapesThatMayHaveChanged(t *testing.T) {
+	t.Parallel()
+	ddl, list := manyTables(40)
+	f := follow(t, pgtest.Database(t, ddl), list)
+	f.tail.Close()
+	conn := pgtest.Connect(t, f.url)
+	look := func() (shapes int) {
+		const calls = "select coalesce(pg_stat_get_xact_function_calls('levada.table_shape'::regproc), 0)"
+		var before int
+		_, err := conn.Exec(f.ctx, "begin; set local track_functions = 'pl'")
+		f.must(err)
+		f.must(conn.QueryRow(f.ctx, calls).Scan(&before))
+		_, err = conn.Exec(f.ctx, "select levada.note()")
+		f.must(err)
+		f.must(conn.QueryRow(f.ctx, calls).Scan(&shapes))
+		_, err = conn.Exec(f.ctx, "commit")
+		f.must(err)
+		return shapes - before
+	}
+	look()
+	f.exec("alter table t1 add n int", "grant select on t2 to public", "create table other (id int)", "create type mood as enum ()")
+	if first, second := look(), look(); first != 1 || second != 0 {
+		t.Errorf("two looks read %d and %d shapes; want that of t2, once", first, second)
+	}
+}
+
+func TestAStampChangesWheneverItsShapeDoes(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, `create schema app; create schema lib; create type lib.mood as enum ('a');
+		create domain lib.inner_count as int; create domain tally as lib.inner_count; create type pair as (a int, b lib.mood);
+		create type span as range (subtype = lib.inner_count); create collation alike from "C"; create extension citext schema lib;
+		create function noop() returns trigger language plpgsql as 'begin return new; end';
+		create table parent (id int primary key);
+		create table app.t (id int primary key, n int, m lib.mood[], c tally, p pair, s span, v text collate alike, ci lib.citext)
+			partition by range (id);
+		create table app.t1 partition of app.t for values from (0) to (10)`), tables("app.t"))
+	f.tail.Close()
+	f.exec(dropTriggers,
+		"create or replace function levada.triggered() returns boolean language sql stable return true", "select levada.note()")
+	for _, ddl := range []string{
+		"alter publication levada drop table app.t",
+		"alter table app.t add w text", "alter table app.t alter n set default 1", "alter table app.t alter n set not null",
+		"alter table app.t add foreign key (n) references parent", "create index on app.t (n)", "truncate app.t1",
+		"create table app.t2 partition of app.t for values from (10) to (20)", "alter table app.t2 rename to t3",
+		"alter table app.t3 set schema lib", "alter table app.t1 replica identity full", "alter table app.t1 set unlogged",
+		"alter table app.t detach partition app.t1", "alter type lib.mood add value 'b'", "alter type lib.mood rename to humour",
+		"alter domain tally set default 5", "alter type span rename to stretch", "alter type pair add attribute c int",
+		"alter type pair rename to couple", "alter schema lib rename to library", "alter extension citext set schema public",
+		"create trigger fill before insert on app.t for each row execute function noop()", "alter function noop set schema levada",
+		"create rule r as on insert to app.t do also notify t",
+		"vacuum full pg_attribute", "alter schema app rename to gone", "alter schema gone rename to app",
+	} {
+		f.exec(ddl)
+		const differs = "select levada.table_shape(note->'wanted') <> note->'shape' from levada.synced where name = 'app.t'"
+		if !ask[bool](f, differs) {
+			t.Fatalf("%q changes no shape, so it tests nothing", ddl)
+		}
+		if f.exec("select levada.note()"); ask[bool](f, differs) {
+			t.Fatalf("no look has noticed %q", ddl)
+		}
+		if ddl != "alter schema app rename to gone" && ask[bool](f, "select 'app.t' in (select name from levada.restamped())") {
+			t.Fatalf("after %q the table is looked at for ever", ddl)
+		}
+	}
+}
