@@ -33,11 +33,16 @@ func (f *Filter) MayConcern(p *Plan, args row.Row, v *View, c *store.Change) boo
 	return slices.ContainsFunc(p.nodes, func(n *Node) bool { return n.Query.Table == c.Table && f.concerns(v, n, c) })
 }
 
-// TurnAway notes that the Filter has found a change to be in vain, which has cost something too. It reports false if that has
-// happened so often that the view should be repaired all the same, since a repair can look for narrower routes.
-func (v *View) TurnAway() bool {
-	v.routes.waste(filterWork)
+// TurnAway notes that the Filter has found some changes to be in vain, which has cost something too. It reports false if that
+// has happened so often that the view should be repaired all the same, since a repair can look for narrower routes.
+func (v *View) TurnAway(changes int) bool {
+	v.routes.waste(changes * filterWork)
 	return v.lists == nil || !v.routes.tooBroad(v, slack)
+}
+
+// MayNarrow reports whether a view of the plan has a choice of routes.
+func (p *Plan) MayNarrow() bool {
+	return len(p.Lists[0].Source.Covers) > 1 && p.Kind != query.PersonalRows
 }
 
 func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {

@@ -11,7 +11,7 @@ import "github.com/levada-sync/levada/internal/store"
 //  1. It reads only the snapshot after the tick. So no lookup ever sees a change half applied, and a row that a
 //     transaction changed together with its parent is judged once, against the final state of both.
 //  2. It is given at least the changes that match the routes it has registered, in any order, and perhaps others. It
-//     must ignore those that do not concern it.
+//     must ignore those that do not concern it. A row's change may come as a delete and then an insert (merge.go).
 //  3. Before it relies on something that it has read, or found absent, it registers a route (routes.go) that any change
 //     of that will match. Routes are only ever added; a view sheds stale ones by registering all of its routes anew.
 //  4. It passes its findings on through the stage, never by calling another operator. A feed tells the list which

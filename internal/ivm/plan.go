@@ -39,6 +39,8 @@ type Plan struct {
 	sites      map[*access.Cover]*site // for the covers of the root, and of every driver
 	childSites map[*access.Cover]*site // for those of the root that have ChildTerms
 	secret     func(*row.Index) bool
+
+	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
 }
 
 // Node is one operator's place in a plan: a query, a relation or an exists subquery.
@@ -78,6 +80,7 @@ func NewPlan(form query.Form) *Plan {
 		p.addList(root, nil)
 	}
 	p.planRoutes()
+	p.planMerges()
 	return p
 }
 

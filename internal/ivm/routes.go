@@ -373,7 +373,7 @@ func (s *routeState) waste(work int) { s.wasted = int32(min(int(s.wasted)+work, 
 func (s *routeState) tooBroad(v *View, slack int) bool {
 	const lastAttempt = 1 << 14
 	root := v.plan.Lists[0].Source
-	if len(root.Covers) == 1 || v.plan.Kind == query.PersonalRows || s.narrowedAt > lastAttempt {
+	if !v.plan.MayNarrow() || s.narrowedAt > lastAttempt {
 		return false
 	}
 	bearable := v.fillWork() + 8*slack

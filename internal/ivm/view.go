@@ -73,7 +73,8 @@ type Result struct {
 // Input is what one run of a view is given.
 type Input struct {
 	Snapshot store.Reader    // after the tick
-	Changes  []*store.Change // of the tick, each once; only for Repair
+	Changes  []*store.Change // in the order of their ticks, and each once; only for Repair
+	Earlier  int             // how many of them are of earlier ticks than the snapshot (merge.go)
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the run.
 	Pause func(work int) bool
@@ -120,7 +121,7 @@ func (v *View) Size() int {
 // Hydrate computes the view from nothing.
 func (v *View) Hydrate(env *Env, in Input) Output { return v.execute(env, in, (*run).hydrate) }
 
-// Repair takes the view through one tick.
+// Repair takes the view through one or more ticks.
 func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*run).repair) }
 
 // run is one call of Hydrate or Repair, with the memory that such calls reuse.
@@ -290,6 +291,9 @@ func (r *run) eachRow(visit func(*rows.Row)) {
 }
 
 func (r *run) repair() {
+	if r.in.Earlier > 0 && r.lists != nil {
+		r.mergeChanges()
+	}
 	switch {
 	case r.lists == nil: // it has given up
 	case r.plan.Kind == query.AnyRow && r.concerned(), r.routes.overgrown(r):

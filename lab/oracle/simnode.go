@@ -228,7 +228,8 @@ func (n *simNode) count() {
 	for name, count := range map[string]int64{
 		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
 		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
-		"views that skip ticks": views.Skips, "views that lose their ticks": views.Restarts,
+		"views that skip ticks": views.Merges, "views that are hydrated in place of a repair": views.Skips,
+		"views that lose their ticks":                   views.Restarts,
 		"patches with the news from before a migration": groups.LastNews,
 		"vain repairs": views.VainRepairs, "work of hydrations": views.HydrationWork, "work of repairs": views.RepairWork,
 	} {

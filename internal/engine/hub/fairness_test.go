@@ -297,7 +297,7 @@ func TestViewsThatCannotKeepUpStillMeetAtSomeTicks(t *testing.T) {
 		silence = max(silence, n.now()-heard)
 	}
 	atMost(t, "the longest without a patch", silence, 3*time.Second)
-	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Rehydrations > 100}, []any{0, true})
+	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Merges > 100}, []any{0, true})
 }
 
 // A user has been let into a project, and their client gets no patch until the board's new view is ready.

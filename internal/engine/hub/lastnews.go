@@ -85,7 +85,7 @@ func (p *patcher) lastSpan() registry.Span {
 func (p *patcher) lastCut() (registry.Stamp, bool) {
 	span := p.lastSpan()
 	if span.Slowest == nil { // the registry may have forgotten that tick
-		return p.last.before, span.From <= span.To
+		return p.last.before, span.Has(p.last.before.Tick)
 	}
 	return p.hub.views.Whole(span)
 }

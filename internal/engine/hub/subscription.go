@@ -389,5 +389,5 @@ func (s *subscription) answerable(tick int64) bool {
 	}
 	span := registry.Span{From: tick, To: tick}
 	s.views(span.Narrow)
-	return span.From <= span.To
+	return span.Has(tick)
 }

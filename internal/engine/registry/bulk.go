@@ -51,15 +51,30 @@ func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
 // apart spares the clients of a commit's small side effects. A delete has no version, so all deletes count as one commit.
 func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Version == b.New.Version }
 
-// hasBulkWork reports whether the view's next repair is bulk work: it is large, or only bulk commits have caused it.
-func (v *View) hasBulkWork() bool {
-	t := v.hits[0].tick
-	if len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == t || v.hits[0].change == allChanges && v.way != polled {
-		return true
+// areBulkWork reports whether the first commit among some of a view's hits is bulk work: the view has many hits in it, or only
+// those of bulk commits.
+func areBulkWork(hits []hit, w way) bool {
+	ordinary := false
+	for i, h := range hits {
+		switch {
+		case h.tick.end != hits[0].tick.end:
+			return !ordinary
+		case i+1 >= bulkHits, h.change == allChanges && w != polled:
+			return true
+		}
+		ordinary = ordinary || h.change < 0 || h.tick.bulk == nil || !h.tick.bulk[h.change]
 	}
-	return t.bulk != nil && !slices.ContainsFunc(v.hits[:min(len(v.hits), bulkHits)], func(h hit) bool {
-		return h.tick == t && (h.change < 0 || !t.bulk[h.change])
-	})
+	return !ordinary
+}
+
+// haveOrdinaryWork reports whether a commit after the first among some hits is not bulk work.
+func haveOrdinaryWork(hits []hit, w way) bool {
+	for i := 1; i < len(hits); i++ {
+		if hits[i].tick.end != hits[i-1].tick.end && !areBulkWork(hits[i:], w) {
+			return true
+		}
+	}
+	return false
 }
 
 // Hurry says that ordinary news waits for the view's next repair.

@@ -61,7 +61,7 @@ func (v *View) check() {
 		require(v.state != ended && v.since > v.through, "a view that is not hydrated claims a result")
 	}
 	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
-	require(v.state == current || v.task.Busy() || base != nil || v.awaitsCommit(), "a view has work, but no task")
+	require(v.state == current || v.task.Busy() || base != nil || v.lists&onWaiting != 0 || v.awaitsCommit(), "a view has work, but no task")
 }
 
 func require(holds bool, otherwise string) {

@@ -13,7 +13,7 @@ import (
 type history struct {
 	since  int64 // the first tick at which a result may be used, or never
 	newest result
-	older  []result // the oldest first
+	older  []pastResult // the oldest first
 }
 
 const never = math.MaxInt64
@@ -24,10 +24,24 @@ type result struct {
 	ivm.Result
 }
 
+// pastResult is a result that has been replaced.
+type pastResult struct {
+	result
+	gap gap // between it and the next
+}
+
+// gap is the whole ticks that a view has passed over, because it took them as one. The zero gap has none.
+type gap struct {
+	last Stamp // the last whole tick before them
+	next int64 // the first tick after them
+}
+
+func (g gap) has(tick int64) bool { return g.last.Tick < tick && tick < g.next }
+
 func (h *history) resultAt(tick int64) *result {
 	found := &h.newest
 	for i := len(h.older) - 1; found.from > tick; i-- {
-		found = &h.older[i]
+		found = &h.older[i].result
 	}
 	return found
 }
@@ -35,12 +49,9 @@ func (h *history) resultAt(tick int64) *result {
 // begin drops all results for one.
 func (h *history) begin(first result) { *h = history{since: first.from, newest: first} }
 
-// add takes a result of a later tick. Whole is the last whole tick before that.
-func (h *history) add(next result, whole int64) {
-	if h.newest.from <= whole || h.newest.from <= h.since { // or else nobody can be shown it
-		h.older = append(h.older, h.newest)
-	}
-	h.newest = next
+// add takes a result of a later tick.
+func (h *history) add(next result, before gap) {
+	h.older, h.newest = append(h.older, pastResult{h.newest, before}), next
 }
 
 // outdate leaves no result that may be used. The newest is kept, to be compared with the next.

@@ -3,10 +3,10 @@ package registry
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/store"
 )
 
 // hit is something in a tick that a view has to take in.
@@ -17,6 +17,7 @@ type hit struct {
 }
 
 const (
+	review     = -3 // the view has turned away many changes, and is to consider narrower routes
 	newFeeds   = -2 // the view's base exports other join values from this tick on
 	allChanges = -1 // the view is to look at the whole tick
 )
@@ -57,6 +58,21 @@ func (b *backlog) addHit(h hit) {
 	}
 }
 
+// take appends the hits up to a tick to a list, and drops them.
+func (b *backlog) take(taken []hit, last *tick) []hit {
+	n := b.upTo(last)
+	taken = append(taken, b.hits[:n]...)
+	if b.hits = slices.Delete(b.hits, 0, n); len(b.hits) == 0 && cap(b.hits) > 2 {
+		b.hits = nil
+	}
+	return taken
+}
+
+// upTo returns how many hits there are up to a tick.
+func (b *backlog) upTo(last *tick) int {
+	return sort.Search(len(b.hits), func(i int) bool { return b.hits[i].tick.number > last.number })
+}
+
 // hitAndSchedule is addHit for a view that may have had nothing to do.
 func (v *View) hitAndSchedule(h hit, class sched.Class) {
 	if v.addHit(h); !v.task.Begun() && (v.state == current || v.state == behind) {
@@ -73,14 +89,4 @@ func classOf(viewsBefore int) sched.Class {
 		return sched.Upkeep
 	}
 	return sched.Bulk
-}
-
-// appendChanges adds the changes of a tick that are in the tables of a plan.
-func appendChanges(changes []*store.Change, t *tick, plan *ivm.Plan) []*store.Change {
-	for i := range t.Changes {
-		if plan.Reads(t.Changes[i].Table) {
-			changes = append(changes, &t.Changes[i])
-		}
-	}
-	return changes
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // publish adds the result of a step at a tick, and tells whoever depends on it. The class is that of the step's task.
-func (r *Registry) publish(v *View, at *tick, out *ivm.Output, class sched.Class) {
+func (r *Registry) publish(v *View, at *tick, passed gap, out *ivm.Output, class sched.Class) {
 	first := v.state == empty
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
@@ -19,10 +19,10 @@ func (r *Registry) publish(v *View, at *tick, out *ivm.Output, class sched.Class
 	switch next := (result{at.number, out.Result}); {
 	case v.state != behind || factChanged:
 		v.begin(next)
-	case out.Rows == v.newest.Rows && !exportsChanged && out.Mentions == mentions:
+	case out.Rows == v.newest.Rows && !exportsChanged && out.Mentions == mentions && passed == gap{}:
 		return
 	default:
-		v.history.add(next, r.ticks.wholeAt(at.number-1).Tick)
+		v.history.add(next, passed)
 		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
 	}
 
@@ -65,7 +65,7 @@ func feedDependents(v *View, at *tick, earlier []rows.Set, class sched.Class) {
 // those that the base has yet to find from feedDependents.
 func feedAfter(v *View, at *tick) {
 	base := v.key.base
-	for _, later := range append(slices.Clip(base.older), base.newest) {
+	for _, later := range append(slices.Clip(base.older), pastResult{result: base.newest}) {
 		if later.from > at.number {
 			v.addHit(hit{v.registry.ticks.at(later.from), newFeeds, new(later.Result)})
 		}

@@ -2,7 +2,8 @@
 //
 // When a tick arrives, the registry only routes it. It looks up which views each change may concern, notes those
 // changes as the views' hits, and queues a task for each such view. All other views are thereby known to be unchanged,
-// and their subscribers can move on at once. The tasks then repair the views on any core, one tick at a time.
+// and their subscribers can move on at once. The tasks then repair the views on any core. A view is repaired
+// only at the end of a commit, and one that has fallen behind takes its ticks as one.
 //
 // So at any moment different views have reached different ticks. Each keeps its results of the last few, and Span finds a
 // tick at which all the views of one client have a result.
@@ -58,8 +59,10 @@ type Registry struct {
 	ticks  ticks
 
 	aging    []agingResult // results that have been replaced, in the order in which that happened
+	waiting  []waitingView // whose first hit is in a commit that has yet to end
 	waiters  []Waiter      // for the next whole tick
 	reported time.Duration // when subscribers were last told of views that lag
+	merged   time.Duration // when a view last passed over a whole tick
 	freezer  freezer
 	payers   payerReview
 	router   router
@@ -75,9 +78,10 @@ type Stats struct {
 
 	Hydrations, HydrationWork int64
 	Rehydrations              int64 // of the hydrations: those of a view that had fallen behind
-	Skips, Restarts           int64 // of those: because that was cheaper than its repairs, and because of Config.Kept
+	Skips, Restarts           int64 // of those: because that was cheaper than a repair, and because of Config.Kept
 	Repairs, RepairWork       int64
 	VainRepairs               int64 // of the repairs: those that changed nothing
+	Merges                    int64 // repairs and skips that passed over a whole tick
 	Hits                      int64
 }
 
@@ -208,12 +212,30 @@ func (r *Registry) Advance(t store.Tick) {
 	latest := r.ticks.add(t, r.config.Env.Hasher, r.queue.Now)
 	r.router.route(latest)
 	if !t.More {
+		r.resume()
 		wake(&r.waiters)
 	}
 	r.reportLag()
 	r.abandonOldTicks()
 	r.forget()
 	r.freezer.sweep()
+}
+
+// waitingView is a view that has work, which cannot begin yet.
+type waitingView struct {
+	*View
+	class sched.Class
+}
+
+// resume queues the work of the views that have been waiting.
+func (r *Registry) resume() {
+	waiting := r.waiting
+	r.waiting = nil
+	for _, w := range waiting {
+		if w.lists &^= onWaiting; w.state == behind {
+			w.scheduleAs(w.class)
+		}
+	}
 }
 
 // Latest returns the number of the latest tick, and its snapshot, which is valid until the next Advance.
@@ -246,7 +268,7 @@ func (r *Registry) Subscribers(key query.Key) int {
 func (r *Registry) reportLag() {
 	const reportAfter = 2 * time.Second
 	now, oldest := r.queue.Now, r.ticks.oldestPinned()
-	if oldest == nil || now-max(oldest.arrived, r.reported) < reportAfter {
+	if oldest == nil || oldest.end == nil || now-max(oldest.end.arrived, r.reported) < reportAfter {
 		return
 	}
 	r.reported = now
@@ -300,6 +322,9 @@ type agingResult struct {
 func (r *Registry) forget() {
 	r.ticks.trim(r.index.Recycle)
 	reached, whole := r.ticks.kept[0].whole.Tick, r.ticks.latest().whole.Tick
+	if r.merged != 0 && r.queue.Now-r.merged < keepResults {
+		reached = 0 // views may then meet only at an earlier tick than all have reached
+	}
 	n := 0
 	for ; n < len(r.aging); n++ {
 		a := r.aging[n]

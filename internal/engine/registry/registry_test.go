@@ -202,8 +202,9 @@ func TestNoCutIsInsideATransaction(t *testing.T) {
 	late := f.open(`["id", ">", 0]`)
 	f.work()
 	f.expect("the cut, the rows there, and wake-ups", []any{f.cut(r), r.rowsAt(before), r.wakeUp}, []any{before, 1, 0})
-	f.expect("results kept from inside it, and the cut of a view hydrated there", []any{len(r.older), f.cut(late)}, []int{1, 0})
+	f.expect("results kept from inside it, and the cut of a view hydrated there", []any{len(r.older), f.cut(late)}, []int{0, 0})
 	whole := f.commit()
+	f.work()
 	f.expect("once it is whole", []any{f.cut(r, late), r.rowsAt(whole), r.wakeUp}, []any{whole, 9, 1})
 }
 
@@ -216,23 +217,7 @@ func TestAViewHearsOfTheTicksThatCameWhileItWasHydrated(t *testing.T) {
 	latest := f.commit(f.post(3, 1))
 	f.finish(hydration)
 	f.work()
-	f.expect("its tick, rows and repairs", []any{f.cut(r), r.rowsAt(latest), f.Stats.Repairs}, []any{latest, 2, 2})
-}
-
-func TestAViewThatIsFarBehindIsHydratedAgainIfThatIsCheaper(t *testing.T) {
-	for ticks, rehydrations := range map[int]int{2: 0, 90: 1} {
-		f := newFixture(t)
-		r := f.board(1)
-		f.work()
-		var latest int64
-		for id := range ticks {
-			latest = f.commit(f.post(id, 1))
-		}
-		f.queue.Now += 2 * catchUpWithin
-		f.work()
-		f.expect("rehydrations, its tick and rows",
-			[]any{f.Stats.Rehydrations, f.cut(r), r.rowsAt(latest)}, []any{rehydrations, latest, ticks})
-	}
+	f.expect("its tick, rows and repairs", []any{f.cut(r), r.rowsAt(latest), f.Stats.Repairs}, []any{latest, 2, 1})
 }
 
 func TestAViewThatNeverRunsLetsGoOfOldTicks(t *testing.T) {

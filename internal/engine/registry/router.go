@@ -2,20 +2,21 @@ package registry
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
-	"github.com/levada-sync/levada/internal/store"
 )
 
 // routing is how changes reach one view.
 type routing struct {
-	way      way
-	hitCount uint8       // since its routing was last charged
-	owner    route.Owner // 0 unless it is routed
+	way        way
+	hitCount   uint8       // since its routing was last charged
+	turnedAway uint32      // hits that the filter has found to be in vain
+	owner      route.Owner // 0 unless it is routed
 }
 
 type way uint8
@@ -35,11 +36,10 @@ type router struct {
 	caughtUp []*View // polled views that have looked at every tick
 	reach    reach
 	filter   ivm.Filter
-	filtered int // hits in this tick
 }
 
 func (r *router) route(t *tick) {
-	r.tick, r.filtered, r.filter.Hasher = t, 0, r.config.Env.Hasher
+	r.tick, r.filter.Hasher = t, r.config.Env.Hasher
 	r.reach.reset(len(t.Changes))
 	r.index.Route(&t.Batch, r)
 	if t.bulk = r.reach.bulkChanges(t.Changes); t.bulk != nil {
@@ -66,7 +66,7 @@ func (r *router) route(t *tick) {
 			}
 		}
 	}
-	if len(t.Changes)+len(t.truncated) == 0 {
+	if t.isEmpty() {
 		return
 	}
 	caughtUp := r.caughtUp
@@ -88,11 +88,12 @@ func (r *router) Hit(id ID, change int) {
 	}
 	t, n := r.tick, len(v.hits)
 	// A view that much of a large tick hits looks at all of that tick, so that its hits take little memory.
-	switch most := max(64, len(t.Changes)/8); {
+	switch most := max(64, min(len(t.Changes)/8, v.mostChanges())); {
 	case n > 0 && v.hits[n-1].tick == t && v.hits[n-1].change == allChanges:
 	case n >= most && v.hits[n-most].tick == t:
 		v.hits = append(v.hits[:n-most], hit{tick: t, change: allChanges})
-	case v.state == current && r.inVain(v, &t.Changes[change]):
+	case !r.config.Unfiltered && !r.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), nil, &t.Changes[change]):
+		r.turnAway(v)
 		return
 	case v.state == current:
 		v.addHit(hit{tick: t, change: int32(change)})
@@ -106,17 +107,13 @@ func (r *router) Hit(id ID, change int) {
 	r.reach[change] += 1 + len(v.subscribers)
 }
 
-// inVain reports whether a change is sure to leave a view as it is. Finding that out here takes a tenth of the time of a
-// task. It is done only for so many hits in a tick, because it holds up all else.
-func (r *router) inVain(v *View, c *store.Change) bool {
-	const mostFiltered = 2048
-	thawed := v.body.running
-	if r.filtered++; r.filtered > mostFiltered || r.config.Unfiltered ||
-		r.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), thawed, c) {
-		return false
+// turnAway counts a hit that was in vain. Each time that those have doubled, the view may look for narrower routes.
+func (r *router) turnAway(v *View) {
+	const firstReview = 64
+	v.turnedAway++
+	if v.turnedAway >= firstReview && bits.OnesCount32(v.turnedAway) == 1 && v.plan.build().MayNarrow() {
+		v.hitAndSchedule(hit{tick: r.tick, change: review}, sched.Upkeep)
 	}
-	v.warmth.use() // thawed, it can be spared more repairs
-	return thawed == nil || thawed.TurnAway()
 }
 
 // Passed implements route.Watcher. Passing a view by takes about a sixteenth of the time of a hit.
@@ -153,7 +150,7 @@ func (r *router) startPolling(v *View) {
 // poll gives a polled view the next tick that has any change.
 func (r *router) poll(v *View, done *tick) {
 	for _, t := range r.ticks.after(done) {
-		if len(t.Changes)+len(t.truncated) > 0 {
+		if !t.isEmpty() {
 			v.addHit(hit{tick: t, change: allChanges})
 			return
 		}

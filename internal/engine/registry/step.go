@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -16,58 +15,43 @@ import (
 // step is one hydration or one repair of a view.
 type step struct {
 	view     *View
-	tick     *tick
+	tick     *tick       // of its result
+	pinned   *tick       // by the view, unless that has been restarted
 	class    sched.Class // of the work that its result causes
 	hydrates bool
 	first    bool       // it is the view's first hydration
 	last     ivm.Result // of the view's step before
 	size     int        // of the ivm.View, after the step
 	givesUp  bool       // it is a ValueSet that is not even tried
-	readsAll bool       // the changes are all those of the tick
-	in       ivm.Input
-	out      ivm.Output
-	damage   error
+	repair
+	in     ivm.Input
+	out    ivm.Output
+	damage error
 
 	run     *sched.Run
 	counted int // of the work, which has been reported to the run
 }
 
-// catchUpWithin is how far a view may fall behind before it is hydrated at a later tick instead, if that is cheaper.
-// A view never merges ticks: its routes at one tick depend on what it found at the tick before.
-const catchUpWithin = 250 * time.Millisecond
-
-// Start implements sched.Job. A view that is behind is repaired for the first tick in which it has hits, unless it is so
-// far behind that hydrating it again is cheaper. Any other view is hydrated at the latest tick.
+// Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
 func (v *View) Start() sched.Step {
-	r := v.registry
-	at, base, outgrewAt := r.ticks.latest(), v.key.base, v.extra().outgrewAt
+	r, base := v.registry, v.key.base
 	if v.awaitsCommit() {
 		r.Await(nil, v)
 		return nil
 	}
+	at := r.hydrationTick(v)
 	if v.state == behind {
-		if at = v.skipTo(); at == nil {
-			at = v.hits[0].tick
-		} else {
-			v.discard()
-			v.extend().skipped = r.queue.Now
-			r.Stats.Skips++
-		}
+		at = v.pinned.end
 	}
-	if base != nil {
-		// A personal part is never ahead of its base. A new one starts from where that is, but not from before it was
-		// asked for: its base may have outlasted a migration, and an earlier snapshot may lack its tables.
-		if v.state != behind && base.since <= base.through {
-			at = r.ticks.at(min(base.through, max(at.number, base.since)))
-		}
-		if base.through < max(at.number, v.created, outgrewAt+1) {
-			r.Await(base, v)
-			return nil
-		}
+	// A personal part is never ahead of its base. A new one does not start from before it was asked for: its base may have
+	// outlasted a migration, and an earlier snapshot may lack its tables.
+	if base != nil && base.through < max(at.number, v.created, v.extra().outgrewAt+1) {
+		r.Await(base, v)
+		return nil
 	}
 
 	s := r.newStep()
-	s.view, s.tick, s.hydrates = v, at, v.state != behind || at.truncates(v.plan)
+	s.view, s.tick, s.hydrates = v, at, v.state != behind
 	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
 		s.class = sched.Bulk
 	}
@@ -76,55 +60,25 @@ func (v *View) Start() sched.Step {
 	s.givesUp = s.first && !v.plan.worthGathering()
 	if v.state == behind {
 		s.takeHits()
-	} else if base != nil {
+	} else if v.pin(at); base != nil {
 		s.in.Feeds = base.resultAt(at.number).Exports
 		feedAfter(v, at)
 	}
-	v.pin(at)
-	at.Snapshot.Retain()
+	s.pinned = v.pinned
+	s.tick.Snapshot.Retain()
 	return s
+}
+
+// hydrationTick returns the latest tick, or for a personal part the one that its base has reached.
+func (r *Registry) hydrationTick(v *View) *tick {
+	if base := v.key.base; base != nil && v.state != behind && base.since <= base.through {
+		return r.ticks.at(min(base.through, r.ticks.latest().number))
+	}
+	return r.ticks.latest()
 }
 
 // awaitsCommit reports whether the view has outgrown its budget inside a transaction that has yet to end.
 func (v *View) awaitsCommit() bool { return v.extra().outgrewAt > v.registry.ticks.latest().whole.Tick }
-
-// meetEvery is how far apart the ticks are that views skip to when they cannot keep up.
-const meetEvery = keepResults
-
-// skipTo returns the tick at which a view that is behind is to be hydrated again, or nil if it is to be repaired.
-//
-// That is the latest tick, unless the view has lately skipped already. A client needs a tick at which all its views have
-// a result, and several that each kept skipping to the latest would never have one. So those all skip to the same ticks.
-func (v *View) skipTo() *tick {
-	ticks, now := &v.registry.ticks, v.registry.queue.Now
-	if now-v.pinned.arrived <= catchUpWithin {
-		return nil
-	}
-	to := ticks.latest()
-	if skipped := v.extra().skipped; skipped != 0 && now-skipped < 4*meetEvery {
-		to = ticks.wholeBefore(now.Truncate(meetEvery))
-	}
-	if to == nil || v.workSaved(to.number) <= 2*int(v.hydrationWork) {
-		return nil
-	}
-	return to
-}
-
-// workSaved estimates the work of the repairs that hydrating the view again at a tick would save.
-func (v *View) workSaved(last int64) (work int) {
-	const stepWork = int(sched.TaskPrice / sched.ReadPrice)
-	ticks := 0
-	if base := v.key.base; base != nil {
-		last = min(last, base.through)
-	}
-	for i, h := range v.hits {
-		ticks += int(bit(i > 0 && v.hits[i-1].tick != h.tick && h.tick.number <= last))
-	}
-	if v.way == polled {
-		ticks = int(max(last-v.pinned.number, 0))
-	}
-	return ticks * (int(v.repairWork) + stepWork)
-}
 
 func (r *Registry) newStep() *step {
 	if n := len(r.steps) - 1; n >= 0 {
@@ -140,26 +94,10 @@ func (r *Registry) newStep() *step {
 func (s *step) recycle(r *Registry) {
 	const mostSpare, largest = 256, 1024
 	clear(s.in.Changes)
-	if *s = (step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}}); len(r.steps) < mostSpare && cap(s.in.Changes) <= largest {
+	clear(s.hits)
+	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.hits)) <= largest {
 		r.steps = append(r.steps, s)
-	}
-}
-
-// takeHits moves the hits of the step's tick from the view to the step.
-func (s *step) takeHits() {
-	v, n := s.view, 0
-	for s.readsAll = v.way == polled; n < len(v.hits) && v.hits[n].tick == s.tick; n++ {
-		switch h := v.hits[n]; {
-		case h.change == newFeeds:
-			s.in.Feeds = h.feeds.Exports
-		case h.change == allChanges:
-			s.readsAll = true
-		case !s.readsAll:
-			s.in.Changes = append(s.in.Changes, &s.tick.Changes[h.change])
-		}
-	}
-	if v.hits = slices.Delete(v.hits, 0, n); len(v.hits) == 0 && cap(v.hits) > 2 {
-		v.hits = nil
 	}
 }
 
@@ -178,16 +116,10 @@ func (s *step) Run(run *sched.Run) {
 	switch args := v.key.ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()
-	case s.hydrates && s.in.Feeds == nil && v.key.base != nil: // after a truncation, it keeps the feeds that it has
-		s.out = v.body.thaw(plan, args, s.last).Hydrate(env, s.in)
 	case s.hydrates:
 		s.out = v.body.reset(plan, args).Hydrate(env, s.in)
-	case s.readsAll:
-		run.Spent(time.Duration(len(s.tick.Changes)) * sched.CheckPrice)
-		s.in.Changes = appendChanges(s.in.Changes, s.tick, plan)
-		fallthrough
 	default:
-		s.out = v.body.thaw(plan, args, s.last).Repair(env, s.in)
+		s.takeIn(v.body.thaw(plan, args, s.last))
 	}
 	if s.size = v.body.running.Size(); s.first && s.out.Err == nil {
 		v.body.freezeNew()
@@ -217,10 +149,10 @@ func (s *step) Finish(err error) {
 	switch failure := cmp.Or(s.damage, err, s.out.Err); {
 	case v.state == ended:
 		v.body = body{}
-	case v.pinned != s.tick: // it was restarted meanwhile
+	case v.pinned != s.pinned: // it was restarted meanwhile
 		v.hits = nil
 		v.schedule()
-	case errors.Is(failure, ivm.ErrOverBudget) && s.tick.whole.Tick != s.tick.number:
+	case errors.Is(failure, ivm.ErrOverBudget) && !s.tick.isWhole():
 		v.discard() // those rows may be gone by the commit, and no client may learn of them before it
 		v.extend().outgrewAt = s.tick.number
 		v.schedule()
@@ -228,9 +160,15 @@ func (s *step) Finish(err error) {
 		v.plan.Failures++
 		v.extend().failedAt = s.tick.number
 		v.end(failure)
+	case s.from == nil && v.state == behind: // the filter has turned every hit away
+		if v.way == polled {
+			r.router.poll(v, s.tick)
+		}
+		s.goOn()
 	default:
 		s.count()
 		s.apply()
+		s.goOn()
 	}
 }
 
@@ -246,8 +184,13 @@ func (s *step) apply() {
 		v.plan.gathered(out.Fact)
 	}
 	v.registry.router.register(v, s.tick, out.Routes, v.state != behind)
-	v.registry.publish(v, s.tick, out, s.class)
+	v.registry.publish(v, s.tick, s.passedOver(), out, s.class)
 	v.setSize(s.size + viewSize)
+}
+
+// goOn follows a step that has succeeded.
+func (s *step) goOn() {
+	v := s.view
 	v.registry.freezer.add(v)
 	v.settle()
 	v.schedule()
@@ -257,6 +200,9 @@ func (s *step) apply() {
 
 func (s *step) count() {
 	v, stats, cost, work := s.view, &s.view.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
+	if s.skips {
+		stats.Skips, stats.Rehydrations = stats.Skips+1, stats.Rehydrations+1
+	}
 	if s.hydrates {
 		v.hydrationWork = int32(min(work, math.MaxInt32))
 		stats.Hydrations, stats.HydrationWork = stats.Hydrations+1, stats.HydrationWork+work
@@ -264,7 +210,6 @@ func (s *step) count() {
 		return
 	}
 	vain := bit(!s.out.RowsChanged && s.out.Fact == v.newest.Fact)
-	v.repairWork = int32(min(work, math.MaxInt32))
 	stats.Repairs, stats.RepairWork, stats.VainRepairs = stats.Repairs+1, stats.RepairWork+work, stats.VainRepairs+vain
 	cost.Repairs, cost.RepairWork, cost.VainRepairs = cost.Repairs+1, cost.RepairWork+work, cost.VainRepairs+vain
 }

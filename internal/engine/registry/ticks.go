@@ -1,10 +1,12 @@
 package registry
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
@@ -21,6 +23,9 @@ type tick struct {
 	route.Batch
 	number    int64
 	whole     Stamp // this tick if it is whole, and otherwise the last before it that is
+	end       *tick // the whole tick that ends its commit, once that has come
+	round     int64 // counts the whole ticks up to its end
+	migrated  int64 // the last tick up to this one that began a schema
 	truncated []*row.Table
 	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
@@ -41,13 +46,21 @@ type ticks struct {
 func (ts *ticks) add(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
 	added := &tick{
 		Batch:  route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: hasher},
-		number: 1, truncated: t.Truncated, arrived: now,
+		number: 1, round: 1, truncated: t.Truncated, arrived: now,
 	}
 	if len(ts.kept) > 0 {
-		added.number, added.whole = ts.latest().number+1, ts.latest().whole
+		last := ts.latest()
+		added.number, added.whole, added.migrated = last.number+1, last.whole, last.migrated
+		added.round = last.round + bit(last.isWhole())
+	}
+	if t.Schema != nil {
+		added.migrated = added.number
 	}
 	if !t.More {
-		added.whole = Stamp{added.number, t.Version}
+		added.whole, added.end = Stamp{added.number, t.Version}, added
+		for i := len(ts.kept) - 1; i >= 0 && ts.kept[i].end == nil; i-- {
+			ts.kept[i].end = added
+		}
 	}
 	for i := range t.Changes {
 		added.bytes += len(t.Changes[i].Old.Row) + len(t.Changes[i].New.Row)
@@ -56,13 +69,15 @@ func (ts *ticks) add(t store.Tick, hasher rows.Hasher, now time.Duration) *tick 
 	return added
 }
 
+func (t *tick) isWhole() bool { return t.end == t }
+
 func (ts *ticks) latest() *tick { return ts.kept[len(ts.kept)-1] }
 
 func (ts *ticks) at(number int64) *tick { return ts.kept[number-ts.kept[0].number] }
 
-// wholeAt returns the last whole tick up to a number, which may be that of the tick before the oldest.
+// wholeAt returns the last whole tick up to a number, which may be as early as the last whole tick that is not kept.
 func (ts *ticks) wholeAt(number int64) Stamp {
-	if number == ts.kept[0].number-1 {
+	if ts.before.Tick <= number && number < ts.kept[0].number {
 		return ts.before
 	}
 	return ts.at(number).whole
@@ -70,13 +85,25 @@ func (ts *ticks) wholeAt(number int64) Stamp {
 
 func (ts *ticks) after(t *tick) []*tick { return ts.kept[t.number-ts.kept[0].number+1:] }
 
-// wholeBefore returns the last whole tick that arrived before a time, or nil if that is no longer kept.
-func (ts *ticks) wholeBefore(when time.Duration) *tick {
-	i := sort.Search(len(ts.kept), func(i int) bool { return ts.kept[i].arrived >= when })
-	if i == 0 || ts.kept[i-1].whole.Tick < ts.kept[0].number {
-		return nil
+// between includes both ends.
+func (ts *ticks) between(first, last *tick) []*tick {
+	return ts.kept[first.number-ts.kept[0].number:][:last.number-first.number+1]
+}
+
+// stop returns the whole tick, from a first to a last, up to which a view that is behind takes its ticks as one.
+//
+// A client needs a tick at which all its views have a result, and views that each went to the latest would never meet. So
+// this is the tick whose round has the most trailing zeros. No view then passes over a tick that is rounder than its lag is
+// long, and views that are n ticks behind meet at least once in 2n. Nor does one pass over the last tick of a schema.
+func (ts *ticks) stop(first, last *tick) *tick {
+	for last.migrated > first.number {
+		last = ts.at(ts.wholeAt(last.migrated - 1).Tick)
 	}
-	return ts.at(ts.kept[i-1].whole.Tick)
+	if last == first {
+		return first
+	}
+	roundest := last.round &^ (1<<(bits.Len64(uint64((first.round-1)^last.round))-1) - 1)
+	return ts.kept[sort.Search(len(ts.kept), func(i int) bool { return ts.kept[i].round >= roundest })].end
 }
 
 func (ts *ticks) oldestPinned() *tick {
@@ -102,37 +129,18 @@ func (ts *ticks) close() {
 	ts.kept = nil
 }
 
-// Span is the ticks at which each of some views has a known result. It is empty if From is above To.
-type Span struct {
-	From, To int64
-	// Slowest is the view that keeps To from being the latest tick, if any.
-	Slowest *View
-}
-
-// Span returns the ticks from one on. Narrow then leaves those at which a view has a result.
-func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.latest().number} }
-
-// Narrow leaves the ticks at which the view has a result. For a personal part, it must be given the shared part too.
-func (s *Span) Narrow(v *View) {
-	if s.From = max(s.From, v.since); v.through < s.To {
-		s.To, s.Slowest = v.through, v
-	}
-}
-
-// LatestIsWhole reports whether the latest tick ends at a commit.
-func (r *Registry) LatestIsWhole() bool {
-	return r.ticks.latest().whole.Tick == r.ticks.latest().number
-}
-
-// Whole returns the last whole tick in a span, if it has one.
-func (r *Registry) Whole(s Span) (Stamp, bool) {
-	if s.To < s.From {
-		return Stamp{}, false
-	}
-	whole := r.ticks.wholeAt(s.To)
-	return whole, whole.Tick >= s.From
-}
-
 func (t *tick) truncates(p *plan) bool {
 	return len(t.truncated) > 0 && slices.ContainsFunc(t.truncated, p.build().Reads)
+}
+
+func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated) == 0 }
+
+// appendChanges adds the tick's changes that are in the tables of a plan to a list, until that has so many.
+func (t *tick) appendChanges(changes []*store.Change, plan *ivm.Plan, most int) []*store.Change {
+	for i := 0; i < len(t.Changes) && len(changes) < most; i++ {
+		if plan.Reads(t.Changes[i].Table) {
+			changes = append(changes, &t.Changes[i])
+		}
+	}
+	return changes
 }

@@ -1,12 +1,14 @@
 package registry
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // View is one ivm.View, with its subscribers, the changes that it has yet to take in, and its recent results.
@@ -40,7 +42,6 @@ type View struct {
 	sameHash      ID             // the next in the viewTable
 	basePlace     int32          // among its base's dependents
 	hydrationWork int32          // of its latest hydration
-	repairWork    int32          // of its latest repair
 	size          int            // in bytes
 	holder        *sched.Account // to which size is charged
 }
@@ -50,6 +51,7 @@ type lists uint8
 
 const (
 	onCaughtUp lists = 1 << iota // router.caughtUp
+	onWaiting                    // Registry.waiting
 	onReview                     // payerReview.views
 )
 
@@ -67,7 +69,6 @@ type extras struct {
 	err        error
 	failedAt   int64         // the tick of the step that failed
 	outgrewAt  int64         // the last tick inside a transaction at which it was over its budget
-	skipped    time.Duration // when it last skipped ticks, or 0
 	staleSince time.Duration // while it is stale: when the first tick that it had yet to take in arrived
 	facts      sched.Bucket  // limits how often a ValueSet's fact may change
 }
@@ -139,15 +140,16 @@ func (v *View) Ready() bool { return v.state != empty && v.state != ended }
 
 // Lags reports whether the view is further behind than a busy node's views are in passing.
 func (v *View) Lags() bool {
-	return v.state == stale || v.state == behind && v.registry.queue.Now-v.pinned.arrived > catchUpWithin
+	const inPassing = 250 * time.Millisecond
+	return v.state == stale || v.registry.queue.Now-v.BehindSince() > inPassing
 }
 
-// BehindSince returns when the first tick that a hydrated view has yet to take in arrived, or else the present.
+// BehindSince returns when the first commit that a hydrated view has yet to take in arrived, or else the present.
 func (v *View) BehindSince() time.Duration {
-	switch v.state {
-	case behind:
-		return v.pinned.arrived
-	case stale:
+	switch {
+	case v.state == behind && v.pinned.end != nil:
+		return v.pinned.end.arrived
+	case v.state == stale:
 		return v.extra().staleSince
 	}
 	return v.registry.queue.Now
@@ -170,6 +172,10 @@ func (v *View) Fact() query.Fact { return v.newest.Fact }
 
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.
 func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {
+	if invariants.Enabled {
+		passed := slices.ContainsFunc(v.older, func(p pastResult) bool { return p.gap.has(tick) })
+		require(!passed, "a view is asked for its rows at a tick that it has passed over")
+	}
 	return v.resultAt(tick).Rows, v.newest.from > tick
 }
 
@@ -236,11 +242,16 @@ func (v *View) scheduleAs(class sched.Class) {
 	case v.task.Begun():
 	case v.state == empty || v.state == stale:
 		q.Add(&v.task, v.account(v.class, q.Now), v.class, q.Now)
-	case v.state == behind && !v.task.Busy():
-		if v.hasBulkWork() {
+	case v.state != behind || v.task.Busy():
+	case v.pinned.end == nil:
+		if v.lists.enter(onWaiting) {
+			v.registry.waiting = append(v.registry.waiting, waitingView{v, class})
+		}
+	default:
+		if areBulkWork(v.hits, v.way) {
 			class = sched.Bulk
 		}
-		q.Add(&v.task, v.account(class, q.Now), class, v.hits[0].tick.arrived)
+		q.Add(&v.task, v.account(class, q.Now), class, v.pinned.end.arrived)
 	}
 }
 

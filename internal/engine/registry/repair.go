@@ -1,0 +1,131 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+)
+
+// repair is the part of a step that takes a view that is behind through some ticks.
+type repair struct {
+	hits []hit
+	// from is the first tick in which something may have changed for the view. It is nil if the filter finds none.
+	from       *tick
+	listed     *tick // the last of which all changes are in the input
+	polls      bool  // it is given every change of its ticks
+	most       int   // changes that are worth taking in
+	turnedAway int   // hits, since the view last reviewed its routes
+	skips      bool  // the view was hydrated again, because that was cheaper
+	filter     ivm.Filter
+}
+
+// mostChanges is how many changes cost about as much as hydrating the view again.
+func (v *View) mostChanges() int {
+	return cmp.Or(v.registry.config.Env.Tuning.Slack, 64+2*int(v.hydrationWork))
+}
+
+// takeHits chooses the tick of a repair, and moves the hits up to there from the view to the step.
+func (s *step) takeHits() {
+	v, ticks := s.view, &s.view.registry.ticks
+	last := ticks.latest().number
+	if base := v.key.base; base != nil {
+		last = min(last, base.through)
+	}
+	stop := ticks.stop(v.pinned.end, ticks.at(ticks.wholeAt(last).Tick))
+	if v.way == polled {
+		for _, t := range ticks.between(v.pinned, stop) {
+			if !t.isEmpty() {
+				v.addHit(hit{tick: t, change: allChanges})
+			}
+		}
+	} else if stop != v.pinned {
+		if i := slices.IndexFunc(v.hits[:v.upTo(stop)], v.plan.endsMerge); i >= 0 {
+			stop = v.hits[i].tick.end
+		}
+	}
+	s.hits = v.take(s.hits, stop)
+	s.tick, s.most, s.turnedAway = s.hits[len(s.hits)-1].tick.end, v.mostChanges(), int(v.turnedAway/2)
+	if s.polls = v.way == polled; s.class == sched.Bulk && haveOrdinaryWork(s.hits, v.way) {
+		s.class = sched.Upkeep
+	}
+}
+
+func (p *plan) endsMerge(h hit) bool {
+	return h.change >= 0 && p.build().EndsMerge(&h.tick.Changes[h.change]) ||
+		h.change == allChanges && p.build().EndsMerge(nil)
+}
+
+// takeIn repairs the view, or hydrates it again if that is cheaper or some change is not known. It needs no lock.
+func (s *step) takeIn(body *ivm.View) {
+	env := &s.view.registry.config.Env
+	hits := s.dropVain(body)
+	if len(hits) == 0 {
+		return
+	}
+	s.from = hits[0].tick
+	for _, h := range hits {
+		if h.change == newFeeds {
+			s.in.Feeds = h.feeds.Exports
+		}
+		s.hydrates = s.hydrates || !s.listChanges(h)
+	}
+	if s.hydrates {
+		s.out = body.Hydrate(env, s.in)
+	} else {
+		s.out = body.Repair(env, s.in)
+	}
+}
+
+// dropVain returns the step's hits from the first tick on in which one may concern the view.
+func (s *step) dropVain(body *ivm.View) []hit {
+	v, first := s.view, 0
+	if v.registry.config.Unfiltered {
+		return s.hits
+	}
+	s.filter.Hasher = v.registry.config.Env.Hasher
+	for i, h := range s.hits {
+		if h.tick != s.hits[first].tick {
+			first = i
+		}
+		switch {
+		case h.change == review && body.TurnAway(s.turnedAway):
+		case h.change < 0, i >= s.most, !s.run.Spend(sched.ReadPrice),
+			s.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), body, &h.tick.Changes[h.change]), !body.TurnAway(1):
+			return s.hits[first:]
+		}
+	}
+	return nil
+}
+
+// listChanges adds the changes of a hit to the input. It reports false if the view is to be hydrated instead.
+func (s *step) listChanges(h hit) bool {
+	plan := s.view.plan
+	if h.tick.truncates(plan) || h.tick != s.tick && !s.polls && plan.endsMerge(h) {
+		return false
+	}
+	if h.change == allChanges {
+		s.listed = h.tick
+		s.run.Spent(time.Duration(len(h.tick.Changes)) * sched.CheckPrice)
+		s.in.Changes = h.tick.appendChanges(s.in.Changes, plan.build(), s.most+1)
+	} else if h.change >= 0 && h.tick != s.listed {
+		s.in.Changes = append(s.in.Changes, &h.tick.Changes[h.change])
+	}
+	if h.tick != s.tick {
+		s.in.Earlier = len(s.in.Changes)
+	}
+	s.skips = len(s.in.Changes) > s.most
+	return !s.skips
+}
+
+// passedOver returns the whole ticks at which a repair has left the view without a result.
+func (s *step) passedOver() gap {
+	if s.from == nil || s.from.end == s.tick {
+		return gap{}
+	}
+	r := s.view.registry
+	r.Stats.Merges, r.merged = r.Stats.Merges+1, r.queue.Now
+	return gap{r.ticks.wholeAt(s.from.number - 1), s.tick.number}
+}
