@@ -110,18 +110,29 @@ func (drain) Busy() bool             { return false }
 func (drain) Send(protocol.Message)  {}
 func (drain) SendPatch([]byte, bool) {}
 
-// watch connects a person who has a query open for each of some consecutive projects.
-func (n *node) watch(person int, text string, first, projects int) {
+// drained is the arrival of a person whose socket is a drain.
+type drained struct{ Arrival }
+
+func watcher(person int) *drained {
 	name := strconv.Itoa(person)
-	a := Arrival{
+	return &drained{Arrival{
 		Client: name, User: name, Claims: query.Values{"sub": json.RawMessage(name)},
 		Socket: drain{}, Record: func(*group.Record) {}, Loaded: func() {},
-	}
+	}}
+}
+
+func (a *drained) ask(text string, param int) {
+	q := protocol.Query{ID: uint32(len(a.Queries)), Query: []byte(text), Params: query.Values{"p": fmt.Append(nil, param)}}
+	a.Queries = append(a.Queries, q)
+}
+
+// watch connects a person who has a query open for each of some consecutive projects.
+func (n *node) watch(person int, text string, first, projects int) {
+	a := watcher(person)
 	for i := range projects {
-		q := protocol.Query{ID: uint32(i), Query: []byte(text), Params: query.Values{"p": fmt.Append(nil, first+i)}}
-		a.Queries = append(a.Queries, q)
+		a.ask(text, first+i)
 	}
-	n.Join(a)
+	n.Join(a.Arrival)
 	n.wait(0)
 }
 

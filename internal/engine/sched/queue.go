@@ -260,7 +260,7 @@ func (q *Queue) holdsMuch(a *Account) bool {
 
 // sliceFor returns how long a task may run before it pauses.
 func (q *Queue) sliceFor(r *Run) time.Duration {
-	if !r.bulk || r.task.payer.Heavy(q.Now) {
+	if r.class != Bulk || r.task.payer.Heavy(q.Now) {
 		return SliceTime
 	}
 	return min(SliceTime*time.Duration(1+q.paused/pausedPerSlice), longestSlice)
@@ -282,7 +282,10 @@ func (q *Queue) End(r *Run) {
 		return
 	}
 	t.state, t.class = paused, max(t.class, Long)
-	t.due = q.Now + classes[t.class].delay
+	// A query that has been begun is finished before later ones are, for as long as its user's share allows.
+	if r.class != Opening && r.class != Arriving || t.payer.Debt(q.Now) > 0 {
+		t.due = q.Now + classes[t.class].delay
+	}
 	q.list(t)
 }
 

@@ -325,6 +325,19 @@ func TestALongTaskRunsInSlicesAndItsUsersQuickOneGoesBetween(t *testing.T) {
 	}
 }
 
+func TestAQueryThatHasBegunIsFinishedBeforeLaterOnes(t *testing.T) {
+	for _, class := range []Class{Opening, Arriving} {
+		c := newCore(t)
+		first := c.add(newUser(), class, 3*SliceTime)
+		for range 100 {
+			c.add(newUser(), class, 3*SliceTime)
+		}
+		if took := c.until(first); took > 4*SliceTime {
+			t.Errorf("in the class %v, it took %v", class, took)
+		}
+	}
+}
+
 func TestFewOfAUsersTasksArePartWayThrough(t *testing.T) {
 	c, a := newCore(t), newUser()
 	var jobs []*job

@@ -44,10 +44,10 @@ type Run struct {
 	leadsUntil time.Duration // it is among the leaders until ran reaches this
 	gaveTurn   bool          // its last turn went to a leader
 
-	bulk      bool // the task began in the class Bulk
-	finished  bool // the step's Run has returned
-	cancelled bool // guarded by the owner's lock
-	abandoned bool // the step is to unwind; only set while it is paused
+	class     Class // in which the task began
+	finished  bool  // the step's Run has returned
+	cancelled bool  // guarded by the owner's lock
+	abandoned bool  // the step is to unwind; only set while it is paused
 
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
@@ -96,7 +96,7 @@ func (q *Queue) newRun(t *Task) *Run {
 		})
 	}
 	r.task, r.began, r.taken, r.expected = t, q.Now, q.Now, max(q.classes[t.class].mean, TaskPrice)
-	r.bulk = t.class == Bulk
+	r.class = t.class
 	r.slice = q.sliceFor(r)
 	return r
 }
