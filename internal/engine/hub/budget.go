@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a user's bytes are the sum of the bytes and weights of its groups, and its weight that of their weights.
 type usage struct {
-	bytes   int // of the group's rows, as of its last audit
+	bytes   int // of the group's rows, as of its last audit or estimate
 	weight  int // of its queries
 	counted int // the sum of its subscriptions' bytes, which an audit makes its bytes if the user has room
 	// redone is the work that its last audit spent on rows that had changed since the one before, if that audit was spent.
@@ -24,7 +24,9 @@ type usage struct {
 	// countsUnanswered says that some of the counted bytes may be those of queries that have not been answered.
 	countsUnanswered bool
 	uncounted        bool // some query has become ready since the last audit
-	waived           bool // its bytes and weight stay 0
+	// estimated says that bytes is only an upper bound, and that counted and the subscriptions' bytes are out of date.
+	estimated bool
+	waived    bool // its bytes and weight stay 0
 	// hadLargeView says that one of its views has had over half of the rows that a query may have.
 	hadLargeView bool
 }
@@ -43,6 +45,8 @@ func (g *Group) holdsMuch() bool { return g.user.Memory > g.hub.config.Limits.Us
 
 // rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
 const rowOverhead = 64
+
+func countsFor(set rows.Set) int { return set.Bytes() + rowOverhead*set.Len() }
 
 // audit checks a group's rows against the budgets, before a patch. That holds the lock, so an audit stops when it has
 // used up a slice, and the group's task queues again. The next audit finds the work that this one has done, but for the
@@ -66,7 +70,7 @@ func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime+a.group.usage.
 // false if there is no such tick, or if the audit is spent or postponed. The group is then woken when it can go on.
 func (a audit) passes(cut func() (registry.Stamp, bool)) (at registry.Stamp, ok bool) {
 	g := a.group
-	for at, ok = cut(); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = cut() {
+	for at, ok = cut(); ok && !a.estimate(at.Tick) && (a.overBudget(at) || a.overLimit(at)); at, ok = cut() {
 		if a.postponed {
 			g.patcher.awaitSocket()
 			return at, false
@@ -88,9 +92,13 @@ func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 	for i, u := range s.parts {
 		if u.View != nil {
 			sets[i], _ = u.Rows(tick)
-			count, bytes = count+sets[i].Len(), bytes+sets[i].Bytes()
 		}
 	}
+	return a.sizeOf(s, sets)
+}
+
+func (a *audit) sizeOf(s *subscription, sets [2]rows.Set) (count, bytes int) {
+	count, bytes = sets[0].Len()+sets[1].Len(), sets[0].Bytes()+sets[1].Bytes()
 	if sets[0].Tables()&sets[1].Tables() == 0 {
 		s.overlap = nil
 		return count, bytes
@@ -151,10 +159,10 @@ func (u *user) addWeight(g *Group, more int) {
 // overLimit ends one query and reports true. It also does when the audit is spent or postponed.
 func (a *audit) overLimit(at registry.Stamp) bool {
 	g := a.group
-	if !a.count(at.Tick) {
+	if a.recount(); !a.count(at.Tick) {
 		return true
 	}
-	if more := g.usage.counted - g.usage.bytes; more > 0 && g.user.bytes+more > g.hub.config.Limits.UserBytes && !g.usage.waived {
+	if more := g.usage.counted - g.usage.bytes; more > 0 && !g.usage.waived && g.user.exceeds(g.hub, more) {
 		if a.postponed = g.awaitsRoom(more); a.postponed {
 			return true
 		}
@@ -219,6 +227,9 @@ func (a *audit) count(tick int64) bool {
 // makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
 // has another query in its grace period, that is dropped first. So are those of the user's other groups.
 func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
+	if !u.exceeds(g.hub, more) {
+		return nil
+	}
 	limit := g.hub.config.Limits.UserBytes
 	u.dropClosedOfOthers(g, more)
 	for u.bytes+more > limit && u.takeFromLargest(g, held, more, userHoldsTooMuch(limit)) {
@@ -284,6 +295,9 @@ func (u *user) mayWeigh(g *Group, most int, needy *subscription) bool {
 		for closed := &of.queries.closed; u.weight > most && len(*closed) > 0 && (*closed)[0] != needy; {
 			u.dropOldest(of)
 		}
+	}
+	if u.weight > most {
+		u.recount()
 	}
 	cutShort(g)
 	for i := 0; u.weight > most && i < len(u.groups); i++ {

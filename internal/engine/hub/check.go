@@ -62,20 +62,23 @@ func (g *Group) check() {
 func (ss *slots) check(g *Group) {
 	latest, _ := g.hub.views.Latest()
 	stale, listed := ss.stale(g.hub.views, nil), map[owner][]*registry.View{}
+	size := 0
 	for i, of := range ss.owners {
+		size += countsFor(ss.sent[i])
 		if of == noOwner {
 			require(ss.ids[i] == 0, "a query that has ended still holds rows")
 			continue
 		}
-		s := g.queries.find(uint32(of - 1))
+		s := g.queries.find(of.id())
 		require(s != nil && s.complete, "a query that has ended still holds rows")
 		if v := g.hub.views.View(ss.ids[i]); ss.ids[i] != 0 && s.state == ready {
-			if listed[of] = append(listed[of], v); !g.unreviewed && !slices.Contains(stale, i) {
+			if listed[ownerOf(s)] = append(listed[ownerOf(s)], v); !g.unreviewed && !slices.Contains(stale, i) {
 				newest, _ := v.Rows(latest)
 				require(ss.sent[i] == newest, "a view has other rows, and its group does not know")
 			}
 		}
 	}
+	require(size == ss.size, "a group has miscounted the bytes that it has sent")
 	for _, s := range g.queries.all {
 		if s.complete && s.state == ready {
 			own := 0

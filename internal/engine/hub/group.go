@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/resume"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -20,9 +21,9 @@ import (
 // Events only take note and queue the group's task. When that has its turn, Start looks at all that has been noted, and
 // does the one thing that is most urgent. So any number of events cost one look.
 type Group struct {
+	task  sched.Task // first, so that the queue fetches what a patch reads
 	hub   *Hub
 	user  *user
-	task  sched.Task
 	state groupState
 	// unreviewed says that something has happened which may move a subscription to another state.
 	unreviewed bool
@@ -34,13 +35,14 @@ type Group struct {
 	usage    usage
 	recorder recorder
 
+	passedOver time.Duration // since when patches have kept it from compiling, or 0
+	arrival    *arrival      // until its first patch
+
 	opening sched.Client // of its user's other account
 	claims  query.Values
 	// generation counts the changes of its claims or schema, each of which voids the compilations under way.
 	generation int
-	passedOver time.Duration // since when patches have kept it from compiling, or 0
 
-	arrival    *arrival // until its first patch
 	client     string
 	serial     uint64 // as in an Arrival
 	place      int    // in the hub's list of groups
@@ -195,6 +197,13 @@ func (g *Group) fail(reason *protocol.Error) {
 		g.patcher.socket.Send(reason)
 		g.Leave()
 	}
+}
+
+// Prefetch implements sched.Prefetcher.
+func (g *Group) Prefetch() {
+	mapped.Prefetch(&g.user.bytes, 1)
+	mapped.PrefetchBehind(g.patcher.socket, 2)
+	g.patcher.slots.prefetch()
 }
 
 // Payer implements registry.Subscriber.

@@ -52,5 +52,6 @@ func (g *Group) Holding() (ids []uint32, rowBytes int) {
 	for _, s := range g.queries.all {
 		ids = append(ids, s.id)
 	}
+	(&audit{group: g}).recount()
 	return ids, g.usage.bytes
 }

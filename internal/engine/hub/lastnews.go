@@ -45,7 +45,7 @@ func (p *patcher) noteMigration() {
 	if !ok || g.usage.hadLargeView || p.slots.anyStale(h.views, at.Tick, h.hasOverHalf) {
 		return
 	}
-	if sets, growth := p.setsAt(at); g.user.bytes+growth <= h.config.Limits.UserBytes {
+	if sets, growth := p.setsAt(at); !g.user.exceeds(g.hub, growth) {
 		p.last.at, p.last.sets = at, sets
 	}
 }
@@ -97,7 +97,7 @@ func (p *patcher) setsAt(at registry.Stamp) (sets []lastSet, bytes int) {
 		if v := p.hub.views.View(p.slots.ids[i]); v != nil {
 			set, _ = v.Rows(at.Tick)
 		}
-		sets, bytes = append(sets, lastSet{i, p.slots.owners[i], set}), bytes+set.Bytes()+rowOverhead*set.Len()
+		sets, bytes = append(sets, lastSet{i, p.slots.owners[i], set}), bytes+countsFor(set)
 	}
 	return sets, bytes
 }

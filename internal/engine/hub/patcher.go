@@ -8,7 +8,6 @@ import (
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -90,13 +89,7 @@ func (p *patcher) sendAt(at time.Duration) {
 	}
 }
 
-// enqueue queues the patch, and starts to fetch the memory that making it will read.
-func (p *patcher) enqueue() {
-	mapped.Prefetch(&p.replica, 6) // and the parts of the group that follow
-	mapped.PrefetchBehind(p.socket, 2)
-	p.slots.prefetch()
-	p.group.enqueue(p.sendClass())
-}
+func (p *patcher) enqueue() { p.group.enqueue(p.sendClass()) }
 
 func (p *patcher) sendClass() sched.Class {
 	switch {
@@ -136,7 +129,7 @@ func (p *patcher) awaitSocket() {
 // until then, even if their queries have ended. A group with few rows goes on, since its patches cannot add much.
 func (p *patcher) awaitsOtherSockets() bool {
 	const fewBytes = 64 << 10
-	if p.group.usage.counted <= fewBytes || p.unsent == nil || p.unsent.Load() <= int64(p.hub.config.Limits.UserBytes) {
+	if max(p.group.usage.counted, p.group.usage.bytes) <= fewBytes || p.unsent == nil || p.unsent.Load() <= int64(p.hub.config.Limits.UserBytes) {
 		return false
 	}
 	p.awaitSocket()

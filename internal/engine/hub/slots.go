@@ -22,17 +22,18 @@ type slots struct {
 	ids     []registry.ID // of the views; 0 for a slot without one
 	sent    []rows.Set
 	owners  []owner
+	size    int // the sum of countsFor over the sent sets
 }
 
 // owner says which subscription a slot belongs to. It is noOwner if the slot is free, or will be once the client is told that
-// the query has ended.
+// the query has ended. Its lowest bit marks the slot of a gate, which never becomes that of a part.
 type owner int64
 
-const noOwner owner = 0
+const noOwner, ofGate owner = 0, 1
 
-func ownerOf(s *subscription) owner { return owner(s.id) + 1 }
+func ownerOf(s *subscription) owner { return (owner(s.id) + 1) << 1 }
 
-func (o owner) id() uint32 { return uint32(o - 1) }
+func (o owner) id() uint32 { return uint32(o>>1 - 1) }
 
 // idFilter is a Bloom filter of IDs, with one hash function.
 type idFilter [4]uint64
@@ -53,24 +54,27 @@ func (ss *slots) set(i int, view registry.ID, of owner) {
 // assign makes the slots of a complete subscription name its present views. The rows that were sent for a view that it
 // no longer has stay in a slot until the next patch, so they are compared with those of the view that replaces it.
 func (ss *slots) assign(s *subscription) {
+	ss.assignTo(ownerOf(s), s.parts[:])
+	ss.assignTo(ownerOf(s)|ofGate, s.gates)
+}
+
+func (ss *slots) assignTo(to owner, uses []registry.Use) {
 	var room [8]int
 	own := room[:0]
 	for i, of := range ss.owners {
-		if of == ownerOf(s) {
+		if of == to {
 			ss.set(i, 0, of)
 			own = append(own, i)
 		}
 	}
-	for _, uses := range [...][]registry.Use{s.parts[:], s.gates} {
-		for _, u := range uses {
-			switch {
-			case u.View == nil:
-			case len(own) > 0:
-				ss.set(own[0], u.ID(), ownerOf(s))
-				own = own[1:]
-			default:
-				ss.set(ss.free(), u.ID(), ownerOf(s))
-			}
+	for _, u := range uses {
+		switch {
+		case u.View == nil:
+		case len(own) > 0:
+			ss.set(own[0], u.ID(), to)
+			own = own[1:]
+		default:
+			ss.set(ss.free(), u.ID(), to)
 		}
 	}
 }
@@ -99,7 +103,7 @@ func extend[T any](s []T) []T {
 // vacate has the next patch take a subscription's rows out of the replica.
 func (ss *slots) vacate(s *subscription) {
 	for i, of := range ss.owners {
-		if of == ownerOf(s) {
+		if of&^ofGate == ownerOf(s) {
 			ss.set(i, 0, noOwner)
 		}
 	}
@@ -168,6 +172,7 @@ func (ss *slots) takeInPlace(sets *group.Sets) {
 
 func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 	if old := ss.sent[i]; old != set {
+		ss.size += countsFor(set) - countsFor(old)
 		ss.sent[i], sets.Replaced = set, append(sets.Replaced, group.Replaced{Place: i, Old: old})
 	}
 }

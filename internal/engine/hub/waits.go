@@ -202,6 +202,7 @@ func longestWait(g *Group) (since time.Duration, what string) {
 }
 
 func (h *Hub) report(u *user) UserReport {
+	u.recount()
 	r := UserReport{User: u.name, Clients: len(u.groups), Memory: u.Memory, Bytes: u.bytes}
 	r.Debt, r.Tasks = max(u.Debt(h.now()), u.upkeep.Debt(h.now())), u.Tasks()+u.upkeep.Tasks()
 	for _, g := range u.groups {

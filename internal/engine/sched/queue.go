@@ -222,6 +222,7 @@ func (q *Queue) Next() *Run {
 			t.payer.resumed++
 		}
 		q.unlist(t)
+		q.fetchAhead()
 		if t.state = running; t.run != nil {
 			t.run.taken, t.run.slice = q.Now, q.sliceFor(t.run)
 			return t.run
