@@ -55,6 +55,7 @@ type Hello struct {
 	Former   []string `json:"former,omitempty"`  // ids that it has given up, and whose inserts it relies on; newest first
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
+	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the

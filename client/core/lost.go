@@ -32,9 +32,10 @@ func (c *Core) doomIfRowLost(w *pendingWrite) {
 		if !noted || c.replica == nil {
 			continue
 		}
-		key := bytes.Trim(op.Row[c.replica.SoleKey(table)], `"`)
-		if id, err := strconv.ParseInt(string(key), 10, 64); err == nil && slices.Contains(lost, id) {
-			w.Doomed = true
+		key, known := c.replica.SoleKey(table)
+		for column, value := range op.Row { // in a table that no query has used, any column may be the key
+			id, err := strconv.ParseInt(string(bytes.Trim(value, `"`)), 10, 64)
+			w.Doomed = w.Doomed || err == nil && (column == key || !known) && slices.Contains(lost, id)
 		}
 	}
 }

@@ -253,11 +253,11 @@ func (r *Replica) Len() (n int) {
 	return n
 }
 
-// SoleKey returns the name of a table's key column, or "" if it has several, or the replica lacks the table.
-func (r *Replica) SoleKey(table string) string {
+// SoleKey returns the name of a table's key column, or "" if it has several, and whether the replica has the table.
+func (r *Replica) SoleKey(table string) (column string, known bool) {
 	t := r.whole.Table(table)
 	if t == nil || len(t.Key) != 1 {
-		return ""
+		return "", t != nil
 	}
-	return t.Columns[t.Key[0]].Name
+	return t.Columns[t.Key[0]].Name, true
 }

@@ -92,7 +92,7 @@ func (r *run) newCompiler(schema *row.Schema) *query.Compiler {
 
 func (r *run) publishSchema(epoch string) {
 	state := &gateway.State{Ready: true, Epoch: row.Epoch{ID: epoch, Schema: r.hub.Compiler().Schema()}}
-	state.Schema, state.SchemaID = state.Epoch.Schema.Public()
+	state.Public = r.hub.Public()
 	r.schema.Store(state)
 }
 

@@ -89,6 +89,9 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 // Weight is about the bytes that the query takes while it is open, apart from its rows.
 func (r Request) Weight() int { return r.weight }
 
+// Tables returns those that the query names.
+func (r Request) Tables() []*row.Table { return r.template.tables }
+
 // compilation turns one request into forms. It knows the request's params, claims and facts only as the Values of its trace.
 type compilation struct {
 	binding

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strconv"
-	"strings"
 )
 
 // ErrMigrating marks the absence of a table or column that is expected back under a later schema.
@@ -71,18 +69,6 @@ func (s *Schema) Backfilled() *Schema {
 func (s *Schema) Text() []byte {
 	text, _ := json.Marshal(s) // nothing in a Schema can fail to marshal
 	return text
-}
-
-// Kept returns which tables a replica with the schema of that id keeps on coming to this one, as the protocol says.
-// The id carries the latest revision of any of its tables, so no schema need be remembered.
-func (s *Schema) Kept(id string) func(table uint32) bool {
-	var latest uint64
-	if number, _, ok := strings.Cut(id, "-"); ok {
-		latest, _ = strconv.ParseUint(number, 10, 32) // a client that lies here harms only itself
-	}
-	return func(table uint32) bool {
-		return int(table) < len(s.Tables) && !s.Tables[table].Hidden && uint64(s.Tables[table].Revision) <= latest
-	}
 }
 
 // Usable reports whether a plan may use the index.

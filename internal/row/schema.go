@@ -1,8 +1,6 @@
 package row
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -300,27 +298,6 @@ func Ledger() *Table {
 		{Name: "last", Type: Type{Kind: Int, Name: "int8"}},
 		{Name: "rejected", Type: Type{Kind: JSON, Name: "jsonb"}},
 	}}
-}
-
-// Public returns the schema as clients get it, with only the app's served tables and their columns, and an id for that
-// text.
-func (s *Schema) Public() (text json.RawMessage, id string) {
-	public, latest := Schema{Tables: []*Table{}}, uint32(0)
-	for _, t := range s.Tables[LedgerTable+1:] {
-		if !t.Hidden {
-			public.Tables, latest = append(public.Tables, t.Public()), max(latest, t.Revision)
-			if slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Type.hasFinalSigma() }) {
-				public.Letters = UsualLetters
-			}
-		}
-	}
-	text = public.Text()
-	sum := sha256.Sum256(text)
-	id = hex.EncodeToString(sum[:8])
-	if latest > 0 {
-		id = fmt.Sprint(latest, "-", id)
-	}
-	return text, id
 }
 
 // Public returns what clients know of a table.

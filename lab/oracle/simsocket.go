@@ -197,7 +197,11 @@ func identify(token string) (who identity) {
 
 func (s *socket) greet(hello *protocol.Hello) {
 	s.hello, s.who = hello, identify(hello.Token)
-	schema, id := s.node.adopted().Public()
+	tables := row.SubsetOf(hello.Schema)
+	if hello.Schema == "" && s.clientID[len(s.clientID)-1]%2 == 0 { // as if the schema were large
+		tables = row.Subset{}
+	}
+	schema, id := s.node.hub.Public().Text(tables)
 	s.announce(id, schema)
 	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
 	switch {

@@ -132,6 +132,9 @@ func (c *compilation) apply() {
 	if c.request.Weight() > 0 {
 		s.text, s.request = nil, c.request
 		s.setWeight(c.request.Weight())
+		for _, t := range c.request.Tables() {
+			g.patcher.tables = g.patcher.tables.With(t.ID)
+		}
 	}
 	if c.err == nil && !s.complete {
 		c.err = g.user.makeRoom(g, 0, s)

@@ -180,6 +180,9 @@ func (h *Hub) Views() *registry.Registry { return h.views }
 // Version returns the latest whole version.
 func (h *Hub) Version() uint64 { return h.version }
 
+// Public returns what clients get of the schema of that version.
+func (h *Hub) Public() *row.Public { return h.schemas.Latest.Whole }
+
 // Compiler returns the compiler for the schema of that version.
 func (h *Hub) Compiler() *query.Compiler { return h.schemas.Latest.Compiler }
 
@@ -251,6 +254,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
 	g.patcher.unsent, g.lag = a.Unsent, a.Lag
 	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
+	g.patcher.tables = row.SubsetOf(a.Announced)
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)
 	h.Stats.Groups++

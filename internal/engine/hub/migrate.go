@@ -144,7 +144,7 @@ func (m *migrator) followSchema(g *Group) (moved bool) {
 
 // tellSchema has even an idle client told that its schema has changed, since it must stop showing what is gone.
 func (m *migrator) tellSchema(g *Group) {
-	if h := m.hub; g.patcher.replica.schema != g.schema.Client.Public.ID {
+	if h := m.hub; g.patcher.replica.told != g.schema.Client {
 		apart := min(tellEvery, tellWithin/time.Duration(len(h.all)+1))
 		g.patcher.sendAt(h.now() + time.Duration(g.place)*apart)
 	}

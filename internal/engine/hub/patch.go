@@ -21,7 +21,9 @@ type replica struct {
 	churn     int             // keys gained and lost since the last record
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	schema, announced string
-	told              *rollover.ClientSchema // that of the last patch on this socket
+	// What the replica's schema describes, once this socket has had a patch. It moves on with no patch if the text is the same.
+	told   *rollover.ClientSchema
+	tables row.Subset
 	// silentlyAt is the version of the last patch that was not sent, because rows had only moved from one view to another.
 	// The replica is right at both that version and its position's, but the slots divide its rows as of the later one.
 	silentlyAt uint64
@@ -72,6 +74,7 @@ type patchStep struct {
 	patch   protocol.Patch
 	replica replica // before the patch, and then after it
 	schema  *rollover.ClientSchema
+	tables  row.Subset
 	arrival arrival
 	ledger  row.Row
 	burst   bool
@@ -100,7 +103,11 @@ func (p *patchStep) Run(run *sched.Run) {
 	if p.failure = p.settleWrites(); p.failure != nil {
 		return
 	}
-	patch, r, public := &p.patch, &p.replica, p.schema.Public
+	patch, r := &p.patch, &p.replica
+	public := protocol.Schema{ID: r.schema}
+	if r.told != p.schema || len(r.tables) != len(p.tables) {
+		public.Schema, public.ID = p.schema.Public.Text(p.tables)
+	}
 	migrates := r.schema != "" && r.schema != public.ID
 	if p.addRows(migrates); invariants.Enabled {
 		p.check()
@@ -119,7 +126,7 @@ func (p *patchStep) Run(run *sched.Run) {
 	for _, replaced := range p.sets.Replaced {
 		r.rows += p.sets.After[replaced.Place].Len() - replaced.Old.Len()
 	}
-	r.digest, r.schema, r.announced, r.told = patch.Digest, public.ID, public.ID, p.schema
+	r.digest, r.schema, r.announced, r.told, r.tables = patch.Digest, public.ID, public.ID, p.schema, p.tables
 }
 
 func (p *patchStep) addRows(migrates bool) {
@@ -186,6 +193,7 @@ func (p *patchStep) Finish(err error) {
 		g.recorder.plan(g)
 	default:
 		g.patcher.replica.silentlyAt, g.patcher.replica.directory = p.patch.Version, p.replica.directory
+		g.patcher.replica.told = p.schema
 	}
 	if g.recorder.isDue(h.now()) {
 		g.enqueue(sched.Bulk)

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -23,6 +24,7 @@ type patcher struct {
 
 	slots   slots
 	replica replica
+	tables  row.Subset // that the client has been told of, or needs for a query
 	news    news
 	last    *lastNews // only from a migration to the next patch
 	since   int64     // no patch may be made at an earlier tick
@@ -242,6 +244,7 @@ func (p *patcher) Wake() {
 func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	p.hub.waits.endPatchWait(p.group)
 	step := p.newPatchStep(p.group.schema.Client, at.Version)
+	step.tables = p.tables
 	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
 		if s := p.group.queries.all[i]; s.answerable(at.Tick) {
 			s.setComplete(true)
@@ -258,7 +261,7 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 		p.awaitNews(at)
 	}
 	if len(step.sets.Replaced) == 0 && !step.patch.First && !step.patch.Claims && step.ledger == nil && len(step.patch.Queries) == 0 &&
-		p.replica.schema == step.schema.Public.ID {
+		p.replica.told == step.schema {
 		step.recycle()
 		return p.group.recorder.start(p.group)
 	}
@@ -329,6 +332,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 	}
 	from := p.replica.position
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
+	step.tables = p.replica.tables
 	step.patch = protocol.Patch{
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: p.replica.digest,
 		First: p.group.state == loading, Queries: p.news.endings,

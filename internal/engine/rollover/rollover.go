@@ -14,7 +14,6 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -31,6 +30,8 @@ type Version struct {
 	// Client is the schema as its clients see it from the tick Since on. No patch may be made under it at an earlier tick.
 	Client *ClientSchema
 	Since  int64
+	// Whole is what a client is welcomed with while this version is the latest.
+	Whole *row.Public
 	// Ends is when its clients must have moved on, or 0 if it is the latest.
 	Ends time.Duration
 
@@ -42,13 +43,11 @@ type Version struct {
 type ClientSchema struct {
 	// Whole is the schema that the rows are encoded by. Left is that without the tables and columns that are gone.
 	Whole, Left *row.Schema
-	Public      protocol.Schema // of Left
+	Public      *row.Public // of Left
 }
 
 func newClientSchema(whole, left *row.Schema) *ClientSchema {
-	c := &ClientSchema{Whole: whole, Left: left}
-	c.Public.Schema, c.Public.ID = left.Public()
-	return c
+	return &ClientSchema{Whole: whole, Left: left, Public: row.NewPublic(left)}
 }
 
 // Outdated reports whether a migration has begun since this version.
@@ -78,6 +77,7 @@ func New(first *row.Schema, compile func(*row.Schema) *query.Compiler) *Versions
 
 func (vs *Versions) adopt(schema *row.Schema, tick int64) {
 	vs.Latest = &Version{Compiler: vs.compile(schema), Client: newClientSchema(schema, schema), Since: tick}
+	vs.Latest.Whole = vs.Latest.Client.Public
 	vs.all = append(vs.all, vs.Latest)
 }
 

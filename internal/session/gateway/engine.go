@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/json"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +24,11 @@ type State struct {
 	// Renewing says that an epoch has just ended. No other node is ready either, so clients may as well wait here.
 	Renewing bool
 
-	Ready    bool // it has a copy that has caught up; the fields below are set only then
-	Epoch    row.Epoch
-	Schema   json.RawMessage // Epoch.Schema.Public()
-	SchemaID string
-	Version  uint64
-	Behind   time.Duration
+	Ready   bool // it has a copy that has caught up; the fields below are set only then
+	Epoch   row.Epoch
+	Public  *row.Public // of Epoch.Schema
+	Version uint64
+	Behind  time.Duration
 	// Overloaded says that it is far behind for want of time, and not because Postgres or the log has stalled.
 	Overloaded bool
 	// Stuck says that it has lately had no tick, or has finished none of the tasks that are overdue.
@@ -77,4 +75,12 @@ type Group interface {
 	Overdue() bool
 	// Leave is called once, when the socket has closed for any reason.
 	Leave()
+}
+
+// schemaFor returns the schema with which to welcome a client, and its id.
+func (s *State) schemaFor(hello *protocol.Hello) (text []byte, id string) {
+	if !hello.Subset {
+		return s.Public.Text(nil)
+	}
+	return s.Public.Text(s.Public.SubsetFor(hello.Schema))
 }

@@ -205,13 +205,13 @@ func (c *arrival) welcome(hello *protocol.Hello, node *standing, former map[stri
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
-		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
+		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
 		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former,
 	}
-	if hello.Schema != state.SchemaID {
-		w.Schema = state.Schema
+	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
+		w.Schema = nil
 	}
-	c.announced = state.SchemaID
+	c.announced = w.SchemaID
 	c.socket.Send(w)
 }
 

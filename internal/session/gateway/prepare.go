@@ -44,9 +44,10 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	for _, q := range m.Queries {
 		p.queries[hashQuery(q)] = true
 	}
+	_, announced := state.schemaFor((*protocol.Hello)(m))
 	placeholder, refusal := c.joinPlaceholder(line, Arrival{
 		Epoch: state.Epoch.ID, Client: c.placeholderID(), User: c.account(),
-		Claims: c.who.Claims, Queries: m.Queries, Announced: state.SchemaID,
+		Claims: c.who.Claims, Queries: m.Queries, Announced: announced,
 		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
 	if refusal != nil {

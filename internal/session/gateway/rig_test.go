@@ -91,7 +91,7 @@ func newRig(t testing.TB, tune ...func(*Config)) *rig {
 func startRig(t testing.TB, l net.Listener, tune []func(*Config)) *rig {
 	r := &rig{t: t, confirms: make(chan chan error), joins: make(chan *joined, 20_000)}
 	r.state.Store(&State{
-		Ready: true, Epoch: row.Epoch{ID: testEpoch}, Schema: json.RawMessage(`{"tables":[]}`), SchemaID: "s1",
+		Ready: true, Epoch: row.Epoch{ID: testEpoch}, Public: row.NewPublic(row.NewSchema([]*row.Table{row.Ledger()})),
 		Version: testVersion,
 	})
 	r.history.Store(&follow.History{ID: 1})

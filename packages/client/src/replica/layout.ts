@@ -78,10 +78,11 @@ export function isForeseen(column: ColumnSchema | undefined): boolean {
 /** Two types give the app the same kind of value just if this is the same. */
 const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
 
-/** Names the first thing that the app's types promise and the node's rows do not keep. The node may have more. */
-export function findMisfit(schema: Schema, tables: readonly TableLayout[]): string | undefined {
+/** Names the first thing that the app's types promise and the node's rows do not keep. The node may have more, or tell only a subset. */
+export function findMisfit(schema: Schema, tables: readonly TableLayout[], subset: boolean): string | undefined {
   for (const [name, table] of Object.entries(schema)) {
     const theirs = tables.find((t) => t.name === name);
+    if (!theirs && subset) continue;
     if (!theirs) return `the table ${name} is not synced`;
     if (theirs.key.map((i) => theirs.columns[i]!.name).join() !== table.key.join()) return `${name} has another key`;
     for (const [column, type] of Object.entries(table.columns)) {

@@ -186,6 +186,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     const text = JSON.stringify({
       ...message,
       protocol: 1,
+      subset: true,
       client: client || undefined,
       schema: held && schemaId,
       position,

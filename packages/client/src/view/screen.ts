@@ -131,6 +131,7 @@ export class Screen {
       const misfit = findMisfit(
         this.#app.schema,
         this.replica.tables.map((table) => table.layout),
+        JSON.parse(change.layout).subset,
       );
       if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
       else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
