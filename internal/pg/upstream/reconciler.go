@@ -150,7 +150,8 @@ func (r *reconciler) identify(s *state) error {
 // publish goes by the latest notes, since the state may be an old one that is being replayed. A table that has lost its
 // key comes out first: Postgres refuses the app's updates of it until then.
 func (r *reconciler) publish(s *state) error {
-	if s == r.published && (r.publishAt.IsZero() || time.Now().Before(r.publishAt)) {
+	if r.publishedAs(s) && (r.publishAt.IsZero() || time.Now().Before(r.publishAt)) {
+		r.published = s
 		return nil
 	}
 	r.published, r.publishAt = s, time.Now().Add(publishRetry)
@@ -192,6 +193,27 @@ func (r *reconciler) publish(s *state) error {
 		r.publishAt = time.Time{}
 	}
 	return err
+}
+
+// publishedAs reports whether the last look at the publication has left nothing to do for a state. That is so if each entry
+// that has changed since is of the same relation, is served in full, and needs no trigger, as after most migrations.
+func (r *reconciler) publishedAs(s *state) bool {
+	if r.published == nil || s == r.published {
+		return s == r.published
+	}
+	for name, e := range s.Entries {
+		was := r.published.Entries[name]
+		if e == was {
+			continue
+		} else if was == nil || was.Served == nil || e.Served == nil || was.Note.Shape.OID != e.Note.Shape.OID {
+			return false
+		}
+		read := e.Note.read(nil)
+		if len(read.fatal)+len(read.mistakes)+len(read.leftOut) > 0 || e.Note.triggerColumns() != nil || was.Note.triggerColumns() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // add waits for the table's writers, since a transaction that is open while it is added would be published in part.
