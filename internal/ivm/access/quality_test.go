@@ -36,8 +36,9 @@ type outcome struct {
 	shape            uint64
 	reads, bestReads int // seeks, counts and rows
 	hasSubquery      bool
-	hits, bestHits   int        // rows whose changes reach the view
-	repairs          int        // those of the hits that get past the ivm.Filter
+	hits, bestHits   int // rows whose changes reach the view
+	repairs          int // those of the hits that get past the ivm.Filter
+	bestRepairs      int
 	views            []hydrated // its own, and its gates
 }
 
@@ -50,18 +51,22 @@ type hydrated struct {
 // Of all views, 99% must be within three times the best. The routes miss that, and their bounds only keep them from getting
 // worse. journal/681 has the figures for schemas on which nothing was tuned.
 func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
-	all := make([][]outcome, *schemaCount)
-	var running sync.WaitGroup
-	for i := range all {
-		running.Go(func() { all[i] = trySchema(t, *firstSchema+uint64(i)) })
-	}
-	running.Wait()
-	outcomes := slices.Concat(all...)
+	outcomes := trySchemas(t, trySchema)
 	reads := func(o outcome) (int, int) { return o.reads, o.bestReads }
 	judge(t, "reads", outcomes, reads, 99, 99.5)
 	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 91, 96)
 	judge(t, "repairs", outcomes, func(o outcome) (int, int) { return o.repairs, o.bestHits }, 94, 97)
 	judge(t, "reads without a subquery", slices.DeleteFunc(outcomes, func(o outcome) bool { return o.hasSubquery }), reads, 99, 99.9)
+}
+
+func trySchemas(t *testing.T, try func(t *testing.T, seed uint64) []outcome) []outcome {
+	all := make([][]outcome, *schemaCount)
+	var running sync.WaitGroup
+	for i := range all {
+		running.Go(func() { all[i] = try(t, *firstSchema+uint64(i)) })
+	}
+	running.Wait()
+	return slices.Concat(all...)
 }
 
 // judge fails unless so many percent of views are within three times the best, and so many within a few rows more.
@@ -149,24 +154,42 @@ func trySchema(t *testing.T, seed uint64) (outcomes []outcome) {
 			ops = append(ops, storetest.IntOp(row.Insert, table.Table, r[:]...))
 		}
 	}
+	return tryShapes(t, seed, w.schema, ops, func(shape int, b *bench, o *outcome) error {
+		return w.tryView(b, o, 1000*seed+uint64(shape))
+	})
+}
+
+// bench runs the views of one shape.
+type bench struct {
+	schema   *row.Schema
+	snapshot store.Snapshot
+	plans    map[unique.Handle[string]]*ivm.Plan
+	index    *route.Index[*outcome]
+}
+
+// tryShapes has views made of each shape, and counts the changes that reach them.
+func tryShapes(
+	t *testing.T, seed uint64, schema *row.Schema, inserts []row.Op, try func(shape int, b *bench, o *outcome) error,
+) (outcomes []outcome) {
 	// The tick that inserts every row also serves as one change of each.
-	tick, err := storetest.Open(t, w.schema).Apply([]row.Transaction{{Version: 2, Ops: ops}})
+	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: inserts}})
 	if err != nil {
 		t.Error(err)
 		return nil
 	}
 	defer tick.Snapshot.Release()
-	for shape := range uint64(shapesOfSchema) {
-		plans, index := map[unique.Handle[string]]*ivm.Plan{}, route.NewIndex[*outcome](1<<10)
+	for shape := range shapesOfSchema {
+		b := &bench{schema, tick.Snapshot, map[unique.Handle[string]]*ivm.Plan{}, route.NewIndex[*outcome](1 << 10)}
 		views := make([]outcome, viewsOfShape)
 		for i := range views {
-			if err := w.tryView(&views[i], 1000*seed+shape, tick.Snapshot, plans, index); err != nil {
+			if err := try(shape, b, &views[i]); err != nil {
 				t.Errorf("%v: %s", err, views[i].name)
 			}
+			views[i].shape = 1000*seed + uint64(shape)
 			views[i].name = fmt.Sprintf("schema %d, shape %d, view %d\n%s", seed, shape, i, views[i].name)
 		}
 		reached, filter := hitCounter{}, new(ivm.Filter)
-		index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, reached)
+		b.index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, reached)
 		for i := range views {
 			o := &views[i]
 			for change := range reached[o] {
@@ -182,36 +205,30 @@ func trySchema(t *testing.T, seed uint64) (outcomes []outcome) {
 	return outcomes
 }
 
-func (w *world) tryView(
-	o *outcome, shape uint64, snapshot store.Snapshot, plans map[unique.Handle[string]]*ivm.Plan, index *route.Index[*outcome],
-) error {
-	root, hidden := w.drawQuery(shape)
-	text, rules := w.texts(root, hidden)
-	o.shape, o.hasSubquery = shape, strings.Contains(text+rules, "exists")
-	if o.name = text; hidden {
-		o.name += "\nunder " + condition{exists: root.exists, either: root.either}.json()
-	}
-	compiled, err := compile(w.schema, rules, text)
+// open hydrates a query's gates and its view, and counts their reads. It fails if the view lacks one of some rows, since a
+// plan that reads little is worth nothing unless it finds them.
+func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.Row) error {
+	compiled, err := compile(b.schema, rules, text)
 	if err != nil {
 		return err
 	}
-	paths, reader := map[string]int{}, snapshot.Reader()
+	paths, reader := map[string]int{}, b.snapshot.Reader()
 	env := &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: math.MaxInt, MaxBytes: math.MaxInt, Tuning: ivm.Tuning{Spare: 1}}
 	if *outliers > 0 {
 		env.Trace = func(s *access.Source, p access.Path) { paths[describePath(s, p)] += p.Work }
 	}
 	hydrate := func(form query.Form) ivm.Output {
-		plan := plans[form.Key.Shape]
+		plan := b.plans[form.Key.Shape]
 		if plan == nil {
 			plan = ivm.NewPlan(form)
-			plans[form.Key.Shape] = plan
-			index.AddTemplates(plan.Templates)
+			b.plans[form.Key.Shape] = plan
+			b.index.AddTemplates(plan.Templates)
 		}
-		view, owner := ivm.NewView(plan, form.Key.ArgsRow()), index.NewOwner(o)
+		view, owner := ivm.NewView(plan, form.Key.ArgsRow()), b.index.NewOwner(o)
 		out := view.Hydrate(env, ivm.Input{Snapshot: countingReader{reader, &o.reads}})
 		o.views = append(o.views, hydrated{&view, plan, form.Key.ArgsRow()})
-		index.Add(owner, out.Routes.Keys)
-		index.SetRange(owner, out.Routes.Range)
+		b.index.Add(owner, out.Routes.Keys)
+		b.index.SetRange(owner, out.Routes.Range)
 		err = errors.Join(err, out.Err)
 		return out
 	}
@@ -223,22 +240,34 @@ func (w *world) tryView(
 	if parts, _ := compiled.Parts(facts); len(parts) > 0 {
 		out = hydrate(parts[0])
 	}
-	if err := errors.Join(err, reader.Close()); err != nil {
-		return err
-	}
-	o.bestReads, o.bestHits = root.least(reads, noParent, o.reads), root.least(hits, noParent, math.MaxInt32)
 	if *outliers > 0 {
-		o.name += fmt.Sprintf("\nwork by path: %v%s", paths, w.describeIndexes())
+		o.name += fmt.Sprintf("\nwork by path: %v", paths)
 	}
-
-	// A plan that reads little is worth nothing unless it finds the rows.
-	for _, r := range root.answer(noParent[0]) {
-		key := root.table.AppendKey(nil, storetest.IntRow(r[:]...))
-		if out.Rows.Find(root.table.ID, key).IsZero() {
-			return fmt.Errorf("the view lacks the row %v", *r)
+	for _, cells := range wanted {
+		if key := t.AppendKey(nil, cells); out.Rows.Find(t.ID, key).IsZero() {
+			err = fmt.Errorf("the view lacks the row with the key %x", key)
 		}
 	}
-	return nil
+	return errors.Join(err, reader.Close())
+}
+
+func (w *world) tryView(b *bench, o *outcome, shape uint64) error {
+	root, hidden := w.drawQuery(shape)
+	text, rules := w.texts(root, hidden)
+	o.hasSubquery = strings.Contains(text+rules, "exists")
+	if o.name = text; hidden {
+		o.name += "\nunder " + condition{exists: root.exists, either: root.either}.json()
+	}
+	var wanted []row.Row
+	for _, r := range root.answer(noParent[0]) {
+		wanted = append(wanted, storetest.IntRow(r[:]...))
+	}
+	err := b.open(o, text, rules, root.table.Table, wanted)
+	o.bestReads, o.bestHits = root.least(reads, noParent, o.reads), root.least(hits, noParent, math.MaxInt32)
+	if *outliers > 0 {
+		o.name += w.describeIndexes()
+	}
+	return err
 }
 
 func compile(schema *row.Schema, rules, text string) (*query.Compiled, error) {
@@ -257,12 +286,12 @@ func compile(schema *row.Schema, rules, text string) (*query.Compiled, error) {
 func describeIndex(index *row.Index) string {
 	var columns []string
 	for _, s := range index.Order {
-		columns = append(columns, columnNames[s.Column])
+		columns = append(columns, index.Table.Columns[s.Column].Name+map[bool]string{true: " desc"}[s.Desc])
 	}
 	if index.Only != nil {
-		columns = append(columns, "if open")
+		columns = append(columns, "in part")
 	}
-	return "(" + strings.Join(columns, " ") + ")"
+	return "(" + strings.Join(columns, ", ") + ")"
 }
 
 func (w *world) describeIndexes() (text string) {
