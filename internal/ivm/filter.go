@@ -42,7 +42,7 @@ func (v *View) TurnAway(changes int) bool {
 
 // MayNarrow reports whether a view of the plan has a choice of routes.
 func (p *Plan) MayNarrow() bool {
-	return len(p.Lists[0].Source.Covers) > 1 && p.Kind != query.PersonalRows
+	return (len(p.Lists[0].Source.Covers) > 1 || len(p.Lists[0].axes) > 1) && p.Kind != query.PersonalRows
 }
 
 func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {

@@ -159,7 +159,7 @@ func (t *thawer) named(name int) rows.Row {
 
 func (f *freezer) routes(s *routeState) {
 	flags := withFlag(int(s.narrowedAt), s.drivers)
-	f.numbers(int(s.registered), int(s.windows), int(s.firstKeys), int(s.wasted), flags, len(s.keys))
+	f.numbers(int(s.registered), int(s.windows), int(s.firstKeys), int(s.wasted), int(s.axis), flags, len(s.keys))
 	f.numbers(int(s.bounds.Low), int(^s.bounds.High)) // both are 0 for route.Everything
 	for _, key := range s.keys {
 		f.word(uint64(key))
@@ -168,6 +168,7 @@ func (f *freezer) routes(s *routeState) {
 
 func (t *thawer) routes(s *routeState) {
 	s.registered, s.windows, s.firstKeys, s.wasted = int32(t.number()), int32(t.number()), int32(t.number()), int32(t.number())
+	s.axis = uint8(t.number())
 	flags := t.number()
 	flags, s.drivers = flagOf(flags)
 	s.narrowedAt = int32(flags)

@@ -11,8 +11,8 @@ import (
 
 // A view registers routes so that it hears of every change that could alter it. Which routes depends on the node:
 //
-//   - The root is routed by the equalities that leave the fewest rows (access.Reader.Routing), and by its range. Those
-//     may be the equalities of a subquery, which a changed row is given by its children (route.Children).
+//   - The root is routed by the equalities that leave the fewest rows (access.Reader.Routing), and by its most selective range
+//     (access.Source.Axis). Those may be the equalities of a subquery, which a changed row is given by its children (route.Children).
 //   - A node that is pinned to the user, such as "my votes", has one route, by its constants.
 //   - Any other relation has a route for each window: its constants and that window's join value.
 //   - Any other subquery that names its parent's key, such as "has the label bug", is routed through that parent. It has
@@ -34,7 +34,9 @@ type routing struct {
 	byJoin     *site // its constants and a join value; nil if it is routed otherwise
 	byConstant *site // its constants alone
 
-	toOneParent bool // of a subquery: its join names the parent's key
+	toOneParent bool         // of a subquery: its join names the parent's key
+	axes        [][]row.Sort // of a root that has a range: those that a view chooses from
+
 	hasEvidence bool // of a list: it has a subquery whose rows are sent, or a Mention
 }
 
@@ -46,6 +48,8 @@ type site struct {
 	children *site         // whose terms are those of the children, if the template has Children
 	through  []*site       // of the subqueries that are routed through this node
 	node     *Node
+	// byAxis has, for a site of the root, one like it for each of the root's axes. It is itself the first.
+	byAxis []*site
 }
 
 // routeState is what a view knows of the routes that it has registered.
@@ -62,7 +66,8 @@ type routeState struct {
 	// and looks harder for narrow routes. narrowedAt is what wasted was when that last happened.
 	wasted, narrowedAt int32
 
-	drivers bool // an access path or a route relies on a driver
+	axis    uint8 // on which the bounds lie; it is chosen at hydration
+	drivers bool  // an access path or a route relies on a driver
 }
 
 // slack is added to each bound that says when to start afresh, so that small views do not do that all the time.
@@ -83,6 +88,7 @@ func (p *Plan) planRoutes() {
 		constants := termsOf(n.Source.Covers[0], access.FromTest)
 		switch {
 		case n.Parent == nil && p.Kind != query.PersonalRows:
+			n.axes = n.Source.Axes()
 			p.planCovers(n, n.Source, true)
 			continue
 		case n.isPinned():
@@ -102,23 +108,14 @@ func (p *Plan) planCovers(n *Node, source *access.Source, own bool) {
 	isRoot := n.Parent == nil && source == n.Source
 	for _, cover := range source.Covers {
 		cover.Walk(func(c *access.Cover) {
-			if own {
-				var t route.Template
-				if isRoot {
-					t.Order = n.rangeOrder()
+			switch {
+			case own && isRoot:
+				p.sites[c] = n.forEachAxis(func(axis []row.Sort) *site { return p.newCoverSite(n, c, axis, true) })
+				if c.ChildTerms() != nil {
+					p.childSites[c] = n.forEachAxis(func(axis []row.Sort) *site { return p.newChildSite(n, c, axis) })
 				}
-				terms := withList(termsOf(c, access.FromTest, access.FromParent, access.FromDriver), c)
-				tokens := tokenTest(terms, c)
-				if tokens != nil && tokens.Op == query.Search {
-					t.Inside = &route.Inside{Words: tokens.Order}
-				} else if tokens != nil {
-					t.Inside = &route.Inside{Column: tokens.Column, Path: tokens.Nested.Path}
-				}
-				p.sites[c] = p.newSite(n, t, terms, isRoot)
-				p.sites[c].tokens = tokens
-			}
-			if own && isRoot && c.ChildTerms() != nil {
-				p.childSites[c] = p.newChildSite(n, c)
+			case own:
+				p.sites[c] = p.newCoverSite(n, c, nil, false)
 			}
 			if c.Driver != nil {
 				p.planCovers(p.subqueries[c.Exists.Subquery()], c.Driver, true)
@@ -127,15 +124,37 @@ func (p *Plan) planCovers(n *Node, source *access.Source, own bool) {
 	}
 }
 
+func (n *Node) forEachAxis(newSite func(axis []row.Sort) *site) *site {
+	var sites []*site
+	for _, axis := range n.axes {
+		sites = append(sites, newSite(axis))
+	}
+	sites[0].byAxis = sites
+	return sites[0]
+}
+
+func (p *Plan) newCoverSite(n *Node, c *access.Cover, axis []row.Sort, isRoot bool) *site {
+	t, terms := route.Template{Order: axis}, withList(termsOf(c, access.FromTest, access.FromParent, access.FromDriver), c)
+	tokens := tokenTest(terms, c)
+	if tokens != nil && tokens.Op == query.Search {
+		t.Inside = &route.Inside{Words: tokens.Order}
+	} else if tokens != nil {
+		t.Inside = &route.Inside{Column: tokens.Column, Path: tokens.Nested.Path}
+	}
+	s := p.newSite(n, t, terms, isRoot)
+	s.tokens = tokens
+	return s
+}
+
 // newChildSite makes the site by which a root is routed by a driven cover without the rows of its driver.
-func (p *Plan) newChildSite(root *Node, c *access.Cover) *site {
+func (p *Plan) newChildSite(root *Node, c *access.Cover, axis []row.Sort) *site {
 	terms, childTerms, sub := termsOf(c, access.FromTest), c.ChildTerms(), c.Exists.Query
 	if !slices.ContainsFunc(childTerms, func(t access.Term) bool { return !t.Single() }) { // two lists would multiply
 		terms = withList(terms, c)
 	}
 	nulls := slices.DeleteFunc(slices.Clone(childTerms), func(t access.Term) bool { return t.Test.Op != query.IsNull })
 	children := route.NewChildren(sub.Table, sub.On, columnsOf(nulls), columnsOf(childTerms), p.secret)
-	s := p.newSite(root, route.Template{Order: root.rangeOrder(), Children: children}, terms, true)
+	s := p.newSite(root, route.Template{Order: axis, Children: children}, terms, true)
 	s.children = &site{template: children.Template, terms: childTerms, through: s.through}
 	return s
 }
@@ -174,17 +193,6 @@ func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 		return nil
 	}
 	return test
-}
-
-// rangeOrder returns the order in which a root's rows lie within a range, or nil.
-func (n *Node) rangeOrder() []row.Sort {
-	if n.Source.Order != nil {
-		return n.order
-	}
-	if i := slices.IndexFunc(n.Source.Tests, access.IsRange); i >= 0 {
-		return []row.Sort{access.RangeOrder(n.Source.Tests[i])}
-	}
-	return nil
 }
 
 // newSite completes a template for a node. With through set, it also makes the sites of the subqueries that are routed
@@ -265,12 +273,15 @@ func (r *run) watchPinned() {
 
 // watchRoot registers the routes of a root that has just been read from its start.
 func (s *stage) watchRoot() {
+	if s.fresh {
+		s.routes.axis = uint8(s.node.Source.Axis(s.node.axes, s.tally, !s.windows[0].complete))
+	}
 	for _, b := range s.Routing(s.node.Source, s.tally, int(s.routes.narrowedAt)) {
 		site := s.plan.sites[b.Cover]
 		if b.Unread {
 			site = s.plan.childSites[b.Cover]
 		}
-		if b.Cover.Driver == nil || b.Unread {
+		if site = site.byAxis[s.routes.axis]; b.Cover.Driver == nil || b.Unread {
 			s.watch(site, nil, nil)
 			continue
 		}
@@ -443,17 +454,20 @@ func (r *run) publishRoutes() {
 	r.Work += len(out.Keys) / 2
 }
 
-// bounds returns the range of the root's rows that can matter: from its cursor, to its last entry.
+// bounds returns the range of the root's rows that can matter: as far as its tests allow, and in its order up to its last entry.
 func (r *run) bounds() route.Range {
 	n := r.plan.Lists[0]
-	order := n.rangeOrder()
-	if r.lists == nil || order == nil || r.plan.Kind == query.PersonalRows {
+	if r.lists == nil || n.axes == nil || n.axes[r.routes.axis] == nil {
 		return route.Everything
 	}
-	low, high := n.Source.Bounds(order, r.Args)
-	bounds := route.Range{Low: route.Point(low, 0), High: route.Point(high, 0xff)}
-	if l := &r.lists[0]; n.Source.Order != nil && !l.windows[0].complete {
-		r.key = route.AppendOrder(r.key[:0], n.Query.Table, order, l.entries[len(l.entries)-1].row.Cells())
+	axis := n.axes[r.routes.axis]
+	low, high := r.Extent(n.Source, axis)
+	bounds := route.Range{Low: route.Point(low, 0), High: route.Point(high, 0)}
+	if len(high) <= 8 && bounds.High > bounds.Low { // the point is then the whole key, which is left out
+		bounds.High--
+	}
+	if l := &r.lists[0]; r.routes.axis == 0 && n.Source.Order != nil && !l.windows[0].complete {
+		r.key = route.AppendOrder(r.key[:0], n.Query.Table, axis, l.entries[len(l.entries)-1].row.Cells())
 		bounds.High = min(bounds.High, route.Point(r.key, 0xff))
 	}
 	return bounds

@@ -20,24 +20,27 @@ type Range struct {
 
 // Ranges returns the values that pass a test: "=" (with any number of values), "!=", "<", "<=", ">" or ">=" (with one),
 // "is null" or "is not null" (with none). It returns nil for any other test.
-func Ranges(test string, values ...Cell) (ranges []Range) {
+func Ranges(test string, values ...Cell) []Range { return AppendRanges(nil, test, values...) }
+
+// AppendRanges adds those Ranges to dst.
+func AppendRanges(dst []Range, test string, values ...Cell) []Range {
 	switch test {
 	case "=":
 		for _, v := range values {
-			ranges = append(ranges, Range{Low: v, High: v})
+			dst = append(dst, Range{Low: v, High: v})
 		}
 	case "!=":
-		return append(Ranges("<", values...), Ranges(">", values...)...)
+		return AppendRanges(AppendRanges(dst, "<", values...), ">", values...)
 	case "<", "<=":
-		return []Range{{NoLow: true, High: values[0], SkipHigh: test == "<"}}
+		return append(dst, Range{NoLow: true, High: values[0], SkipHigh: test == "<"})
 	case ">", ">=":
-		return []Range{{Low: values[0], SkipLow: test == ">", SkipHigh: true}}
+		return append(dst, Range{Low: values[0], SkipLow: test == ">", SkipHigh: true})
 	case "is null":
-		return []Range{{}}
+		return append(dst, Range{})
 	case "is not null":
-		return []Range{{NoLow: true, SkipHigh: true}}
+		return append(dst, Range{NoLow: true, SkipHigh: true})
 	}
-	return ranges
+	return dst
 }
 
 // Allows reports whether every value in a range meets the restriction. It may say no where several ranges together would.

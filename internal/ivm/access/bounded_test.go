@@ -14,11 +14,12 @@ import (
 )
 
 // TestPlansAreNearlyAsGoodAsTheBest varies how tables are joined. This test varies how one table is bounded and ordered.
+// Its hits miss the best where a route has no axis: for a relation, and for a test such as != or one bound beside an order.
 func TestBoundedListsCostLittleMoreThanTheBest(t *testing.T) {
 	outcomes := trySchemas(t, tryItems)
-	judge(t, "reads", outcomes, func(o outcome) (int, int) { return o.reads, o.bestReads }, 0, 99)
-	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 0, 99)
-	judge(t, "repairs", outcomes, func(o outcome) (int, int) { return o.repairs, o.bestRepairs }, 0, 99)
+	judge(t, "reads", outcomes, func(o outcome) (int, int) { return o.reads, o.bestReads }, 99, 99.5)
+	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 82, 87)
+	judge(t, "repairs", outcomes, func(o outcome) (int, int) { return o.repairs, o.bestRepairs }, 97, 99.9)
 }
 
 // The columns of an item. Its first two are tenant and id.
@@ -110,7 +111,7 @@ func newItems(seed uint64) (*row.Schema, *items, []row.Op) {
 func tryItems(t *testing.T, seed uint64) []outcome {
 	schema, table, inserts := newItems(seed)
 	values := &world{Rand: rand.New(rand.NewPCG(seed, 29))}
-	return tryShapes(t, seed, schema, inserts, func(shape int, b *bench, o *outcome) error {
+	return tryShapes(t, seed, shapesOfSchema, schema, inserts, func(shape int, b *bench, o *outcome) error {
 		q := table.draw(seed, shape, values)
 		answer := q.answer()
 		var wanted []row.Row

@@ -70,7 +70,7 @@ func (c *choice) addCover(cover *Cover, d *driver) {
 	}
 	for _, s := range scans {
 		l := leg{scan: s, driver: d}
-		if !c.mayBeat(countWork) || p.counts.find(l) != nil || !s.usable(p.reader.Args) || l.explodes(p.reader.Args) {
+		if !c.mayBeat(countWork) || p.counts.find(l) != nil || !s.usable(p.reader) || l.explodes(p.reader.Args) {
 			continue
 		}
 		if ranges := p.rangesOf(l); c.mayBeat(len(ranges)*seekWork + samples(l, len(ranges))*countWork) {

@@ -77,6 +77,7 @@ type Cover struct {
 	Tests []*query.Cond // that every row in the cover passes
 	// checked has those of the Tests that a lookup runs, in that order. It yields some rows outside the cover if that is not all.
 	checked []*query.Cond
+	ranges  []ranged // that the Tests bound
 
 	Driver *Source
 	Exists *query.Cond // that Driver stands for
@@ -110,6 +111,7 @@ func (s *Source) covers(outer *Cover, conjuncts []*query.Cond) []*Cover {
 	}
 	slices.SortFunc(plain.Terms, byColumn)
 	plain.checked = slices.DeleteFunc(query.RulesFirst(plain.Tests), func(c *query.Cond) bool { return !s.checks(c) })
+	plain.ranges = rangesAmong(plain.Tests)
 	all := []*Cover{plain}
 	for _, c := range conjuncts {
 		var alternative *Cover
@@ -153,6 +155,7 @@ func (c *Cover) term(column int) *Term {
 func (s *Source) driven(plain *Cover, exists *query.Cond) *Cover {
 	sub := exists.Query
 	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, checked: plain.checked, Exists: exists}
+	out.ranges = plain.ranges
 	for _, j := range sub.On { // what is known of a join column holds on both sides, as for the tenant in a composite key
 		if known := plain.term(j.Parent); known != nil && known.From != FromDriver {
 			out.inherited = append(out.inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})
@@ -174,7 +177,7 @@ func (s *Source) union(plain *Cover, or *query.Cond) *Cover {
 	for _, branch := range or.Parts {
 		covers := s.covers(plain, branch.Conjuncts())
 		narrows := func(c *query.Cond) bool {
-			return c.Op == query.Equal || c.Op == query.In || c.Op == query.IsNull || IsRange(c) || isSearch(c)
+			return c.Op == query.Equal || c.Op == query.In || c.Op == query.IsNull || isRange(c) || isSearch(c)
 		}
 		if len(covers) == 1 && !slices.ContainsFunc(branch.Conjuncts(), narrows) {
 			return nil

@@ -133,7 +133,7 @@ func (r *Reader) glance(s *Source) (found bool) {
 		d := r.drivers.of(c, nil)
 		if found = d.read || r.glance(c.Driver); !found && len(c.Driver.Tests) > 0 {
 			l := d.begin(r, 0)
-			found = l.planner.count(leg{scan: r.scansOf(c.Driver.Covers[0]).first(r.Args)}).rows <= fewRows
+			found = l.planner.count(leg{scan: r.scansOf(c.Driver.Covers[0]).first(r)}).rows <= fewRows
 			d.counts = slices.Clone(l.planner.counts)
 			l.release()
 		}

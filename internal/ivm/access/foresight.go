@@ -41,7 +41,7 @@ func (f *Foresight) addCovers(r *Reader, covers []*Cover, optional bool) {
 	others := slices.DeleteFunc(slices.Clone(covers[1:]), func(c *Cover) bool {
 		return !c.isSelective() || c.allOrNone || slices.ContainsFunc(plain.Terms, func(t Term) bool { return t.From == FromParent })
 	})
-	if plain.isSelective() || len(others) == 0 && (plain.source.Order != nil || slices.ContainsFunc(plain.Tests, IsRange)) {
+	if plain.isSelective() || len(others) == 0 && (plain.source.Order != nil || slices.ContainsFunc(plain.Tests, isRange)) {
 		f.addCover(r, plain, optional)
 	}
 	for _, c := range others {
@@ -146,7 +146,7 @@ func (f *Foresight) scansOf(r *Reader, c *Cover) (scans []*scan) {
 			scans = append(scans, newScans(c, index)...)
 		}
 	}
-	return slices.DeleteFunc(scans, func(s *scan) bool { return !s.usable(r.Args) })
+	return slices.DeleteFunc(scans, func(s *scan) bool { return !s.usable(r) })
 }
 
 // rowsRead returns about how many rows the narrowest of the table's own indexes has for the values of a typical row.

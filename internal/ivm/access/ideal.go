@@ -12,10 +12,12 @@ import (
 // Missing returns the indexes that would serve the source's covers and their drivers, and that the snapshot lacks.
 func (s *Source) Missing(r *Reader) (specs []store.IndexSpec) {
 	walkCovers(s.Covers, func(c *Cover) {
-		if ideal := c.ideal(); ideal != nil && !r.serves(c, ideal) {
+		ideal := c.ideal()
+		served := ideal == nil || r.serves(c, ideal)
+		if !served {
 			specs = appendSpec(specs, store.IndexSpec{Table: c.source.Table, Order: ideal.index.Order})
 		}
-		if ideal := c.idealForPart(); ideal != nil && !slices.ContainsFunc(r.scansOf(c).scans, ideal.seeksNoBetterThan) {
+		if ideal := c.idealForRange(served); ideal != nil && !slices.ContainsFunc(r.scansOf(c).scans, ideal.seeksNoBetterThan) {
 			specs = appendSpec(specs, store.IndexSpec{Table: c.source.Table, Order: ideal.index.Order})
 		}
 		for _, test := range c.searches(r.Args) {
@@ -36,12 +38,12 @@ func walkCovers(covers []*Cover, visit func(*Cover)) {
 			for _, branch := range c.Branches {
 				walkCovers(branch, visit)
 			}
-		case c.Driver != nil && (c.isSelective() || slices.ContainsFunc(c.Driver.Tests, IsRange)):
+		case c.Driver != nil && (c.isSelective() || slices.ContainsFunc(c.Driver.Tests, isRange)):
 			visit(c)
 			walkCovers(c.Driver.Covers, visit)
 		case i > 0:
 		// An index on tests that most rows pass is of use only for its order, or if there is no better cover.
-		case c.isSelective(), slices.ContainsFunc(c.Tests, IsRange), !slices.ContainsFunc(covers, (*Cover).isSelective),
+		case c.isSelective(), slices.ContainsFunc(c.Tests, isRange), !slices.ContainsFunc(covers, (*Cover).isSelective),
 			c == c.source.Covers[0] && c.source.Order != nil:
 			visit(c)
 		}
@@ -73,23 +75,29 @@ func (c *Cover) searches(args *row.Split) (tests []*query.Cond) {
 // ideal returns the scan of the best index that a cover could have: its equalities, and then its order or else a column
 // that it bounds. It returns nil if no index would help, or that one would have a secret.
 func (c *Cover) ideal() *scan {
-	if i := slices.IndexFunc(c.Tests, IsRange); c.source.Order == nil && i >= 0 {
-		return c.idealBy([]row.Sort{RangeOrder(c.Tests[i])})
+	if c.source.Order == nil && c.ranges != nil {
+		return c.idealBy([]row.Sort{c.ranges[0].by})
 	}
 	return c.idealBy(c.source.Order)
 }
 
-// idealForPart returns the scan of the best index for a cover's range of a part of a jsonb value, or nil. Even a source with
-// an order may need it: Postgres has no such index that the copy could take over, and no query is in that order.
-func (c *Cover) idealForPart() *scan {
-	if i := slices.IndexFunc(c.Tests, func(t *query.Cond) bool { return t.Op == query.Nested && IsRange(t) }); i >= 0 {
-		return c.idealBy([]row.Sort{RangeOrder(c.Tests[i])})
+// idealForRange returns the scan of the best index for a range that is not one of the cover's order, or nil. It is the next
+// thing to try once the order is served, since few of the rows that come in order may be in the range. A part of a jsonb
+// value does not wait for that: Postgres has no such index that the copy could take over, and no query is in that order.
+func (c *Cover) idealForRange(orderIsServed bool) *scan {
+	for _, r := range c.ranges {
+		kind := c.source.Table.Type(r.by.Column).Kind
+		if r.by.Path != "" || orderIsServed && c.Driver == nil && c.source.Order != nil && kind != row.Enum && kind != row.Bool &&
+			!hasColumn(c.source.Order[:1], r.by.Column) && c.term(r.by.Column) == nil {
+			return c.idealBy([]row.Sort{r.by})
+		}
 	}
 	return nil
 }
 
+// seeksNoBetterThan reports whether another scan has as many equalities, and then any bounds of a further range.
 func (s *scan) seeksNoBetterThan(other *scan) bool {
-	return other.unique || len(other.prefix) >= len(s.prefix) && slices.Equal(other.bounds, s.bounds)
+	return other.unique || len(other.prefix)+len(other.index.Only) >= len(s.prefix) && slices.Equal(other.bounds, s.bounds)
 }
 
 // idealBy returns the scan of an index of the cover's equalities and then some further columns.
@@ -124,9 +132,12 @@ func (t Term) rank(of *row.Table) int {
 
 // serves reports whether the snapshot has an index that is about as good for a cover as its ideal one.
 func (r *Reader) serves(c *Cover, ideal *scan) bool {
+	// Ties are mostly few, so an index need not have the key in the order's direction until they have been many.
+	givesEnough := func(s *scan) bool {
+		return s.complete || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1) && !c.source.learned.longTies.Load()
+	}
 	return slices.ContainsFunc(r.scansOf(c).scans, func(s *scan) bool {
-		return s.unique || s.usable(r.Args) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&
-			(c.source.Order == nil && len(s.bounds) >= len(ideal.bounds) ||
-				c.source.Order != nil && (s.complete || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1)))
+		return s.unique || s.usable(r) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&
+			(c.source.Order == nil && len(s.bounds) >= len(ideal.bounds) || c.source.Order != nil && givesEnough(s))
 	})
 }

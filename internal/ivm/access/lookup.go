@@ -47,7 +47,9 @@ func (l *lookup) end() {
 	}
 	if l.Tally != nil {
 		l.Tally.Read, l.Tally.Accepted = l.Tally.Read+l.tally.Read+l.merger.read, l.Tally.Accepted+l.tally.Accepted
-		l.Tally.Unions += count(len(l.path) > 1)
+		if l.Tally.Unions += count(len(l.path) > 1); len(l.path) > 0 && l.path[0].search == nil {
+			l.Tally.scan = l.path[0].scan
+		}
 	}
 	if waste := l.spent() - (l.tally.Accepted+len(l.builder.ranges))*(seekWork+l.Source.rowCost); waste > 0 || l.Tuning.Greedy {
 		l.Regret(l.Source, waste)
@@ -115,7 +117,7 @@ func count(set bool) int {
 // start opens the most promising scan of the source's own equalities, mostly without counting anything. It reports false
 // if the lookup gives up.
 func (l *lookup) start() bool {
-	l.path = append(l.path, leg{scan: l.scansOf(l.Source.Covers[0]).first(l.Args)})
+	l.path = append(l.path, leg{scan: l.scansOf(l.Source.Covers[0]).first(l.Reader)})
 	// Choosing has a cost too, so it waits until about that much has been wasted, unless it has lately paid off.
 	patience := int(l.Source.learned.patience.Load())
 	l.reviewAt = l.limit(l.Work + leastPatience + patience)
@@ -195,7 +197,7 @@ func (l *lookup) open() {
 	}
 	l.tally.Read += l.merger.read
 	l.merger.close()
-	l.builder.reset(l.Args, l.Parent, l.merger.after)
+	l.builder.reset(l.Reader, l.Parent, l.merger.after)
 	for _, leg := range l.path {
 		s := leg.scan
 		if leg.search != nil {

@@ -204,7 +204,9 @@ func (m *merger) load(s *stream, until int) step {
 			}
 			if len(s.rows) == 2*m.batch {
 				m.sort(s)
-				s.rows, s.clipped = s.rows[:m.batch], true
+				if s.rows, s.clipped = s.rows[:m.batch], true; s.ties != nil {
+					m.source.learned.longTies.Store(true)
+				}
 			}
 		case s.fences && s.presorted:
 			return s.fence(found)

@@ -132,7 +132,7 @@ func (p *planner) rowCost() float64 {
 // rangesOf returns the ranges of a leg. They last until the next call.
 func (p *planner) rangesOf(l leg) []keyRange {
 	b := &p.builder
-	b.reset(p.reader.Args, b.parent, b.after)
+	b.reset(p.reader, b.parent, b.after)
 	b.addScan(l.scan, l.drivers())
 	p.reader.Spend(len(b.ranges) / 4)
 	return b.ranges

@@ -154,7 +154,7 @@ func trySchema(t *testing.T, seed uint64) (outcomes []outcome) {
 			ops = append(ops, storetest.IntOp(row.Insert, table.Table, r[:]...))
 		}
 	}
-	return tryShapes(t, seed, w.schema, ops, func(shape int, b *bench, o *outcome) error {
+	return tryShapes(t, seed, shapesOfSchema, w.schema, ops, func(shape int, b *bench, o *outcome) error {
 		return w.tryView(b, o, 1000*seed+uint64(shape))
 	})
 }
@@ -169,7 +169,8 @@ type bench struct {
 
 // tryShapes has views made of each shape, and counts the changes that reach them.
 func tryShapes(
-	t *testing.T, seed uint64, schema *row.Schema, inserts []row.Op, try func(shape int, b *bench, o *outcome) error,
+	t *testing.T, seed uint64, shapes int, schema *row.Schema, inserts []row.Op,
+	try func(shape int, b *bench, o *outcome) error,
 ) (outcomes []outcome) {
 	// The tick that inserts every row also serves as one change of each.
 	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: inserts}})
@@ -178,7 +179,7 @@ func tryShapes(
 		return nil
 	}
 	defer tick.Snapshot.Release()
-	for shape := range shapesOfSchema {
+	for shape := range shapes {
 		b := &bench{schema, tick.Snapshot, map[unique.Handle[string]]*ivm.Plan{}, route.NewIndex[*outcome](1 << 10)}
 		views := make([]outcome, viewsOfShape)
 		for i := range views {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -19,12 +18,13 @@ type keyRange struct {
 
 // rangeBuilder turns scans into ranges of keys, for the values of one lookup. It reads nothing.
 type rangeBuilder struct {
-	args   *row.Split
+	reader *Reader
 	parent row.Row
-	after  row.Row // if set, the rows up to this one are cut from the ranges that give the order
+	after  row.Row // if set, the rows up to this one are cut from the ranges, as far as their order allows
 
 	rangeMemory
-	room [128]byte // for building a key
+	tails []span    // of the keys after the prefix, for the scan whose ranges are being added
+	room  [128]byte // for building a key
 }
 
 type rangeMemory struct {
@@ -39,8 +39,8 @@ const manyRanges = 256
 var largeMemory = sync.Pool{New: func() any { return new(rangeMemory) }}
 
 // reset forgets all ranges.
-func (b *rangeBuilder) reset(args *row.Split, parent, after row.Row) {
-	b.args, b.parent, b.after = args, parent, after
+func (b *rangeBuilder) reset(r *Reader, parent, after row.Row) {
+	b.reader, b.parent, b.after = r, parent, after
 	b.forget()
 }
 
@@ -84,6 +84,7 @@ func (l leg) explodes(args *row.Split) bool {
 // addScan appends the ranges of a scan, each once. A scan of a driven cover has some for each row of its driver.
 func (b *rangeBuilder) addScan(s *scan, drivers []store.Stored) {
 	start := len(b.ranges)
+	b.prepare(s)
 	if s.cover.Driver == nil {
 		if b.addRanges(s, nil); s.along == nil {
 			return
@@ -104,6 +105,7 @@ func (b *rangeBuilder) addScan(s *scan, drivers []store.Stored) {
 // putAlong leaves those of the keys from start on that another scan would come to, in the order in which it would.
 func (b *rangeBuilder) putAlong(along *scan, start int) {
 	end := len(b.ranges)
+	b.prepare(along)
 	b.addRanges(along, nil)
 	within := b.ranges[end:] // one range, or none
 	kept := slices.DeleteFunc(b.ranges[start:end], func(r keyRange) bool {
@@ -114,8 +116,32 @@ func (b *rangeBuilder) putAlong(along *scan, start int) {
 	}
 }
 
-// pastAll is greater than the first byte of every value's sort key.
-const pastAll = 0xff
+// prepare finds the tails of a scan's ranges, or leaves them nil if they vary with the prefix.
+func (b *rangeBuilder) prepare(s *scan) {
+	seeksRow := b.after != nil && s.gives != nil
+	if b.tails = allKeys; s.narrowing == nil && !seeksRow {
+		return
+	}
+	a := &b.reader.analysis
+	if a.begin(s.cover, s.narrowing, b.reader.Args, b.parent); seeksRow {
+		a.startAfter(s.cover.source.Order, b.after)
+	}
+	if b.tails = nil; !s.varies {
+		b.tails = b.analyse(s)
+	}
+}
+
+// analyse never returns nil.
+func (b *rangeBuilder) analyse(s *scan) []span {
+	const mostSpans, stepsPerWork = 8, 8
+	a := &b.reader.analysis
+	a.steps = 0
+	tails := a.spans(s.index.Order[len(s.prefix):], max(mostSpans*count(s.splits), 1))
+	if b.reader.Spend(a.steps / stepsPerWork); tails == nil {
+		return allKeys[:0]
+	}
+	return tails
+}
 
 // addRanges appends to b.ranges one range for each combination of the prefix's values, for one row of the driver.
 func (b *rangeBuilder) addRanges(s *scan, driver row.Row) {
@@ -124,89 +150,49 @@ func (b *rangeBuilder) addRanges(s *scan, driver row.Row) {
 
 func (b *rangeBuilder) addRangesFrom(s *scan, driver row.Row, i int, key []byte) {
 	for ; i < len(s.prefix); i++ {
-		term, column, other := &s.prefix[i], s.index.Order[i], b.parent
+		term, other := &s.prefix[i], b.parent
 		switch term.From {
 		case FromList:
-			for list := term.Test.Args(b.args); len(list) > 0; {
+			for list := term.Test.Args(b.reader.Args); len(list) > 0; {
 				var value row.Cell
 				value, list = list.Next()
-				b.addRangesFrom(s, driver, i+1, column.AppendKey(key, s.index.Table, value))
+				b.addRangesFrom(s, driver, i+1, b.extend(key, s, i, value))
 			}
 			return
 		case FromDriver:
 			other = driver
 		}
-		value := term.Value(b.args, other)
+		value := term.Value(b.reader.Args, other)
 		if value == nil && term.From != FromTest {
 			return
 		}
-		key = column.AppendKey(key, s.index.Table, value)
+		key = b.extend(key, s, i, value)
 	}
-	r := keyRange{scan: s, low: b.keep(key)}
-	if !s.unique {
-		r.high = b.keep(append(key, pastAll))
-		b.narrow(&r, key)
-	}
-	if s.unique || bytes.Compare(r.low, r.high) < 0 {
-		b.ranges = append(b.ranges, r)
-	}
-}
-
-// narrow applies the scan's bounds, the query's cursor and the row to start after.
-func (b *rangeBuilder) narrow(r *keyRange, prefix []byte) {
-	s, t := r.scan, r.scan.index.Table
-	for _, test := range s.bounds {
-		column := s.index.Order[len(s.prefix)]
-		if column.Path != "" {
-			low, high := row.PartBounds(test.Args(b.args).Cell(0), isUpperBound(test))
-			b.cut(r, append(prefix, low...), true, false)
-			b.cut(r, append(prefix, high...), false, false)
-			continue
-		}
-		bound := func(value row.Cell) []byte { return column.AppendKey(prefix, t, value) }
-		b.cut(r, bound(nil), column.Desc != column.NullsLow, true) // NULL passes none of these tests
-		if test.Op != query.NotNull {
-			strict := test.Op == query.Less || test.Op == query.Greater
-			b.cut(r, bound(test.Args(b.args).Cell(0)), isUpperBound(test) == column.Desc, strict)
-		}
-	}
-	if s.gives == nil {
+	if s.unique {
+		b.ranges = append(b.ranges, keyRange{scan: s, low: b.keep(key, nil)})
 		return
 	}
-	if b.after != nil && s.seeksRow {
-		key := prefix
-		for _, column := range s.index.Order[len(s.prefix):][:len(s.gives)] {
-			key = column.AppendKey(key, t, b.after.Cell(column.Column))
-		}
-		b.cut(r, key, !s.reverse, len(s.gives) == len(s.cover.source.Order)) // no other row has the whole of its order
+	tails := b.tails
+	if tails == nil {
+		tails = b.analyse(s)
 	}
-	if cursor := s.cover.source.cursor(); cursor != nil && s.seeksCursor {
-		key, values := prefix, cursor.Args(b.args)
-		for _, column := range s.index.Order[len(s.prefix):][:min(len(s.gives), len(cursor.Order))] {
-			var value row.Cell
-			value, values = values.Next()
-			key = column.AppendKey(key, t, value)
-		}
-		b.cut(r, key, !s.reverse, len(values) == 0 && !cursor.Inclusive)
+	for _, tail := range tails {
+		b.ranges = append(b.ranges, keyRange{scan: s, low: b.keep(key, tail.low), high: b.keep(key, tail.high)})
 	}
 }
 
-// cut removes from a range the keys below a key, or else those above it. If strict, it also removes those that start
-// with that key.
-func (b *rangeBuilder) cut(r *keyRange, key []byte, below, strict bool) {
-	if below == strict {
-		key = append(key, pastAll)
+// extend adds the value of one column of the prefix to a key.
+func (b *rangeBuilder) extend(key []byte, s *scan, i int, value row.Cell) []byte {
+	by := s.index.Order[i]
+	if b.tails == nil {
+		b.reader.analysis.assume(by.Column, value)
 	}
-	switch {
-	case below && bytes.Compare(key, r.low) > 0:
-		r.low = b.keep(key)
-	case !below && bytes.Compare(key, r.high) < 0:
-		r.high = b.keep(key)
-	}
+	return by.AppendKey(key, s.index.Table, value)
 }
 
 // keep copies a key into memory that lasts until the next reset.
-func (b *rangeBuilder) keep(key []byte) []byte {
-	b.keys = append(b.keys, key...)
-	return b.keys[len(b.keys)-len(key) : len(b.keys) : len(b.keys)]
+func (b *rangeBuilder) keep(prefix, tail []byte) []byte {
+	start := len(b.keys)
+	b.keys = append(append(b.keys, prefix...), tail...)
+	return slices.Clip(b.keys[start:])
 }

@@ -54,9 +54,10 @@ type Reader struct {
 	// Trace, if set, is told of each lookup when it ends.
 	Trace func(*Source, Path)
 
-	drivers drivers
-	meter   query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
-	split   row.Split
+	analysis analysis
+	drivers  drivers
+	meter    query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
+	split    row.Split
 	// Lookups nest, so those that are under way are a stack: the first depth of these. The rest are kept for reuse.
 	lookups []*lookup
 	depth   int
@@ -127,7 +128,10 @@ type Request struct {
 }
 
 // Tally counts rows, and the lookups that ended on a union.
-type Tally struct{ Read, Accepted, Unions int }
+type Tally struct {
+	Read, Accepted, Unions int
+	scan                   *scan // on which the last one ended
+}
 
 // Outcome is why a lookup ended.
 type Outcome uint8
@@ -161,6 +165,7 @@ func (r *Reader) Reset() {
 		d.recycle()
 	}
 	clear(r.drivers)
+	r.analysis.forget()
 	r.Store, r.Trace, r.meter.Left, r.split.Row, r.drivers = nil, nil, stepsAtOnce, nil, r.drivers[:0]
 }
 

@@ -14,7 +14,7 @@ type scan struct {
 	cover      *Cover
 	index      *row.Index
 	prefix     []Term        // the values of the index's leading columns
-	bounds     []*query.Cond // on the column after those
+	bounds     []*query.Cond // that are sure to narrow the column after those
 	multiplies bool          // the prefix has several lists, and may be used only if those are short
 	unique     bool          // the prefix is the whole primary key
 
@@ -27,11 +27,13 @@ type scan struct {
 	gives    []row.Sort
 	reverse  bool
 	complete bool
-	// A scan can start at a given row if the order's columns before gives have one value in all rows. It can start at
-	// the query's cursor only if there are no such columns, since the cursor might have another value there.
-	seeksRow, seeksCursor bool
 	// ordersAll says that the rows of a range which fail the tests come in the order of gives too.
 	ordersAll bool
+
+	// narrowing has the tests that may narrow its ranges. Unless varies is set, they do so alike for all values of the prefix.
+	narrowing []*query.Cond
+	varies    bool
+	splits    bool // one value of the prefix may have several ranges, which is worth their seeks
 
 	used *atomic.Bool // tells the Advisor that an index which it asked for is in use; nil for Postgres's own
 }
@@ -45,12 +47,12 @@ type scanList struct {
 }
 
 // first returns the scan to start with when nothing has been counted, or nil if none can be used.
-func (list *scanList) first(args *row.Split) *scan {
-	if s := list.chosen.Load(); s != nil && s.usable(args) {
+func (list *scanList) first(r *Reader) *scan {
+	if s := list.chosen.Load(); s != nil && s.usable(r) {
 		return s
 	}
 	for _, s := range list.scans {
-		if s.usable(args) {
+		if s.usable(r) {
 			return s
 		}
 	}
@@ -142,7 +144,7 @@ func newScan(c *Cover, index *row.Index, prefix []Term, multiplies bool) *scan {
 	if s.unique, s.complete = index.Number == 0, varies < 0; varies >= 0 && s.unique {
 		along := &scan{cover: c, index: index, prefix: s.prefix[:varies]}
 		if along.matchRest(); along.complete && len(along.gives) == len(s.prefix)-varies {
-			s.along, s.complete = along, true
+			s.along, s.complete, along.splits = along, true, false
 		}
 	}
 	return s
@@ -151,28 +153,44 @@ func newScan(c *Cover, index *row.Index, prefix []Term, multiplies bool) *scan {
 // matchRest finds what the index's columns after the prefix are good for.
 func (s *scan) matchRest() {
 	rest := s.index.Order[len(s.prefix):]
+	var narrowing []*query.Cond
+	named := false
 	for _, test := range s.cover.Tests {
-		if bounds(test, rest[0]) || test.Op == query.NotNull && test.Column == rest[0].Column && rest[0].Path == "" {
+		term := s.cover.term(test.Column)
+		if term != nil && term.Test == test { // it is known, or it is a list that the scan is not to seek by
+			continue
+		}
+		isBound := bounds(test, rest[0])
+		if named = named || isBound || names(test, rest[0].Column) && !isPattern(test); isBound {
 			s.bounds = append(s.bounds, test)
 		}
+		if isBound || !isPattern(test) && slices.ContainsFunc(rest, func(by row.Sort) bool { return names(test, by.Column) }) {
+			narrowing = append(narrowing, test)
+		}
+	}
+	if named {
+		s.narrowing = narrowing
 	}
 	s.matchOrder(rest)
+	s.varies = slices.ContainsFunc(s.prefix, func(t Term) bool {
+		return !t.Single() && (hasColumn(s.cover.source.Order, t.Column) ||
+			slices.ContainsFunc(s.narrowing, func(test *query.Cond) bool { return names(test, t.Column) }))
+	})
+	s.splits = !slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver || t.From == FromList && s.gives != nil })
 }
 
 // matchOrder finds how much of the source's order the index's columns after the prefix give.
 func (s *scan) matchOrder(rest []row.Sort) {
-	s.seeksRow, s.seeksCursor, s.ordersAll = true, true, true
+	s.ordersAll = true
 	for _, wanted := range s.cover.source.Order {
-		term := s.cover.term(wanted.Column)
 		inPrefix := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.Column == wanted.Column })
 		switch {
 		case len(rest) == 0:
-		case rest[0].Column == wanted.Column && rest[0].NullsLow == wanted.NullsLow &&
-			(s.gives == nil || s.reverse == (rest[0].Desc != wanted.Desc)):
+		case s.follows(rest[0], wanted):
+			// Rows that fail for being NULL may be at the wrong end.
+			s.ordersAll = s.ordersAll && (rest[0].NullsLow == wanted.NullsLow || !s.index.Table.Columns[wanted.Column].Nullable)
 			s.gives, s.reverse, rest = append(s.gives, wanted), rest[0].Desc != wanted.Desc, rest[1:]
-		case inPrefix || term != nil && term.Single():
-			// A branch of a union fixes a column only for its own rows, and the row to start at may be another's.
-			s.seeksRow, s.seeksCursor = s.seeksRow && term.Single() && s.cover.source.fixes(wanted.Column), false
+		case inPrefix || s.cover.fixes(wanted.Column):
 			s.ordersAll = s.ordersAll && inPrefix
 		default:
 			return
@@ -181,9 +199,10 @@ func (s *scan) matchOrder(rest []row.Sort) {
 	s.complete = true
 }
 
-func (s *Source) fixes(column int) bool {
-	term := s.Covers[0].term(column)
-	return term != nil && term.Single()
+// follows reports whether the index's next column has the cover's rows in a wanted order, in the direction of the scan.
+func (s *scan) follows(next, wanted row.Sort) bool {
+	return sameKeys(next, wanted) && (s.gives == nil || s.reverse == (next.Desc != wanted.Desc)) &&
+		(next.NullsLow == wanted.NullsLow || !s.index.Table.Columns[next.Column].Nullable || s.cover.yieldsNoNull(next.Column))
 }
 
 // promise ranks scans without counting anything.
@@ -212,48 +231,23 @@ func (s *scan) promise() int {
 func (s *scan) streams() bool { return s.complete || s.gives != nil }
 
 // usable reports whether the scan can be used for the values of the tests: a partial index must have every row of the cover.
-func (s *scan) usable(args *row.Split) bool {
+func (s *scan) usable(r *Reader) bool {
 	const mostRanges = 256
 	for i, ranges := 0, 1; s.multiplies && i < len(s.prefix); i++ {
 		if t := s.prefix[i]; t.From == FromList {
-			values, _ := t.Test.Args(args).Count()
+			values, _ := t.Test.Args(r.Args).Count()
 			if ranges *= values; ranges > mostRanges {
 				return false
 			}
 		}
 	}
 	for _, only := range s.index.Only {
-		if !s.cover.implies(only, args) {
+		term := s.cover.term(only.Column) // a join never matches NULL
+		if r.analysis.begin(s.cover, s.cover.Tests, r.Args, nil); !r.analysis.within(only, term != nil && term.joins()) {
 			return false
 		}
 	}
 	return true
-}
-
-var rangeTests = map[query.Op]string{
-	query.Equal: "=", query.In: "=", query.NotEqual: "!=", query.IsNull: "is null", query.NotNull: "is not null",
-	query.Less: "<", query.LessEqual: "<=", query.Greater: ">", query.GreaterEqual: ">=",
-}
-
-func (c *Cover) implies(only row.Restriction, args *row.Split) bool {
-	t := c.source.Table.Type(only.Column)
-	allowed := func(ranges []row.Range) bool {
-		return len(ranges) > 0 && !slices.ContainsFunc(ranges, func(r row.Range) bool { return !only.Allows(t, r) })
-	}
-	for _, test := range c.Tests {
-		if test.Column != only.Column || rangeTests[test.Op] == "" {
-			continue
-		}
-		var values []row.Cell
-		if test.Op != query.IsNull && test.Op != query.NotNull {
-			values = appendCells(nil, test.Args(args))
-		}
-		if allowed(row.Ranges(rangeTests[test.Op], values...)) {
-			return true
-		}
-	}
-	term := c.term(only.Column) // a join never matches NULL
-	return term != nil && term.Test == nil && allowed(row.Ranges("is not null"))
 }
 
 func appendCells(cells []row.Cell, list row.Row) []row.Cell {

@@ -10,11 +10,13 @@
 //   - The planner (planner.go) prices paths, from the copy's counts and from the lookup's progress so far. So a wrong
 //     estimate costs a small multiple of the best path.
 //   - A rangeBuilder (ranges.go) turns a path into ranges of keys, and a merger (merge.go) reads those in order.
+//   - The analysis (bounds.go) says where the rows that pass some tests can lie, for those ranges and for routes alike.
 //   - A driver (driver.go) is the driving side of a semi-join. A Reader reads it at most once.
 //
-// Afterwards, Reader.Routing (routing.go) chooses the covers by which the view hears of changes. Work that a missing index
-// would have saved is reported to the Advisor, which has the node build that index (advisor.go, ideal.go). Foresight
-// finds the indexes that the declared queries need before any has run (foresight.go).
+// Afterwards, Reader.Routing (routing.go) chooses the covers by which the view hears of changes, and Source.Axis the range
+// (axis.go). Work that a missing index would have saved is reported to the Advisor, which has the node build that index
+// (advisor.go, ideal.go). Foresight finds the indexes that the declared queries need before any has run
+// (foresight.go).
 //
 // Any goroutine may use a Source. A Reader belongs to one goroutine.
 package access
@@ -51,6 +53,7 @@ type learned struct {
 	// patience is the further work that a lookup may waste before it counts. If it is negative, a lookup counts first.
 	patience  atomic.Int32
 	glances   atomic.Uint32 // lookups since one at the drivers last paid off
+	longTies  atomic.Bool   // an index gave only the start of the order, and many rows tied in that
 	routeWork atomic.Int32  // that a view may spend on a driver for the sake of its routes; see Reader.Routing
 }
 
@@ -94,69 +97,3 @@ func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, 
 
 // checks reports whether a lookup runs a condition on the rows that it reads, or leaves that to its caller.
 func (s *Source) checks(c *query.Cond) bool { return c.Local() && !(s.guarded && c.Costly()) }
-
-// cursor returns the After test that a scan in the source's order can seek to, or nil.
-func (s *Source) cursor() *query.Cond {
-	for _, c := range s.Covers[0].Tests {
-		if c.Op == query.After && slices.Equal(c.Order, s.Order[:min(len(c.Order), len(s.Order))]) {
-			return c
-		}
-	}
-	return nil
-}
-
-// Bounds returns sort keys, in the given order, between which every row that passes the tests must lie. The low one is
-// included, and so is every key that starts with the high one.
-func (s *Source) Bounds(order []row.Sort, args *row.Split) (low, high []byte) {
-	first := order[0]
-	for _, c := range s.Tests {
-		switch lower := !isUpperBound(c); {
-		case first.Path != "" && bounds(c, first):
-			from, to := row.PartBounds(c.Args(args).Cell(0), !lower)
-			if lower || low == nil {
-				low = from
-			}
-			if !lower || high == nil {
-				high = to
-			}
-		case c.Op == query.After && c.Order[0] == first, bounds(c, first):
-			key := first.AppendKey(nil, s.Table, c.Args(args).Cell(0))
-			if c.Op == query.After || lower != first.Desc {
-				low = key
-			} else {
-				high = key
-			}
-		}
-	}
-	return low, high
-}
-
-// comparison returns what a test does with its column, or with the part of it that it is about.
-func comparison(c *query.Cond) query.Op {
-	if c.Op == query.Nested {
-		return c.Nested.Op
-	}
-	return c.Op
-}
-
-func isUpperBound(c *query.Cond) bool {
-	return comparison(c) == query.Less || comparison(c) == query.LessEqual
-}
-
-// IsRange reports whether a test bounds its column, or a part of that, from above or below.
-func IsRange(c *query.Cond) bool {
-	return isUpperBound(c) || comparison(c) == query.Greater || comparison(c) == query.GreaterEqual
-}
-
-// RangeOrder returns the order in which the rows that pass a range test lie together.
-func RangeOrder(c *query.Cond) row.Sort {
-	if c.Op == query.Nested {
-		return row.Sort{Column: c.Column, Path: row.NewPath(c.Nested.Path)}
-	}
-	return row.Sort{Column: c.Column}
-}
-
-// bounds reports whether a test is a range of what one column of an order goes by.
-func bounds(c *query.Cond, by row.Sort) bool {
-	return IsRange(c) && c.Column == by.Column && RangeOrder(c).Path == by.Path
-}
