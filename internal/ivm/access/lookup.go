@@ -163,7 +163,13 @@ func (l *lookup) review() (switched, goesOn bool) {
 		p.progress.want = l.Want - l.tally.Accepted
 	}
 	best := p.review(l.tally.Accepted)
-	l.reviewAt = l.limit(l.Work + leastPatience + l.spent()/3)
+	// Without a subquery a review reads nothing, and for a long scan it costs less than overshooting the time to switch.
+	const longScan = 256
+	until := l.spent() / 3
+	if len(l.Source.Rest) == 0 {
+		until = min(until, longScan+l.spent()/16)
+	}
+	l.reviewAt = l.limit(l.Work + leastPatience + until)
 	if l.Tuning.Whim != 0 { // or it might start again for ever
 		l.reviewAt = l.limit(l.Work + l.spent() + 1)
 	}
