@@ -62,7 +62,8 @@ func (c *choice) addCover(cover *Cover, d *driver) {
 		return
 	}
 	p := c.planner
-	scans := p.reader.scansOf(cover).scans
+	list := p.reader.scansOf(cover)
+	scans := list.scans
 	for _, s := range scans { // those that have been counted come first, since they may spare counting the others
 		if known := p.counts.find(leg{scan: s, driver: d}); known != nil {
 			c.addLeg(*known)
@@ -78,8 +79,10 @@ func (c *choice) addCover(cover *Cover, d *driver) {
 		}
 	}
 	for _, test := range cover.Tests {
-		if isSearch(test) && d == nil && c.mayBeat(searchWork/2) && p.searcher.searchFor(test).ok {
-			c.addLeg(p.count(leg{scan: scans[0], search: test}))
+		// A search is run to count its rows, and the price of that is known beforehand.
+		if isSearch(test) && d == nil && c.mayBeat(searchWork/2) && c.mayBeat(p.searcher.priceOfLists(test)) &&
+			p.searcher.searchFor(test).ok {
+			c.addLeg(p.count(leg{scan: list.searched, search: test}))
 		}
 	}
 }

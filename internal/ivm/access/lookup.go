@@ -42,18 +42,10 @@ func (r *Reader) begin(q Request) *lookup {
 
 // end reports on the lookup, and releases it.
 func (l *lookup) end() {
-	if l.Trace != nil {
-		l.Trace(l.Source, describe(l.Source, l.path, l.spent(), l.tally.Accepted))
+	if l.tally.Read += l.merger.read; len(l.path) > 0 {
+		l.tally.scan = l.path[0].scan
 	}
-	if l.Tally != nil {
-		l.Tally.Read, l.Tally.Accepted = l.Tally.Read+l.tally.Read+l.merger.read, l.Tally.Accepted+l.tally.Accepted
-		if l.Tally.Unions += count(len(l.path) > 1); len(l.path) > 0 && l.path[0].search == nil {
-			l.Tally.scan = l.path[0].scan
-		}
-	}
-	if waste := l.spent() - (l.tally.Accepted+len(l.builder.ranges))*(seekWork+l.Source.rowCost); waste > 0 || l.Tuning.Greedy {
-		l.Regret(l.Source, waste)
-	}
+	l.report(&l.Request, l.path, len(l.builder.ranges), l.spent(), l.tally)
 	l.release()
 }
 
@@ -214,10 +206,8 @@ func (l *lookup) open() {
 		if leg.driver != nil && !l.forDriver {
 			leg.driver.rely(l.Reader)
 		}
-		if s.used != nil && !s.used.Load() {
-			s.used.Store(true)
-		}
+		s.noteUse()
 		l.builder.addScan(s, leg.drivers())
 	}
-	l.merger.open(l.builder.ranges)
+	l.merger.open(l.builder.ranges, len(l.path) > 1 || l.path[0].search != nil)
 }

@@ -14,8 +14,10 @@ type merger struct {
 	source *Source
 	parent row.Row
 	after  row.Row // only later rows are wanted; it moves on to each row that is yielded in order
-	batch  int     // how many rows a sort keeps
-	read   int     // rows and missing keys, since it was opened
+	// repeats says that two ranges can have the same row. Unless they can, all rows follow after once one has.
+	repeats, pastAfter bool
+	batch              int // how many rows a sort keeps
+	read               int // rows and missing keys, since it was opened
 	// sieve, if set, has scans pass over rows that would fail a search. Those count as read, and also as passed.
 	sieve  *store.Sieve
 	passed int
@@ -38,6 +40,7 @@ type stream struct {
 
 	rows    []store.Stored // the present run, from at on
 	at      int
+	head    row.Cell     // of the row at that place, in the first column of the order; only while there are several streams
 	ahead   store.Stored // the row that ended it, not yet tested
 	clipped bool         // the run was too long, and rows has only its first part
 
@@ -63,8 +66,9 @@ const mostMerged = 1024
 
 // open starts on some ranges, and reorders them. A range that gives the order gets a stream, and so do the keys of a scan
 // that has them in order. All other ranges share the last stream.
-func (m *merger) open(ranges []keyRange) {
+func (m *merger) open(ranges []keyRange, repeats bool) {
 	m.close()
+	m.repeats, m.pastAfter = repeats, m.after == nil
 	mayMerge := len(ranges) <= mostMerged
 	isUnordered := func(r keyRange) int {
 		return count(r.found != nil || r.scan.along == nil && (r.scan.gives == nil || !mayMerge))
@@ -137,8 +141,8 @@ func (m *merger) next(until int) (store.Stored, step) {
 		case top.fenced:
 		case m.source.Order == nil:
 			return found, yielded
-		case m.after == nil || m.compare(found.Row, m.after) > 0: // two ranges can have the same row
-			m.after = found.Row
+		case m.pastAfter || m.compare(found.Row, m.after) > 0:
+			m.after, m.pastAfter = found.Row, !m.repeats
 			return found, yielded
 		}
 	}
@@ -150,6 +154,8 @@ func (m *merger) advance() bool {
 	if m.taken, top.at = false, top.at+1; top.at == len(top.rows) {
 		top.rows, top.at, top.fenced = top.rows[:0], 0, false
 		m.heap[0], m.heap, m.waiting = m.heap[last], m.heap[:last], append(m.waiting, top)
+	} else {
+		m.noteHead(top)
 	}
 	h := m.heap
 	for i, child := 0, 1; child < len(h); i, child = child, 2*child+1 {
@@ -164,14 +170,29 @@ func (m *merger) advance() bool {
 	return !top.clipped || len(top.rows) > 0
 }
 
+func (m *merger) noteHead(s *stream) {
+	if len(m.streams) > 1 && m.source.Order != nil {
+		s.head = s.rows[s.at].Row.Cell(m.source.Order[0].Column)
+	}
+}
+
 func (m *merger) push(s *stream) {
+	m.noteHead(s)
 	m.heap = append(m.heap, s)
 	for h, i := m.heap, len(m.heap)-1; i > 0 && m.before(h[i], h[(i-1)/2]); i = (i - 1) / 2 {
 		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
 	}
 }
 
-func (m *merger) before(a, b *stream) bool { return m.compare(a.rows[a.at].Row, b.rows[b.at].Row) < 0 }
+func (m *merger) before(a, b *stream) bool {
+	t, order := m.source.Table, m.source.Order
+	if order == nil {
+		return false
+	} else if first := order[0].Compare(t, a.head, b.head); first != 0 {
+		return first < 0
+	}
+	return t.Compare(order[1:], a.rows[a.at].Row, b.rows[b.at].Row) < 0
+}
 
 func (m *merger) compare(a, b row.Row) int { return m.source.Table.Compare(m.source.Order, a, b) }
 
@@ -235,10 +256,10 @@ func (m *merger) sort(s *stream) {
 	}
 }
 
-// wants tests a row that a stream has just read.
+// wants tests a row that a stream has just read. The rows up to after must not fill a sort's batch.
 func (m *merger) wants(s *stream, cells row.Row) bool {
-	return m.source.joins(cells, m.parent) && (m.after == nil || m.compare(cells, m.after) > 0) &&
-		m.reader.Passes(m.source.Table, s.ranges[0].scan.cover.checked, cells)
+	return (s.presorted || m.pastAfter && s.ties != nil || m.after == nil || m.compare(cells, m.after) > 0) &&
+		m.reader.passes(s.ranges[0].scan, m.parent, cells)
 }
 
 // readOn returns a stream's next row, whatever it is, which is from s.ranges[0]. It returns no row at the end, or when

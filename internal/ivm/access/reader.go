@@ -8,14 +8,16 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Work is counted in rows read. Everything else is priced in that unit.
 const (
 	seekWork      = 3                  // to start a scan, or to get a row by its key
 	countWork     = 6                  // to count a range
-	searchWork    = 128                // to ask a trigram index
-	passedPerWork = 16                 // entries of an index that a store.Sieve passes over
+	searchWork    = 128                // to ask a trigram index, however small
+	listedPerWork = 8192               // rows of the table, for each of its lists that a search reads
+	passedPerWork = 12                 // entries of an index that a store.Sieve passes over
 	stepsPerWork  = 128                // steps of a test, as query.Cond.TestWith counts them
 	stepsAtOnce   = 256 * stepsPerWork // that a test takes before they are counted
 )
@@ -55,6 +57,7 @@ type Reader struct {
 	Trace func(*Source, Path)
 
 	analysis analysis
+	key      []byte
 	drivers  drivers
 	meter    query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
 	split    row.Split
@@ -102,6 +105,15 @@ func (r *Reader) Passes(t *row.Table, tests []*query.Cond, cells row.Row) bool {
 		r.countSteps()
 	}
 	return passes
+}
+
+// passes is Passes for a row that a scan has read. It leaves out what the scan's prefix has decided.
+func (r *Reader) passes(s *scan, parent, cells row.Row) bool {
+	source := s.cover.source
+	if invariants.Enabled {
+		s.checkDecided(r.Args, parent, cells)
+	}
+	return (s.joined || source.joins(cells, parent)) && r.Passes(source.Table, s.checked, cells)
 }
 
 // countSteps turns the steps that tests have taken into work. It may pause in the middle of a long test.
@@ -154,9 +166,25 @@ func (r *Reader) Each(q Request, accept func(store.Stored) bool) Outcome {
 	if d := r.drivers.answering(q.Source, q.Parent, r.Args); d != nil {
 		return d.each(r, q, accept)
 	}
+	if s := r.scansOf(q.Source.Covers[0]).direct; s != nil && q.After == nil && (q.Most == 0 || s.unique) {
+		return r.readDirectly(&q, s, accept)
+	}
 	l := r.begin(q)
 	defer l.end()
 	return l.run(accept)
+}
+
+// report says what a lookup by so many ranges has cost, to all who ask.
+func (r *Reader) report(q *Request, path []leg, ranges, work int, tally Tally) {
+	if r.Trace != nil {
+		r.Trace(q.Source, describe(q.Source, path, work, tally.Accepted))
+	}
+	if sum := q.Tally; sum != nil {
+		*sum = Tally{sum.Read + tally.Read, sum.Accepted + tally.Accepted, sum.Unions + count(len(path) > 1), tally.scan}
+	}
+	if waste := work - (tally.Accepted+ranges)*(seekWork+q.Source.rowCost); waste > 0 || r.Tuning.Greedy {
+		r.Regret(q.Source, waste)
+	}
 }
 
 // Reset lets go of everything that the reader has seen of a snapshot.

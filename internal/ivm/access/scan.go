@@ -35,13 +35,19 @@ type scan struct {
 	varies    bool
 	splits    bool // one value of the prefix may have several ranges, which is worth their seeks
 
+	// checked has those of the cover's checked tests that the prefix does not decide. joined says that it decides the join.
+	checked []*query.Cond
+	joined  bool
+
 	used *atomic.Bool // tells the Advisor that an index which it asked for is in use; nil for Postgres's own
 }
 
 // scanList is a cover's scans for one list of indexes, the most promising first.
 type scanList struct {
-	indexes []*row.Index
-	scans   []*scan
+	indexes  []*row.Index
+	scans    []*scan
+	direct   *scan // see directScan
+	searched *scan // stands for the candidates of a search, of which nothing is known
 	// chosen is the scan that counting has last found best. Lookups start with that, since other values mostly agree.
 	chosen atomic.Pointer[scan]
 }
@@ -79,6 +85,10 @@ func (r *Reader) scansOf(c *Cover) *scanList {
 	}
 	slices.SortStableFunc(list.scans, func(a, b *scan) int { return cmp.Compare(b.promise(), a.promise()) })
 	list.scans = withoutDominated(list.scans)
+	list.searched = &scan{cover: c, index: indexes[0], checked: c.checked}
+	if c == c.source.Covers[0] {
+		list.direct = directScan(c, list.scans)
+	}
 	c.scans.Store(list)
 	return list
 }
@@ -136,6 +146,12 @@ func newScans(c *Cover, index *row.Index) (scans []*scan) {
 
 func newScan(c *Cover, index *row.Index, prefix []Term, multiplies bool) *scan {
 	s := &scan{cover: c, index: index, prefix: prefix, multiplies: multiplies}
+	s.checked = slices.DeleteFunc(slices.Clone(c.checked), func(test *query.Cond) bool {
+		return slices.ContainsFunc(prefix, func(t Term) bool { return t.Test == test })
+	})
+	s.joined = !slices.ContainsFunc(c.source.Join, func(j query.Join) bool {
+		return !slices.Contains(prefix, Term{Column: j.Child, From: FromParent, Other: j.Parent})
+	})
 	if len(s.prefix) < len(index.Order) {
 		s.matchRest()
 		return s
@@ -203,6 +219,24 @@ func (s *scan) matchOrder(rest []row.Sort) {
 func (s *scan) follows(next, wanted row.Sort) bool {
 	return sameKeys(next, wanted) && (s.gives == nil || s.reverse == (next.Desc != wanted.Desc)) &&
 		(next.NullsLow == wanted.NullsLow || !s.index.Table.Columns[next.Column].Nullable || s.cover.yieldsNoNull(next.Column))
+}
+
+// checkDecided panics if a row of the scan fails what its prefix is to decide.
+func (s *scan) checkDecided(args *row.Split, parent, cells row.Row) {
+	var split row.Split
+	split.Reset(cells)
+	if s.joined && !s.cover.source.joins(cells, parent) || slices.ContainsFunc(s.cover.checked, func(c *query.Cond) bool {
+		return !slices.Contains(s.checked, c) && !c.TestWith(s.index.Table, &split, args, &query.Steps{Left: All})
+	}) {
+		panic("access: a scan has given a row that lacks the values of its prefix")
+	}
+}
+
+// noteUse keeps the Advisor from dropping the scan's index.
+func (s *scan) noteUse() {
+	if s.used != nil && !s.used.Load() {
+		s.used.Store(true)
+	}
 }
 
 // promise ranks scans without counting anything.

@@ -23,6 +23,7 @@ type searcher struct {
 	*Reader
 	source   *Source
 	searches []search
+	rows     int // of the table, once that has been asked
 }
 
 func (l *searcher) close() {
@@ -31,21 +32,41 @@ func (l *searcher) close() {
 			s.cursor.Close()
 		}
 	}
-	l.searches = nil
+	clear(l.searches)
+	l.searches, l.rows = l.searches[:0], 0
+}
+
+func (l *searcher) known(test *query.Cond) *search {
+	if i := slices.IndexFunc(l.searches, func(s search) bool { return s.test == test }); i >= 0 {
+		return &l.searches[i]
+	}
+	return nil
+}
+
+// priceOfLists returns the work that a search still has to spend on its lists. Those are of the whole table, whatever else
+// narrows the source, and there is about one for each byte that is sought, up to a dozen.
+func (l *searcher) priceOfLists(test *query.Cond) int {
+	const mostLists, notSought = 12, 4
+	if l.known(test) != nil {
+		return 0
+	} else if l.rows == 0 {
+		l.rows = l.Store.Rows(l.source.Table)
+	}
+	return min(max(len(test.Args(l.Args))-notSought, 1), mostLists) * l.rows / listedPerWork
 }
 
 // searchFor asks the trigram index of a test's column, unless this lookup already has.
 func (l *searcher) searchFor(test *query.Cond) *search {
-	for i := range l.searches {
-		if l.searches[i].test == test {
-			return &l.searches[i]
-		}
+	if s := l.known(test); s != nil {
+		return s
 	}
 	s := search{test: test}
 	if l.source.maySearch(test) {
 		s.cursor, s.rows, s.ok = l.candidates(test)
 	}
+	price := count(s.ok) * l.priceOfLists(test)
 	l.searches = append(l.searches, s)
+	l.Spend(price)
 	return &l.searches[len(l.searches)-1]
 }
 
@@ -127,7 +148,8 @@ func (l *searcher) takeSearch(test *query.Cond) store.Cursor {
 }
 
 // sieve returns a sieve of the narrowest search that all the source's rows must pass, once a scan has read so many rows
-// that they cost about as much as making one. Until then it returns nil.
+// that they cost about as much as making one. Until then it returns nil. A search finds its candidates in the whole table,
+// so this is how the source's equalities narrow it: only a row that is in the scan's range and in the sieve is read.
 func (l *searcher) sieve(read int) *store.Sieve {
 	var best *search
 	for i := range l.searches {
@@ -139,9 +161,8 @@ func (l *searcher) sieve(read int) *store.Sieve {
 	if best == nil {
 		return nil
 	}
-	// Making it reads each leaf of the primary index that has a candidate, and a leaf costs about half as much as a row.
-	const rowsPerLeaf = 32
-	cost := min(best.rows, l.Store.Rows(l.source.Table)/rowsPerLeaf) / 2
+	const candidatesPerWork = 32
+	cost := best.rows / candidatesPerWork
 	if read <= cost && l.Tuning.Whim == 0 {
 		return nil
 	}

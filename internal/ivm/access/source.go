@@ -7,6 +7,7 @@
 //
 //   - A lookup (lookup.go) is one call of Reader.Each. It starts on the path that looks best without any counting, which
 //     nearly always ends at once. Whenever it has wasted more than it should, it asks its planner for a better path.
+//     One that has nothing to choose just reads its range (direct.go).
 //   - The planner (planner.go) prices paths, from the copy's counts and from the lookup's progress so far. So a wrong
 //     estimate costs a small multiple of the best path.
 //   - A rangeBuilder (ranges.go) turns a path into ranges of keys, and a merger (merge.go) reads those in order.

@@ -89,6 +89,7 @@ func (r *Run) loadContents(contents []byte) (err error) {
 		leaves := groups(int(s.entries), leafEntries)
 		room += groups(leaves, leavesInLine)*mapped.Line + levelsRoom(leaves)
 	}
+	room += groups(int(rows), leafEntries) * int(unsafe.Sizeof(Ref(0)))
 	r.rowBytes = max(int(rowBytes/rows), 1)
 	r.rowLines = min(r.rowBytes/mapped.Line+2, 8)
 	if r.memory, err = mapped.Zeroes(room); err != nil {
@@ -106,6 +107,10 @@ func (r *Run) loadContents(contents []byte) (err error) {
 		x.run, x.file, x.primary, x.marks.deaths = r, &r.Mapping, i == 0, cut[death](&deaths, int(rows+1))
 		x.load(s, &memory)
 		x.marks.lines = cut[markLine](&memory, groups(x.leaves, leavesInLine))
+	}
+	r.rowEnds = cut[Ref](&memory, r.indexes[0].leaves)
+	for number := range r.rowEnds {
+		r.rowEnds[number] = r.indexes[0].place(number) >> 16
 	}
 	return nil
 }

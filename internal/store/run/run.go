@@ -60,9 +60,10 @@ type Run struct {
 	indexes   []Index
 	memory    []byte // holds the indexes' levels and marks
 	deaths    []byte
-	rowBytes  int  // of an average row
-	rowLines  int  // cache lines that a typical row touches
-	wholeKeys bool // its filters cannot be asked for the start of a key
+	rowEnds   []Ref // where each primary leaf starts; in memory, since no leaf confirms what a Sieve concludes from it
+	rowBytes  int   // of an average row
+	rowLines  int   // cache lines that a typical row touches
+	wholeKeys bool  // its filters cannot be asked for the start of a key
 	dead      int
 }
 

@@ -1,40 +1,61 @@
 package run
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Sieve is a set of a run's rows, by where they lie in its file. Every index has that place in its entries, so a scan of any
-// index can test an entry without reading its row. A sieve may also let through a short row that lies beside one of its own.
+// index can test an entry without reading its row.
+//
+// The rows of a primary leaf lie between it and the leaf before, so the place also names the leaf. A leaf is read only when a
+// scan comes to one of its rows, and a scan of a thousand rows thus pays little for a search that has a million.
 type Sieve struct {
 	run   *Run
-	shift int      // one bit stands for 1<<shift bytes of the file, which is at most half of an average row
-	bits  []uint64 // so there are a few bits for each row
+	found []candidates
+	ends  []Ref // of the rows of each of those leaves
+
+	leaf leaf // the one that was last read
+	read int  // its place in found, or -1
 }
 
-// Sieve returns the rows that Next is still to give. It reads the leaves that list them, but none of the rows.
+// Sieve returns the rows that Next is still to give. It reads neither them nor their leaves.
 func (s *Search) Sieve() Sieve {
 	x := s.scan.x
-	sieve := Sieve{run: x.run, shift: max(bits.Len(uint(x.run.rowBytes))-2, 0)}
-	sieve.bits = make([]uint64, len(x.run.data)>>sieve.shift/64+1)
-	var l leaf
-	for _, c := range s.found[s.next:] {
-		x.read(&l, int(c.leaf))
-		for entries := c.entries; entries != 0; entries &= entries - 1 {
-			at := l.ref(bits.TrailingZeros32(entries)) >> sieve.shift
-			sieve.bits[at/64] |= 1 << (at % 64)
-		}
+	sieve := Sieve{run: x.run, found: slices.Clone(s.found[s.next:]), read: -1}
+	sieve.ends = make([]Ref, len(sieve.found))
+	for i, c := range sieve.found {
+		sieve.ends[i] = x.run.rowEnds[c.leaf]
 	}
 	return sieve
 }
 
 // Stops reports whether a scan stands on a row of the sieve's run that is not in the set.
 func (v *Sieve) Stops(s *Scan) bool {
-	if s.x.run != v.run {
-		return false
-	}
-	at := s.leaf.ref(s.entry) >> v.shift
-	if v.bits[at/64]>>(at%64)&1 != 0 {
+	if s.x.run != v.run || v.has(s.leaf.ref(s.entry)) {
 		return false
 	}
 	s.cold = 0 // the rows that follow are unlikely to be read, so they are not prefetched
 	return true
+}
+
+func (v *Sieve) has(at Ref) bool {
+	i, _ := slices.BinarySearch(v.ends, at)
+	if i == len(v.ends) {
+		return false
+	}
+	primary, c := &v.run.indexes[0], v.found[i]
+	if c.leaf > 0 && at < v.run.rowEnds[c.leaf-1] {
+		return false
+	}
+	if v.read != i {
+		primary.read(&v.leaf, int(c.leaf))
+		v.read = i
+	}
+	for entries := c.entries; entries != 0; entries &= entries - 1 {
+		if v.leaf.ref(bits.TrailingZeros32(entries)) == at {
+			return true
+		}
+	}
+	return false
 }
