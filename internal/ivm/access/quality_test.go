@@ -165,6 +165,15 @@ type bench struct {
 	snapshot store.Snapshot
 	plans    map[unique.Handle[string]]*ivm.Plan
 	index    *route.Index[*outcome]
+
+	advisor *access.Advisor
+	wrap    func(store.Reader) store.Reader
+}
+
+func newBench(schema *row.Schema, snapshot store.Snapshot) *bench {
+	b := &bench{schema: schema, snapshot: snapshot, index: route.NewIndex[*outcome](1 << 10)}
+	b.plans, b.wrap = map[unique.Handle[string]]*ivm.Plan{}, func(r store.Reader) store.Reader { return r }
+	return b
 }
 
 // tryShapes has views made of each shape, and counts the changes that reach them.
@@ -180,7 +189,7 @@ func tryShapes(
 	}
 	defer tick.Snapshot.Release()
 	for shape := range shapes {
-		b := &bench{schema, tick.Snapshot, map[unique.Handle[string]]*ivm.Plan{}, route.NewIndex[*outcome](1 << 10)}
+		b := newBench(schema, tick.Snapshot)
 		views := make([]outcome, viewsOfShape)
 		for i := range views {
 			if err := try(shape, b, &views[i]); err != nil {
@@ -213,9 +222,9 @@ func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.
 	if err != nil {
 		return err
 	}
-	paths, reader := map[string]int{}, b.snapshot.Reader()
+	paths, reader := map[string]int{}, b.wrap(b.snapshot.Reader())
 	env := &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: math.MaxInt, MaxBytes: math.MaxInt, Tuning: ivm.Tuning{Spare: 1}}
-	if *outliers > 0 {
+	if env.Advisor = b.advisor; *outliers > 0 {
 		env.Trace = func(s *access.Source, p access.Path) { paths[describePath(s, p)] += p.Work }
 	}
 	hydrate := func(form query.Form) ivm.Output {
