@@ -63,43 +63,59 @@ END $$;
 
 DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, jsonb);
 
--- advance claims a write id, for a success or, given a rejection, for that. It returns 'ok' or the reason why not.
--- A row is never touched before its id's time of issue, whatever the clocks say.
+-- The column "rejected" also lists the results of saved writes, under the code "saved". Entries that the client has
+-- acknowledged are dropped, but the last leaves its id, under the code "restored". Otherwise a backup of the client's
+-- storage, in which those writes are still pending, would take them for saved.
+-- next_entries returns that column after a write, or NULL if the client must first acknowledge some.
+CREATE OR REPLACE FUNCTION levada.next_entries(entries jsonb, settled bigint, rejection jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  known  jsonb;
+  unseen jsonb;
+BEGIN
+  IF rejection IS NULL AND entries->1 IS NULL AND entries->0->>'code' = 'restored' AND entries->0->'message' IS NULL THEN
+    RETURN entries;
+  END IF;
+  known := jsonb_build_object('settled', settled);
+  unseen := jsonb_path_query_array(entries, '$[*] ? (@.id > $settled)', known);
+  IF {{most_result_bytes}} / 2 <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code == "saved")')::text)
+    OR rejection IS NOT NULL AND {{most_rejections}} <= jsonb_array_length(unseen)
+  THEN
+    RETURN NULL;
+  ELSIF rejection IS NOT NULL
+    AND {{most_message_bytes}} <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code != "saved")')::text)
+  THEN
+    rejection := rejection #- '{0,message}';
+  END IF;
+  known := jsonb_path_query_array(entries, '$[*] ? (@.id <= $settled).id', known)->-1; -- entries are in the order of their ids
+  RETURN CASE WHEN known IS NULL THEN '[]' ELSE jsonb_build_array(jsonb_build_object('id', known, 'code', 'restored')) END
+    || unseen || coalesce(rejection, '[]');
+END $$;
+
+-- advance claims the write ids from id to upto, for a success or, given a rejection, for that. It returns 'ok' or the reason
+-- why not. A row is never touched before its id's time of issue, whatever the clocks say.
 -- The UPDATE tests "last" under the row's lock, so of all who race for one id exactly one wins.
+DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, jsonb, text, int);
 CREATE OR REPLACE FUNCTION levada.advance(
-  who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
+  who text, id bigint, upto bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  -- The column "rejected" also lists the results of saved writes, under the code "saved". Entries that the client has
-  -- acknowledged are dropped, but the last leaves its id, under the code "restored". Otherwise a backup of the client's
-  -- storage, in which those writes are still pending, would take them for saved.
-  seen    CONSTANT jsonpath := '$[*] ? (@.id <= $settled).id';
-  unseen  CONSTANT jsonpath := '$[*] ? (@.id > $settled)';
-  results CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code == "saved")';
-  reasons CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code != "saved")';
-  known   CONSTANT jsonb := jsonb_build_object('settled', settled);
   reached bigint;
   expired boolean;
+  unused  text; -- an assignment is evaluated with no executor, unlike PERFORM
 BEGIN
   IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
-    PERFORM set_config('synchronous_commit', 'on', true);
+    unused := set_config('synchronous_commit', 'on', true);
   END IF;
 
   -- A client can have seen its last write settled before a query here sees it, and nothing below would wait for that
   -- commit. Its lock goes only once it is visible. The first key spells "leva".
-  PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
+  unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(who))::text;
 
   UPDATE levada.ledger
-  SET last = id, touched = greatest(touched, now()),
-      rejected = coalesce((SELECT jsonb_build_array(jsonb_build_object('id', dropped, 'code', 'restored'))
-                           FROM jsonb_path_query(rejected, seen, known) dropped ORDER BY dropped DESC LIMIT 1), '[]')
-                 || jsonb_path_query_array(rejected, unseen, known)
-                 || CASE WHEN rejection IS NULL THEN '[]'
-                         WHEN {{most_message_bytes}} > octet_length(jsonb_path_query_array(rejected, reasons, known)::text)
-                         THEN rejection ELSE rejection #- '{0,message}' END
+  SET last = upto, touched = greatest(touched, now()),
+      rejected = CASE WHEN rejected = '[]' AND rejection IS NULL THEN rejected ELSE levada.next_entries(rejected, settled, rejection) END
   WHERE client = who AND last = id - 1 AND NOT retired
-    AND (rejection IS NULL OR {{most_rejections}} > jsonb_array_length(jsonb_path_query_array(rejected, unseen, known)))
-    AND {{most_result_bytes}} / 2 > octet_length(jsonb_path_query_array(rejected, results, known)::text);
+    AND (rejected = '[]' OR levada.next_entries(rejected, settled, rejection) IS NOT NULL);
   IF FOUND THEN
     RETURN 'ok';
   END IF;
@@ -108,7 +124,7 @@ BEGIN
   SELECT levada.forgotten(issued, whose), (SELECT last FROM levada.ledger WHERE client = who) INTO expired, reached;
   IF id = 1 AND reached IS NULL AND NOT expired THEN
     INSERT INTO levada.ledger (client, last, rejected, touched, owner)
-    VALUES (who, 1, '[]' || coalesce(rejection, '[]'::jsonb), greatest(to_timestamp(issued), now()), whose)
+    VALUES (who, upto, '[]' || coalesce(rejection, '[]'::jsonb), greatest(to_timestamp(issued), now()), whose)
     ON CONFLICT DO NOTHING;
     IF FOUND THEN
       IF most_rows > 0 THEN
@@ -202,14 +218,14 @@ BEGIN
   ELSIF number <= reached THEN
     rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
   END IF;
-  verdict := levada.advance(who, id, settled, issued, rejection, whose, most_rows);
+  verdict := levada.advance(who, id, id, settled, issued, rejection, whose, most_rows);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
     PERFORM levada.expect_tables(may_be_gone => true);
   END IF;
   IF verdict = 'ok' AND id % {{forget_ids_every}} = 0 THEN
     PERFORM levada.forget_ids(who, number IS NOT NULL);
   END IF;
-  PERFORM set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
+  origin := set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
     ON CONFLICT (owner, run) DO UPDATE SET last = number;
@@ -307,7 +323,8 @@ BEGIN
   PERFORM set_config('search_path', levada.path_of((SELECT relowner FROM pg_class WHERE oid = written), usual), true);
 END $$;
 
--- hold_columns fails if one of some tables was replaced or lacks a column, and its locks keep them as they are. In the app's path,
+-- Only the nodes of 0.1.0 call hold_columns.
+-- It fails if one of some tables was replaced or lacks a column, and its locks keep them as they are. In the app's path,
 -- Postgres would take r.title for title(r) once that column is gone, whoever has made such a function.
 -- A WITH query that nobody reads is parsed but not planned. To plan it could need the app's path, for an index's function.
 CREATE OR REPLACE FUNCTION levada.hold_columns(tables jsonb) RETURNS void
@@ -324,6 +341,15 @@ BEGIN
     EXECUTE probe;
     PERFORM levada.expect_sealed(locked);
   END LOOP;
+END $$;
+
+-- path_once is enter for a statement that is prepared. It returns the search path, and claims to be immutable so that only
+-- the planner calls it. Postgres plans a statement again after any change of the tables that it names, once it has their locks.
+CREATE OR REPLACE FUNCTION levada.path_once(tables jsonb, types jsonb) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM levada.enter(tables, types);
+  RETURN pg_catalog.current_setting('search_path');
 END $$;
 
 -- magnitude rounds a length down to a power of two. One that is too long for any write stays so.

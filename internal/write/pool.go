@@ -27,7 +27,6 @@ const (
 	idleTime       = time.Minute
 	maxPrepared    = 256 // on one connection
 	maxWear        = 64  // attempts that wear a connection, after which it is closed
-	maxPrepares    = 8   // in one attempt, since each takes a round trip
 
 	shortStatements = 100
 )
@@ -237,7 +236,7 @@ func (p *pool) fly(c *conn, a attempt) result {
 	deadline := began.Add(p.timeout + f.silence - suspectAfter)
 	_ = c.Conn().SetDeadline(deadline) // on a closed connection, what follows fails too
 	landed := register(p.watchdog, p.watchdog.inFlight, f)
-	r := p.exec(f, a.statements)
+	r := p.exec(c, a.statements)
 	landed()
 	if r.err == nil {
 		return r
@@ -319,50 +318,60 @@ func (p *pool) give(c *conn) {
 	}
 }
 
-// exec sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
-// back at the first error.
-func (p *pool) exec(f *flight, statements []statement) result {
-	var batch pgconn.Batch
-	c := f.conn
-	most := min(len(c.prepared)+maxPrepares, maxPrepared)
-	for i, s := range statements {
+// exec sends all statements at once, and prepares the new ones on the way. With no BEGIN, they are one transaction that
+// commits at their end, or is rolled back at the first error.
+func (p *pool) exec(c *conn, statements []statement) (r result) {
+	pipeline := c.StartPipeline(context.Background())
+	var fresh []string // the SQL of those that Postgres has yet to confirm, in order
+	for _, s := range statements {
 		name, ok := c.prepared[s.sql]
-		if !ok && len(c.prepared) >= most {
-			batch.ExecParams(s.sql, s.args, nil, nil, nil)
-			continue
-		}
-		if !ok {
-			name = "w" + strconv.Itoa(len(c.prepared))
-			p.roundTrips.Add(1)
-			if _, err := c.Prepare(context.Background(), name, s.sql, nil); err != nil {
-				return result{err: err, failed: i}
-			}
+		if !ok && len(c.prepared) < maxPrepared {
+			name, ok, fresh = "w"+strconv.Itoa(len(c.prepared)), true, append(fresh, s.sql)
 			c.prepared[s.sql] = name
-			p.watchdog.heard(f)
+			pipeline.SendPrepare(name, s.sql, nil)
 		}
-		batch.ExecPrepared(name, s.args, nil, nil)
+		if ok {
+			pipeline.SendQueryPrepared(name, s.args, nil, nil)
+		} else {
+			pipeline.SendQueryParams(s.sql, s.args, nil, nil, nil)
+		}
 	}
-
-	var r result
 	p.roundTrips.Add(1)
-	results := c.ExecBatch(context.Background(), &batch)
-	for results.NextResult() {
-		rows, verdict := results.ResultReader(), ""
-		if rows.NextRow() {
-			verdict = string(rows.Values()[0])
-		}
-		if _, err := rows.Close(); err != nil {
+	for r.err = pipeline.Sync(); r.err == nil; {
+		var next any
+		next, r.err = pipeline.GetResults()
+		if rows, ok := next.(*pgconn.ResultReader); ok && r.err == nil {
+			r.take(rows, statements[r.failed])
+		} else if _, ok := next.(*pgconn.StatementDescription); ok && r.err == nil {
+			fresh = fresh[1:]
+		} else {
 			break
 		}
-		if statements[r.failed].partial {
-			r.hidden = r.hidden || verdict == sqlgen.VerdictBlind
-		} else {
-			r.verdict, r.hidden = verdict, false
-		}
-		r.failed++
 	}
-	r.err = results.Close()
+	for _, sql := range fresh {
+		delete(c.prepared, sql)
+	}
+	if err := pipeline.Close(); r.err == nil {
+		r.err = err
+	}
 	return r
+}
+
+// take reads the answer to the next statement.
+func (r *result) take(rows *pgconn.ResultReader, s statement) {
+	verdict := ""
+	if rows.NextRow() {
+		verdict = string(rows.Values()[0])
+	}
+	if _, r.err = rows.Close(); r.err != nil {
+		return
+	}
+	if s.partial {
+		r.hidden = r.hidden || verdict == sqlgen.VerdictBlind
+	} else {
+		r.verdict, r.hidden = verdict, false
+	}
+	r.failed++
 }
 
 func (c *conn) close() {

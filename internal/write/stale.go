@@ -35,13 +35,17 @@ func mayBeStale(err error) bool {
 }
 
 // copiedTypesSQL names the present versions of the columns of each table from which a function takes a %TYPE.
+// It also names the search paths of roles, since a connection keeps the one that it has found for a table.
 // The app's objects have ids from 16384.
 const copiedTypesSQL = `
 	WITH named AS (
 		SELECT DISTINCT btrim(part[1], '"') AS name FROM pg_proc, regexp_matches(prosrc, $1, 'gi') part
 		WHERE oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
 			AND pronamespace <> (SELECT oid FROM pg_namespace WHERE nspname = 'levada') AND prosrc ~* $2)
-	SELECT coalesce(sum(hashtextextended(concat_ws(' ', attrelid, attnum, xmin), 0)), 0) FROM pg_attribute
+	SELECT coalesce(sum(hashtextextended(concat_ws(' ', attrelid, attnum, xmin), 0)), 0) || ' ' || (
+		SELECT coalesce(sum(hashtextextended(concat_ws(' ', setdatabase, setrole, setting), 0)), 0)
+		FROM pg_db_role_setting, unnest(setconfig) setting WHERE starts_with(setting, 'search_path=')
+			AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))) FROM pg_attribute
 	WHERE attnum > 0 AND attrelid = ANY(ARRAY(
 		SELECT oid FROM pg_class WHERE relpersistence <> 't'
 			AND relname = ANY(ARRAY(SELECT name FROM named UNION SELECT lower(name) FROM named)::name[])))`

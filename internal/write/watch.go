@@ -110,13 +110,6 @@ func newFlight(c *conn, a attempt) *flight {
 	}
 }
 
-// heard notes that Postgres has answered a part of the attempt, so that silence counts from now.
-func (d *watchdog) heard(f *flight) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	f.began = time.Now()
-}
-
 // locked returns a copy of what the watchdog may be changing.
 func locked[T any](d *watchdog, field *T) T {
 	d.mu.Lock()

@@ -271,14 +271,10 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
-	wasDenied := false
 	for p.manner.Patient = patient; ; {
 		statements, rejection := policy.Compile(claimOf(t), p.manner, p.write, p.claims)
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
-		}
-		if wasDenied {
-			sqlgen.ExpectOwnership(statements)
 		}
 		r := w.runPaced(ctx, t, attempt{
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
@@ -309,8 +305,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.Firm = true
 		case o.retry == errLapsed && !p.manner.BansItself:
 			p.manner.BansItself = true
-		case o.rejection != nil && lacksPrivilege(r.err) && !wasDenied:
-			wasDenied = true
+		case o.rejection != nil && lacksPrivilege(r.err) && !p.manner.Denied:
+			p.manner.Denied = true
 		case failed.Upserts && r.verdict != sqlgen.VerdictUnchecked && collides(r.err) && collisions[failed.Op] < mostCollisions:
 			collisions[failed.Op]++
 		case raisedVerdict(r.err) == sqlgen.VerdictUncompared && !p.manner.Compares:

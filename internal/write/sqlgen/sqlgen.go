@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -26,6 +27,7 @@ type Policy struct {
 	rules    *query.Rules
 	lookups  query.Lookups
 	cascades cascades
+	entries  sync.Map // the SQL of each entry that has been needed; the rules allow only so many
 }
 
 // NewPolicy returns the policy of a node's schema.
@@ -146,7 +148,7 @@ func (p *Policy) Compile(claim Claim, how Manner, write *protocol.Write, claims 
 		o.givable = how.FailedOp > 0 && p.givable(o)
 		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
 		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
-			statements, entered = append(statements, o.enter(tables)), tables
+			statements, entered = append(statements, p.enter(o, tables, last == nil)), tables
 		}
 		statements, last = o.appendStatements(statements), o
 	}

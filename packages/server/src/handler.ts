@@ -14,9 +14,10 @@ import {
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
-import { Rewrites } from "./rewrites.ts";
+import { catalogueReads, Rewrites, type Snapshot } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
+import { literal } from "./statement.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 import { conceal, Trial } from "./trial.ts";
@@ -37,7 +38,7 @@ export interface HandlerOptions<S extends Schema> {
 }
 
 type Verdict =
-  | { outcome: "done"; leftRunning?: boolean }
+  | { outcome: "done"; committed?: boolean; leftRunning?: boolean }
   | { outcome: "rejected"; message: string; error: unknown; refused?: boolean };
 
 const defaultIsolation = "repeatable read";
@@ -286,11 +287,9 @@ type Identity = { readonly login: string; readonly role: string };
 const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
 
 /** Its identity is the backend's own, which may use the schema `levada`. */
-interface Claimed extends Identity {
+interface Claimed extends Identity, Snapshot {
   /** The database's. */
   readonly encoding: string;
-  /** The id of the oldest transaction that the snapshot does not see. */
-  readonly oldest: string;
 }
 
 /** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
@@ -303,26 +302,26 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
     : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
+  const isolation = plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation);
   // Postgres keeps the time too, in case this process freezes.
-  await session.query(
-    `BEGIN ISOLATION LEVEL ${plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation)};
-     SET LOCAL statement_timeout = ${timeout};
-     SET LOCAL idle_in_transaction_session_timeout = ${timeout};
-     SET LOCAL levada.timeout_ms = ${timeout};
-     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}${discard}`,
-  );
-  const { rows } = await session
+  const results = await session
     .query(
-      `SELECT current_setting('server_encoding') AS encoding, ${identity},
-         set_config('lock_timeout', $2::text, true),
+      `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; BEGIN ISOLATION LEVEL ${isolation};
+       SET LOCAL statement_timeout = ${timeout};
+       SET LOCAL idle_in_transaction_session_timeout = ${timeout};
+       SET LOCAL levada.timeout_ms = ${timeout};
+       SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}${discard};
+       SELECT current_setting('server_encoding') AS encoding, ${identity},
+         set_config('lock_timeout', '${lockTimeout}', true),
          pg_snapshot_xmin(pg_current_snapshot())::text AS oldest
-       WHERE levada.claim($1::text)`,
-      [call.ticket, String(lockTimeout)],
+       WHERE levada.claim(${literal(call.ticket)}::text)`,
     )
     .catch(explainClaim);
-  session.claimed = rows.length > 0;
-  if (!session.claimed) await session.query("ROLLBACK");
-  return rows[0] as Claimed | undefined;
+  const rows = [results].flat().flatMap((result) => result.rows);
+  session.claimed = "oldest" in rows.at(-1)!;
+  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
+  await session.query("ROLLBACK");
+  return undefined;
 }
 
 /** Spells JSON so that a database of any encoding can store it. */
@@ -333,14 +332,14 @@ const inAscii = (json: string) =>
  * A mutator may have taken another identity. The backend's own reports the result, and is what the connection has after
  * the commit. Until then the mutator gets its identity back, for its deferred triggers.
  */
-async function finish(session: Session, own: Identity, ticket: string, result: string | undefined): Promise<void> {
-  const become = (untilCommit: boolean) =>
-    `set_config('session_authorization', $1::text, ${untilCommit}) AS a, set_config('role', $2::text, ${untilCommit}) AS b`;
+function finish(own: Identity, ticket: string, result: string | undefined): string {
+  const become = (login: string, role: string, untilCommit: boolean) =>
+    `set_config('session_authorization', ${login}, ${untilCommit}), set_config('role', ${role}, ${untilCommit})`;
+  const report = result ? `; SELECT levada.report(${literal(ticket)}::text, ${literal(result)}::text)` : "";
   // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
-  const { rows } = await session.query(`SELECT ${identity}, ${become(false)}`, [own.login, own.role]);
-  const { login, role } = rows[0] as Identity;
-  if (result) await session.query("SELECT levada.report($1::text, $2::text)", [ticket, result]);
-  if (login !== own.login || role !== own.role) await session.query(`SELECT ${become(true)}`, [login, role]);
+  return `SELECT set_config('levada.login', current_setting('session_authorization'), true),
+    set_config('levada.role', current_setting('role'), true), ${become(literal(own.login), literal(own.role), false)}${report},
+    ${become("current_setting('levada.login')", "current_setting('levada.role')", true)}`;
 }
 
 /** Ends the transaction and gives a verdict, or throws if the write must be tried again. */
@@ -348,7 +347,7 @@ async function attempt<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
-  { encoding, oldest, ...own }: Claimed,
+  claimed: Claimed,
   rewrites: Rewrites,
   trial: Trial,
 ): Promise<Verdict> {
@@ -359,17 +358,17 @@ async function attempt<S extends Schema>(
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
-    await finish(session, own, call.ticket, result && encoding !== "UTF8" ? inAscii(result) : result);
+    const last = finish(claimed, call.ticket, result && claimed.encoding !== "UTF8" ? inAscii(result) : result);
     await rewrites.failAsCommitDid();
     committing = true;
-    await rewrites.commit(oldest);
-    return { outcome: "done", leftRunning };
+    await rewrites.commit(claimed, last);
+    return { outcome: "done", committed: true, leftRunning };
   } catch (error) {
     if (session.trouble) throw session.trouble;
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
-    await rewrites.rollBackAndCheck(oldest, committing ? error : undefined);
+    await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
     return { outcome: "rejected", message: explain(reason), error, refused: judgesWrite(reason) };
   }
 }

@@ -7,6 +7,27 @@
  */
 import { TableRewritten } from "./failure.ts";
 import type { QueryResult, Session } from "./session.ts";
+import { literal } from "./statement.ts";
+
+/** The indexes by which Postgres reads pg_class, pg_attribute, pg_namespace, pg_proc and pg_inherits. Their ids never change. */
+const catalogueIndexes = [2662, 2663, 2658, 2659, 2684, 2685, 2690, 2691, 2187];
+
+/**
+ * Counts the connection's reads of the catalogue, or is null. Postgres keeps each definition in a cache, and learns of a new one
+ * only by such a read. So while this stands where it stood before the snapshot, every definition in use is older than the snapshot,
+ * and the search below is not needed. A table's triggers, rules and policies are read together with its row of pg_class.
+ * The count starts again only when the connection is idle outside a transaction.
+ */
+export const catalogueReads = `CASE WHEN current_setting('track_counts')::boolean THEN
+  ${catalogueIndexes.map((oid) => `pg_stat_get_xact_numscans(${oid}::oid)`).join(" + ")} END`;
+
+/** What is known of the time before a run's snapshot. */
+export interface Snapshot {
+  /** The id of the oldest transaction that the snapshot does not see. */
+  readonly oldest: string;
+  /** The value of `catalogueReads`. */
+  readonly reads: string | null;
+}
 
 /** Postgres's own objects have lower ids. */
 const firstUserOid = 16384;
@@ -50,8 +71,7 @@ const shape = `(t.oid, name, relfilenode,
 const latestName = (oid: string, attnum: string) =>
   `(pg_identify_object_as_address('pg_catalog.pg_class'::regclass, ${oid}, ${attnum})).object_names[3]`;
 
-const list = (names: unknown[]) =>
-  `ARRAY[${names.map((name) => `E'${String(name).replace(/['\\]/g, "$&$&")}'`).join(", ")}]::text[]`;
+const list = (names: unknown[]) => `ARRAY[${names.map(literal).join(", ")}]::text[]`;
 
 /** Locks tables in the given order. Describing one takes no privilege, and leaves it locked in ACCESS SHARE mode. */
 const share = (names: unknown[]) =>
@@ -165,17 +185,14 @@ function attachments(oldest: string): string {
     UNION ALL ${unseen("policies", "pg_policy", "polrelid", "pg_policy_polrelid_polname_index", "true")}`;
 }
 
-/**
- * Has Postgres plan plain scans of indexes even for a small table, since only those both count entries and mark the dead ones.
- * `byUsualPlans` brings the settings back, for the deferred triggers.
- */
-const costs =
-  "(VALUES ('random_page_cost', '0'), ('enable_bitmapscan', 'off'), ('enable_indexscan', 'on')) costs (name, value)";
-const byIndexes = `SELECT set_config('levada.' || name, current_setting(name), true), set_config(name, value, true) FROM ${costs}`;
-const byUsualPlans = `SELECT set_config(name, current_setting('levada.' || name), true) FROM ${costs}`;
+/** Has Postgres plan plain scans of indexes even for a small table, since only those both count entries and mark the dead ones. */
+const byIndexes = `concat(set_config('jit', 'off', true), set_config('random_page_cost', '0', true),
+  set_config('enable_bitmapscan', 'off', true), set_config('enable_indexscan', 'on', true))`;
 
 /** A plain query can raise an error only by a cast that fails. This text, and then the changes, are what it fails on. */
 const notice = "levada will run a mutator again, because of ";
+
+type SearchError = Error & { where?: string; internalQuery?: string };
 
 const codeOf = (error: unknown) => (error as { code?: unknown }).code;
 
@@ -258,18 +275,20 @@ export class Rewrites {
   }
 
   /**
-   * Deferred triggers read tables too, so the check must run inside COMMIT, after them. That is when Postgres runs the query
-   * of a cursor WITH HOLD, and an error of that query undoes the transaction.
+   * Runs the `last` statements, and commits. Deferred triggers read tables too, so the check must run inside COMMIT, after them.
+   * That is when Postgres runs the query of a cursor WITH HOLD, and an error of that query undoes the transaction.
+   * The search costs far more to plan than a mutator to run. So it is a text for `ts_stat`, the one function that runs a query
+   * for any role in any build of Postgres.
    */
-  async commit(oldest: string): Promise<void> {
-    if (!this.#possible) return void (await this.#session.query("COMMIT"));
-    await this.#ask(
-      `${noJit}; ${byIndexes}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR
-       SELECT ('${notice}' || jsonb_agg(c)::text)::int FROM (${this.#changes(oldest)}) c; ${byUsualPlans}`,
-    );
-    await this.#session.query("COMMIT; CLOSE levada_check").catch((error: Error) => {
+  async commit({ oldest, reads }: Snapshot, last: string): Promise<void> {
+    if (!this.#possible) return void (await this.#session.query(`${last}; COMMIT`));
+    const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
+    const check = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR SELECT pg_catalog.ts_stat(${literal(search)})
+      WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
+    await this.#session.query(`${last}; ${check}; COMMIT; CLOSE levada_check`).catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));
+      if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.trouble ??= error;
       throw error;
     });
   }
@@ -287,12 +306,19 @@ export class Rewrites {
   }
 
   /** Ends a run that is about to be rejected. */
-  async rollBackAndCheck(oldest: string, commitError: unknown): Promise<void> {
-    if (this.#possible && this.#session.lastError) return this.#checkAfterError(oldest, commitError);
-    if (this.#possible) {
-      this.#repeatFor((await this.#ask(`${noJit}; ${byIndexes}; ${this.#changes(oldest)}`)) as Change[]);
+  async rollBackAndCheck({ oldest, reads }: Snapshot, commitError: unknown): Promise<void> {
+    const failed = this.#session.lastError;
+    if (this.#possible && (commitError || !(await this.#hasReadOnly(reads, failed)))) {
+      if (failed) return this.#checkAfterError(oldest, commitError);
+      this.#repeatFor((await this.#ask(`SELECT ${byIndexes}; ${this.#changes(oldest)}`)) as Change[]);
     }
     await this.#session.query("ROLLBACK");
+  }
+
+  /** Leaves the connection inside a transaction, which keeps its counts. */
+  async #hasReadOnly(reads: string | null, failed: unknown): Promise<boolean> {
+    const [row] = await this.#ask(`${failed ? "ROLLBACK; BEGIN;" : ""} SELECT (${catalogueReads})::text AS reads`);
+    return reads !== null && row!.reads === reads;
   }
 
   /**

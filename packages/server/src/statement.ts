@@ -9,6 +9,9 @@ export interface Statement {
 
 export const quote = (name: string) => `"${name.replaceAll('"', '""')}"`;
 
+/** For a text of several statements, which can have no parameters. It means the same whatever `standard_conforming_strings` is. */
+export const literal = (text: unknown) => `E'${String(text).replace(/['\\]/g, "$&$&")}'`;
+
 export class Parameters {
   readonly values: (string | null)[] = [];
 

@@ -149,9 +149,16 @@ begin
 end $$;
 
 -- A note can come late, so a write also looks at the catalog. A row operation does so for each table that it has locked.
+-- A true answer holds until that table is altered, so this claims to be immutable, and a prepared statement asks only then.
+create or replace function levada.is_sealed(locked regclass) returns boolean
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked);
+end $$;
+
 create or replace function levada.expect_sealed(locked regclass) returns void language plpgsql as $$
 begin
-  if not exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked) then
+  if not levada.is_sealed(locked) then
     perform levada.expect_tables(may_be_gone => true);
   end if;
 end $$;
