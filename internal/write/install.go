@@ -46,6 +46,7 @@ func Install(ctx context.Context, url string) error {
 		"{{blocks_kept_queued}}", strconv.Itoa(blocksKeptQueued),
 		"{{forget_ids_every}}", strconv.Itoa(forgetIDsEvery),
 		"{{ids_per_block}}", strconv.Itoa(protocol.IDsPerBlock),
+		"{{longest_shared_row}}", strconv.Itoa(leastLogBytes),
 		"{{history}}", upstream.HistorySQL,
 		"{{ledger}}", upstream.LedgerSQL,
 	).Replace(ledgerSQL)

@@ -3,7 +3,6 @@ package write
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/internal/write/ledger"
@@ -37,14 +36,15 @@ func (w *Writer) newKeeper() ledger.Keeper {
 
 func ofLedger(s ledger.Statement) statement { return statement{sql: s.SQL, args: s.Args} }
 
-func claimOf(t ticket) sqlgen.Claim {
-	s := t.Claim()
-	return sqlgen.Claim{Statement: sqlgen.Statement{SQL: s.SQL, Args: s.Args}, Client: t.Client, ID: t.ID, FirstIDs: t.FirstIDs}
+func claimOf(t ticket) sqlgen.Statement { return opening(t.Claim()) }
+
+func opening(claim ledger.Statement) sqlgen.Statement {
+	return sqlgen.Statement{SQL: claim.SQL, Args: claim.Args}
 }
 
 // awaitRun waits until the run that made a write is admitted. It asks Postgres only when a socket's writes change runs.
 func (w *Writer) awaitRun(ctx context.Context, t ticket, p pending) error {
-	run, _, _ := strings.Cut(t.Origin, ".")
+	run, _ := ledger.SplitOrigin(t.Origin)
 	if run == "" || p.admittedRun == nil || *p.admittedRun == run {
 		return nil
 	}

@@ -91,6 +91,9 @@ BEGIN
     || unseen || coalesce(rejection, '[]');
 END $$;
 
+CREATE OR REPLACE FUNCTION levada.commit_durably() RETURNS text LANGUAGE sql
+RETURN CASE WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN set_config('synchronous_commit', 'on', true) END;
+
 -- advance claims the write ids from id to upto, for a success or, given a rejection, for that. It returns 'ok' or the reason
 -- why not. A row is never touched before its id's time of issue, whatever the clocks say.
 -- The UPDATE tests "last" under the row's lock, so of all who race for one id exactly one wins.
@@ -103,9 +106,7 @@ DECLARE
   expired boolean;
   unused  text; -- an assignment is evaluated with no executor, unlike PERFORM
 BEGIN
-  IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
-    unused := set_config('synchronous_commit', 'on', true);
-  END IF;
+  unused := levada.commit_durably();
 
   -- A client can have seen its last write settled before a query here sees it, and nothing below would wait for that
   -- commit. Its lock goes only once it is visible. The first key spells "leva".
@@ -195,16 +196,18 @@ BEGIN
 END $$;
 
 -- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
-CREATE OR REPLACE FUNCTION levada.advance_from(
-  origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
-RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- It also claims so many more writes, of which those that have an origin are of the same run, and end at last_number.
+DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int);
+CREATE OR REPLACE FUNCTION levada.advance_from(origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb,
+  whose text, most_rows int, more int = 0, last_number bigint = 0)
+RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   maker   CONSTANT text := split_part(origin, '.', 1);
   number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');
   reached bigint;
   verdict text;
 BEGIN
-  PERFORM levada.expect_seal();
+  verdict := levada.expect_seal()::text;
   IF number IS NOT NULL THEN
     PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
     PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
@@ -218,19 +221,44 @@ BEGIN
   ELSIF number <= reached THEN
     rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
   END IF;
-  verdict := levada.advance(who, id, id, settled, issued, rejection, whose, most_rows);
+  verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
     PERFORM levada.expect_tables(may_be_gone => true);
   END IF;
-  IF verdict = 'ok' AND id % {{forget_ids_every}} = 0 THEN
+  IF verdict = 'ok' AND (id + more) % {{forget_ids_every}} <= more THEN
     PERFORM levada.forget_ids(who, number IS NOT NULL);
   END IF;
   origin := set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
   IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
-    INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, number)
-    ON CONFLICT (owner, run) DO UPDATE SET last = number;
+    INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, greatest(number, last_number))
+    ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last;
   END IF;
   RETURN verdict;
+END $$;
+
+-- advance_all claims the writes from ids to uptos of several clients, which have rows. None of them has an origin.
+-- Since all wait for each other, the transaction soon gives up on a lock, a slow statement or a long row.
+CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[]) RETURNS text
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+DECLARE
+  advanced int;
+  unused   text;
+BEGIN
+  unused := concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
+    set_config('levada.longest_row', '{{longest_shared_row}}', true), levada.expect_seal(), levada.commit_durably());
+  FOR i IN 1..cardinality(whos) LOOP
+    unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(whos[i]))::text; -- as in advance
+    IF uptos[i] % {{forget_ids_every}} <= uptos[i] - ids[i] THEN
+      PERFORM levada.forget_ids(whos[i], false);
+    END IF;
+  END LOOP;
+  UPDATE levada.ledger
+  SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = CASE WHEN rejected = '[]'
+    THEN rejected ELSE levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) END
+  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired
+    AND (rejected = '[]' OR levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) IS NOT NULL);
+  GET DIAGNOSTICS advanced = ROW_COUNT;
+  RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
 END $$;
 
 -- retire ends a client id whose settled writes Postgres has lost, so that the client can send its pending writes again under
@@ -260,13 +288,12 @@ END $$;
 
 -- expect ends the transaction unless the verdict lets the write go on. That is what allows a node to send a whole
 -- write without waiting for any answer.
-CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF verdict IN ('ok', 'unchecked') THEN
+  IF verdict OPERATOR(pg_catalog.=) ANY('{ok,unchecked}'::pg_catalog.text[]) THEN
     RETURN verdict;
   END IF;
-  RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: ' || verdict;
+  RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = pg_catalog.textcat('levada: ', verdict);
 END $$;
 
 -- path_of returns the search path that a role has in this database, without the schema levada, and without
@@ -352,21 +379,104 @@ BEGIN
   RETURN pg_catalog.current_setting('search_path');
 END $$;
 
+-- is_inert says whether a delete from a table, or else an insert or an update, runs none of the app's code and changes no
+-- other table. The checks of foreign keys may run, unless they can be deferred. It is immutable as path_once is.
+CREATE OR REPLACE FUNCTION levada.is_inert(target regclass, deletes boolean) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN NOT levada.is_active(target, deletes);
+END $$;
+
+-- It is volatile, so that it sees a migration for whose lock the statement has waited.
+CREATE OR REPLACE FUNCTION levada.is_active(target regclass, deletes boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT relkind <> 'r' OR relhassubclass OR relhasrules FROM pg_class WHERE oid = target)
+    OR EXISTS (
+      SELECT FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+      WHERE tgrelid = target AND tgtype & CASE WHEN deletes THEN 8 ELSE 20 END <> 0
+        AND (tgdeferrable OR NOT tgisinternal OR proname !~ '^RI_FKey_(check|noaction|restrict)_'))
+    OR NOT deletes AND EXISTS (
+      SELECT FROM pg_depend own, pg_depend calls JOIN pg_proc p ON p.oid = calls.refobjid
+      WHERE (own.refclassid, own.refobjid) = ('pg_class'::regclass, target) AND (calls.classid, calls.objid) = (own.classid, own.objid)
+        AND own.classid IN ('pg_attrdef'::regclass, 'pg_constraint'::regclass) AND calls.refclassid = 'pg_proc'::regclass
+        AND provolatile <> 'i' AND prolang <> (SELECT oid FROM pg_language WHERE lanname = 'c'));
+END $$;
+
+-- next_write ends one write of a transaction, as a commit would, so that the next finds constraints and settings as in a new
+-- transaction. What the rules have noted is kept, for so many of them. It fails where it could not undo everything.
+CREATE OR REPLACE FUNCTION levada.next_write(rules int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  names   text[] := '{levada.immediate,levada.written,levada.ids,levada.snapshot,synchronous_commit}';
+  kept    text[] := '{}';
+  name    text;
+  unused  text;
+BEGIN
+  SET CONSTRAINTS ALL IMMEDIATE;
+  SET LOCAL search_path = pg_catalog, pg_temp;
+  RESET ROLE;
+  IF pg_my_temp_schema() <> 0 THEN
+    RAISE 'levada: a temporary table may have to end with its write';
+  ELSIF coalesce(current_setting('levada.immediate', true), '') = '' THEN
+    unused := set_config('levada.immediate', levada.initially_immediate(), true);
+  END IF;
+  SET CONSTRAINTS ALL DEFERRED;
+  IF current_setting('levada.immediate') <> ' ' THEN
+    EXECUTE 'SET CONSTRAINTS ' || current_setting('levada.immediate') || ' IMMEDIATE';
+  END IF;
+  FOR n IN 0..rules - 1 LOOP
+    names := names || ('levada.page_' || n);
+    FOR page IN 1..coalesce(nullif(current_setting('levada.page_' || n, true), ''), '1')::int LOOP
+      names := names || ('levada.relied_' || n || '_' || page);
+    END LOOP;
+  END LOOP;
+  FOREACH name IN ARRAY names LOOP
+    kept := kept || current_setting(name, true);
+  END LOOP;
+  RESET ALL;
+  SET search_path = pg_catalog, pg_temp;
+  FOR i IN 1..cardinality(names) LOOP
+    unused := CASE WHEN kept[i] <> '' THEN set_config(names[i], kept[i], true) END;
+  END LOOP;
+END $$;
+
+-- initially_immediate lists the constraints that could be deferred and at first are not, or returns a space. SET CONSTRAINTS
+-- goes by names, which constraints can share.
+CREATE OR REPLACE FUNCTION levada.initially_immediate() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  list   text;
+  shared boolean;
+BEGIN
+  SELECT string_agg(format('%s.%I', connamespace::regnamespace, conname), ', '), bool_or(mixed) INTO list, shared FROM (
+    SELECT connamespace, conname, bool_or(condeferred) AS mixed FROM pg_constraint
+    WHERE condeferrable AND NOT pg_is_other_temp_schema(connamespace) GROUP BY 1, 2 HAVING NOT bool_and(condeferred)) named;
+  IF shared THEN
+    RAISE 'levada: a constraint that is deferred has the name of one that is not';
+  END IF;
+  RETURN coalesce(list, ' ');
+END $$;
+
 -- magnitude rounds a length down to a power of two. One that is too long for any write stays so.
 CREATE OR REPLACE FUNCTION levada.magnitude(bytes bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN bytes > {{most_written}} THEN bytes ELSE 1::bigint << floor(ln(bytes::float8 + 0.5) / ln(2::float8))::int END;
 
--- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
--- enough operations for the small ones to matter.
-CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void
+-- add_weight counts a written row, and ends the transaction once its rows are too large together.
+CREATE OR REPLACE FUNCTION levada.add_weight(bytes bigint) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  total CONSTANT bigint := bytes + coalesce(nullif(current_setting('levada.written', true), ''), '0')::bigint;
 BEGIN
-  IF bytes < 256 THEN
-    RETURN;
+  IF total > {{most_written}} OR bytes >= nullif(current_setting('levada.longest_row', true), '')::bigint THEN
+    PERFORM levada.expect('too_large');
   END IF;
-  bytes := bytes + coalesce(nullif(current_setting('levada.written', true), ''), '0')::bigint;
-  PERFORM set_config('levada.written', bytes::text, true),
-          levada.expect(CASE WHEN bytes > {{most_written}} THEN 'too_large' ELSE 'ok' END);
+  RETURN set_config('levada.written', total::text, true);
+END $$;
+
+-- A message cannot hold enough operations for the small rows to matter.
+CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF bytes OPERATOR(pg_catalog.>=) 256 THEN
+    bytes := levada.add_weight(bytes);
+  END IF;
 END $$;
 
 -- rely notes, until the transaction ends, a row for which the write's nth rule has held. relied returns those rows.
@@ -714,6 +824,48 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.real_id(temporary text) RETURNS bigint LANGUAGE sql STABLE
 RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), ',' || temporary || ':', 2), ',', 1)::bigint;
 
+-- remember_ids takes the temporary id of the first row of each table, and a table and a real id for each row.
+CREATE OR REPLACE FUNCTION levada.remember_ids(who text, whose text, id bigint, first_ids jsonb, pairs jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO levada.made
+  SELECT who, id, levada.ledger_number(), min(temporary) / {{ids_per_block}}, jsonb_object_agg(temporary, real_id) FROM (
+    SELECT (first_ids->>(pair->>0))::bigint + row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1, pair->>1
+    FROM jsonb_path_query(pairs, '$[*]') WITH ORDINALITY AS inserted (pair, place)) AS ids (temporary, real_id)
+  WHERE temporary IS NOT NULL HAVING count(*) > 0
+  ON CONFLICT (client, write) DO UPDATE SET (ledger, block, ids) = (excluded.ledger, excluded.block, excluded.ids);
+  PERFORM pg_advisory_xact_lock_shared(x'6c657669'::int, hashtext(whose)) WHERE FOUND; -- for recall_ids
+END $$;
+
+-- keep_ids is keep_result for a client's row operations, whose ids note_id has. It changes the ledger's row once for all.
+CREATE OR REPLACE FUNCTION levada.keep_ids(who text, writes jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  whose   CONSTANT text := (SELECT owner FROM levada.ledger WHERE client = who);
+  entries jsonb := '[]';
+  write   jsonb;
+  pair    jsonb;
+  pairs   jsonb[];
+  result  text;
+BEGIN
+  FOR i IN 0..jsonb_array_length(writes) - 1 LOOP
+    write := writes->i;
+    pairs := '{}';
+    FOR place IN 0..jsonb_array_length(write->'inserted') - 1 LOOP
+      pair := write->'inserted'->place;
+      pairs := pairs || jsonb_build_array(pair->0, levada.real_id(pair->>1)::text);
+    END LOOP;
+    result := concat('{', '"origin":' || (write->'origin')::text || ',', '"ids":', to_jsonb(pairs), '}');
+    IF octet_length(result) > {{most_result_bytes}} THEN
+      RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
+    ELSIF write ? 'first_ids' THEN
+      PERFORM levada.remember_ids(who, whose, (write->'id')::bigint, write->'first_ids', to_jsonb(pairs));
+    END IF;
+    entries := entries || jsonb_build_object('id', write->'id', 'code', 'saved', 'message', result);
+  END LOOP;
+  UPDATE levada.ledger SET rejected = rejected || entries WHERE client = who;
+END $$;
+
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
 -- a string, so that jsonb neither expands its numbers nor refuses its escapes. It gains the write's origin, by which a
 -- device that could not store that it had sent the write knows the result for its own.
@@ -724,7 +876,6 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin CONSTANT text := current_setting('levada.origin', true);
   whose  text;
-  pairs  jsonb;
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
@@ -742,14 +893,8 @@ BEGIN
     RETURN;
   END IF;
   -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
-  pairs := replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u');
-  INSERT INTO levada.made
-  SELECT who, id, levada.ledger_number(), min(temporary) / {{ids_per_block}}, jsonb_object_agg(temporary, real_id) FROM (
-    SELECT (first_ids->>(pair->>0))::bigint + row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1, pair->>1
-    FROM jsonb_path_query(pairs, '$[*]') WITH ORDINALITY AS inserted (pair, place)) AS ids (temporary, real_id)
-  WHERE temporary IS NOT NULL HAVING count(*) > 0
-  ON CONFLICT (client, write) DO UPDATE SET (ledger, block, ids) = (excluded.ledger, excluded.block, excluded.ids);
-  PERFORM pg_advisory_xact_lock_shared(x'6c657669'::int, hashtext(whose)) WHERE FOUND; -- for recall_ids
+  PERFORM levada.remember_ids(who, whose, id, first_ids,
+    replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u')::jsonb);
 END $$;
 
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
@@ -770,10 +915,13 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.limit_time() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   most CONSTANT int := coalesce(nullif(current_setting('levada.timeout_ms', true), '')::int, {{backend_timeout_ms}});
+  name text;
 BEGIN
-  PERFORM set_config(name, most::text, true)
-  FROM unnest(ARRAY['idle_in_transaction_session_timeout', 'statement_timeout', 'transaction_timeout']) AS name
-  WHERE current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms';
+  FOREACH name IN ARRAY '{idle_in_transaction_session_timeout,statement_timeout,transaction_timeout}'::text[] LOOP
+    IF current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms' THEN
+      PERFORM set_config(name, most::text, true);
+    END IF;
+  END LOOP;
 END $$;
 
 -- claim and report are all that an app's backend needs, and all that it may call.
@@ -808,4 +956,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
-  levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
+  levada.advance_all, levada.keep_ids, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

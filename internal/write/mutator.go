@@ -18,6 +18,8 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/redact"
+	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -54,6 +56,9 @@ type mutatorRequest struct {
 
 	Hints map[string]protocol.Hint `json:"hints,omitempty"`
 	hintedTables
+
+	// More has the requests for the client's next writes, each as a JSON text. A backend may go on to those.
+	More []string `json:"more"`
 }
 
 // hintedTables is what the node itself knows of the tables in a write's hints.
@@ -124,6 +129,11 @@ type mutatorAnswer struct {
 	Refused bool `json:"refused,omitempty"`
 	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
 	Unknown *unknownField `json:"unknown,omitempty"`
+	// Committed is how many writes the backend has claimed and committed, from the first. A rejection is of the next.
+	Committed int `json:"committed,omitempty"`
+
+	took time.Duration
+	to   ticket // set if it is kept for later. It says nothing about another history or ledger.
 }
 
 // unknownField is a field of a row that the backend's schema lacks.
@@ -199,23 +209,92 @@ func newBackend(url, secret string) *backend {
 	}
 }
 
-// run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
-// finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
+// run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any
+// other backend that says "done" has used the id, so that the rejection returned here finds it taken; and one that forgot to
+// would otherwise run the same write again at every reconnect.
 func (b *backend) run(ctx context.Context, t ticket, p pending, hinted hintedTables, patient bool) outcome {
+	answer := p.answer
+	if answer == nil || answer.to.History != t.History || answer.to.Ledger != t.Ledger {
+		got, err := b.send(ctx, p, requestFor(t, p, hinted), patient)
+		if err != nil {
+			return outcome{retry: err}
+		}
+		answer = &got
+	}
+	switch {
+	case answer.Outcome != "rejected" && answer.Committed > 0 && t.History != 0 && t.Ledger != 0:
+		return outcome{}
+	case answer.Outcome != "rejected":
+		return outcome{rejection: unclaimed}
+	}
+	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
+	if answer.Unknown != nil {
+		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
+	}
+	return outcome{rejection: rejection, mayLackTable: !answer.Refused}
+}
+
+func requestFor(t ticket, p pending, hinted hintedTables) mutatorRequest {
+	return mutatorRequest{
+		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.Client, ID: t.ID, Ticket: t.String(),
+		Exact: exact(p), Hints: p.write.Hints, hintedTables: hinted, More: []string{},
+	}
+}
+
+// mostMoreBytes keeps a request for several writes below the 100 KB that frameworks commonly take.
+const mostMoreBytes = 48 << 10
+
+// mutateTogether posts a batch of mutators, each of which has its own transaction. It returns how many were saved, and in
+// what time. The answer to the next, if the backend came to one, is left with that write.
+func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worked time.Duration) {
+	if b.ticket.History == 0 || b.ticket.Ledger == 0 {
+		return 0, 0
+	}
+	var request mutatorRequest
+	bytes := 0
+	for i, p := range b.writes {
+		t := b.ticket
+		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
+		next := requestFor(t, p, w.describeHinted(p))
+		text, err := json.Marshal(next)
+		if bytes += len(text); err != nil || bytes > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {
+			break
+		} else if i == 0 {
+			request = next
+		} else {
+			request.More = append(request.More, string(text))
+		}
+	}
+	if len(request.More) == 0 {
+		return 0, 0
+	}
+	answer, err := w.backend.send(ctx, b.writes[0], request, false)
+	if err != nil {
+		return 0, 0
+	}
+	saved = max(min(answer.Committed, 1+len(request.More)), 0)
+	if answer.Committed, answer.to = 0, b.ticket; saved == 0 || answer.Outcome == "rejected" && saved <= len(request.More) {
+		b.writes[saved].answer = &answer
+	}
+	return saved, answer.took
+}
+
+// send posts a request once it has a place, under the watchdog's eyes.
+func (b *backend) send(ctx context.Context, p pending, body mutatorRequest, patient bool) (mutatorAnswer, error) {
 	if p.earlier.hung {
 		leave, err := b.hanging.take(ctx, p.user(), false)
 		if err != nil {
-			return outcome{retry: err}
+			return mutatorAnswer{}, err
 		}
 		defer leave()
 	}
 	leave, err := b.places.take(ctx, p.user(), patient)
 	if err != nil {
-		return outcome{retry: err}
+		return mutatorAnswer{}, err
 	}
 	defer leave()
 
-	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: t.Client}
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: body.Client}
 	r.closely = p.earlier.suspect
 	defer register(b.watchdog, b.watchdog.requests, r)()
 	if r.closely {
@@ -224,22 +303,13 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted hintedTab
 		default:
 		}
 	}
-	answer, err := b.ask(ctx, r, mutatorRequest{
-		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.Client, ID: t.ID, Ticket: t.String(),
-		Exact: exact(p), Hints: p.write.Hints, hintedTables: hinted,
-	})
+	answer, err := b.ask(ctx, r, body)
 	if err != nil {
-		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen), r.age()}}
+		return answer, failedRequest{err, locked(b.watchdog, &r.seen), r.age()}
 	}
 	b.answered.note(r.began)
-	if answer.Outcome != "rejected" {
-		return outcome{rejection: unclaimed}
-	}
-	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
-	if answer.Unknown != nil {
-		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
-	}
-	return outcome{rejection: rejection, mayLackTable: !answer.Refused}
+	answer.took = r.age()
+	return answer, nil
 }
 
 var errAnswerTooLong = errors.New("the answer is longer than 1 MiB")

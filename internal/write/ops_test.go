@@ -162,7 +162,7 @@ func FuzzCompile(f *testing.F) {
 		if json.Unmarshal([]byte(text), &list) != nil {
 			return
 		}
-		if _, rejection := p.Compile(claimOf(ticket{}), sqlgen.Manner{}, &protocol.Write{Ops: list}, personOne); rejection != nil {
+		if _, rejection := p.Compile(claimOf(ticket{}), sqlgen.Manner{}, sqlgen.Write{Write: &protocol.Write{Ops: list}, Claims: personOne}); rejection != nil {
 			stored := ticket{}.Reject(rejection).Args[4]
 			if !json.Valid(stored) || len(stored) > 8*ledger.MaxRejectionRunes {
 				t.Fatalf("cannot store the rejection %s", stored)
@@ -176,7 +176,7 @@ func BenchmarkCompile(b *testing.B) {
 	write := ops(1, `{"update": "doc", "row": {"id": 1, "title": "x", "parent": 7}}`)
 	b.ReportAllocs()
 	for b.Loop() {
-		p.Compile(claimOf(ticket{Client: "c", ID: 1}), sqlgen.Manner{}, write, personOne)
+		p.Compile(claimOf(ticket{Client: "c", ID: 1}), sqlgen.Manner{}, sqlgen.Write{Write: write, Claims: personOne})
 	}
 }
 

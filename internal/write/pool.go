@@ -53,23 +53,24 @@ type statement struct {
 // attempt is one transaction.
 type attempt struct {
 	statements []statement
-	schema     *row.Schema  // that they were made for, if they name the app's tables
-	patient    bool         // it has failed before, or nobody waits for it
-	user       string       // whose it is, if it is a client's
-	history    uint64       // if set, the only run of Postgres in which it means anything
-	silences   int          // how often it has been cut off as silent
-	wears      bool         // it may make a temporary trigger, whose compiled function its connection keeps for good
-	admit      func() error // if set, may turn it away when it has its turn
+	schema     *row.Schema          // that they were made for, if they name the app's tables
+	patient    bool                 // it has failed before, or nobody waits for it
+	user       string               // whose it is, if it is a client's
+	history    uint64               // if set, the only run of Postgres in which it means anything
+	silences   int                  // how often it has been cut off as silent
+	wears      bool                 // it may make a temporary trigger, whose compiled function its connection keeps for good
+	admit      func(*attempt) error // if set, may complete it or turn it away when it has its turn
 }
 
 // result is how far an attempt got.
 type result struct {
 	err     error
-	failed  int    // the statement that gave err; one past the last for the commit; -1 if nothing was sent
-	verdict string // of the last statement that succeeded
-	hidden  bool   // it failed in a plain upsert whose check had found a hidden row
-	overran bool   // it used up the time for a statement or for an attempt, with nothing in its way
-	stale   bool   // it may have failed only because its connection is older than a migration
+	failed  int           // the statement that gave err; one past the last for the commit; -1 if nothing was sent
+	verdict string        // of the last statement that succeeded
+	hidden  bool          // it failed in a plain upsert whose check had found a hidden row
+	overran bool          // it used up the time for a statement or for an attempt, with nothing in its way
+	took    time.Duration // on its connection
+	stale   bool          // it may have failed only because its connection is older than a migration
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
@@ -192,7 +193,7 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 	}
 	defer leave()
 	if a.admit != nil {
-		if err := a.admit(); err != nil {
+		if err := a.admit(&a); err != nil {
 			return result{err: err, failed: -1}
 		}
 	}
@@ -238,7 +239,7 @@ func (p *pool) fly(c *conn, a attempt) result {
 	landed := register(p.watchdog, p.watchdog.inFlight, f)
 	r := p.exec(c, a.statements)
 	landed()
-	if r.err == nil {
+	if r.took = time.Since(began) + 1; r.err == nil {
 		return r
 	}
 	seen := locked(p.watchdog, &f.seen)

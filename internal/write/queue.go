@@ -24,7 +24,7 @@ const (
 	littleBytes  = 16 << 10
 )
 
-// Queue runs the writes of one socket, one at a time and in order.
+// Queue runs the writes of one socket in order. Those that are waiting go together if they can, and otherwise one at a time.
 //
 // When it is over its bound it takes no more, finishes those that it has, and only then fails the socket. So a client
 // that comes back with the same long list gets further each time.
@@ -32,7 +32,9 @@ type Queue struct {
 	writer *Writer
 	socket Socket
 
-	admittedRun string // the last that awaitRun let in; only the goroutine that runs the writes uses it
+	// Only the goroutine that runs the writes uses these.
+	admittedRun string // the last that awaitRun let in
+	stride
 
 	mu      sync.Mutex
 	waiting []pending
@@ -52,10 +54,15 @@ type pending struct {
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
-	silences int // how often an attempt at it has been cut off as silent
+	answer   *mutatorAnswer // that the backend gave when it ran the write behind others
+	silences int            // how often an attempt at it has been cut off as silent
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }
+
+func (p pending) of(client string) sqlgen.Write {
+	return sqlgen.Write{Write: p.write, Claims: p.claims, Client: client, Origin: ledger.OriginOf(p.write)}
+}
 
 // Socket is whose writes a Queue runs.
 type Socket struct {
@@ -67,7 +74,9 @@ type Socket struct {
 }
 
 // Open makes the queue of a socket.
-func (w *Writer) Open(socket Socket) *Queue { return &Queue{writer: w, socket: socket} }
+func (w *Writer) Open(socket Socket) *Queue {
+	return &Queue{writer: w, socket: socket, stride: stride{reach: firstReach}}
+}
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
@@ -140,37 +149,62 @@ func (q *Queue) close() (wasOpen bool) {
 
 func (q *Queue) run(ctx context.Context) {
 	for {
-		p, refusal := q.next()
-		if p.write != nil {
-			refusal = q.settle(ctx, p)
+		b, refusal := q.next()
+		if b != nil {
+			refusal = q.settleAll(ctx, b)
 		}
 		if refusal != nil && q.close() {
 			q.socket.Fail(refusal)
 		}
-		if p.write == nil || refusal != nil {
+		if b == nil || refusal != nil {
 			return
 		}
 	}
 }
 
-// next takes the first write. If there is none, the goroutine must end.
-func (q *Queue) next() (pending, *protocol.Error) {
+// next takes the first write, and those that can go with it. If there is none, the goroutine must end.
+func (q *Queue) next() (*batch, *protocol.Error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) == 0 {
 		q.cancel()
 		q.cancel, q.waiting = nil, nil
 		if q.full {
-			return pending{}, protocol.Errorf(protocol.Overloaded, "too many writes at once: send the rest again")
+			return nil, protocol.Errorf(protocol.Overloaded, "too many writes at once: send the rest again")
 		}
-		return pending{}, nil
+		return nil, nil
 	}
-	p := q.waiting[0]
-	q.waiting[0] = pending{}
-	q.waiting, q.bytes = q.waiting[1:], q.bytes-p.bytes
-	q.writer.queued.Add(-1)
-	q.writer.queuedBytes.Add(-int64(p.bytes))
-	return p, nil
+	b := newBatch(q.writer.ticketOf(q.socket, q.waiting[0].write), q.waiting, int(q.reach))
+	clear(q.waiting[:len(b.writes)])
+	q.waiting, q.bytes = q.waiting[len(b.writes):], q.bytes-b.bytes
+	q.writer.queued.Add(-int64(len(b.writes)))
+	q.writer.queuedBytes.Add(-int64(b.bytes))
+	return b, nil
+}
+
+// settleAll settles one by one the writes that are not saved together.
+func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
+	history := q.writer.pool.history()
+	saved := q.writer.together(ctx, b, &q.stride)
+	if saved > 0 {
+		q.finish(b.writes[saved-1].write.ID, history)
+	}
+	for _, p := range b.writes[saved:] {
+		if ctx.Err() != nil {
+			break
+		} else if refusal := q.settle(ctx, p); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (q *Queue) finish(id, history uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.closed {
+		q.writer.finished.note(q, finishedWrite{id, history})
+	}
 }
 
 func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
@@ -178,18 +212,20 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
 	history := q.writer.pool.history()
-	t := q.writer.ticket(q.socket, p.write.ID, p.write.Settled)
-	t.Origin = ledger.OriginOf(p.write)
-	refusal := q.writer.settle(ctx, t, p)
+	refusal := q.writer.settle(ctx, q.writer.ticketOf(q.socket, p.write), p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if refusal == nil && !q.closed {
-		q.writer.finished.note(q, finishedWrite{p.write.ID, history})
+	if refusal == nil {
+		q.finish(p.write.ID, history)
 	}
 	return refusal
+}
+
+func (w *Writer) ticketOf(s Socket, write *protocol.Write) ticket {
+	t := w.ticket(s, write.ID, write.Settled)
+	t.Origin = ledger.OriginOf(write)
+	return t
 }
 
 func (w *Writer) ticket(s Socket, id, settled uint64) ticket {

@@ -94,7 +94,7 @@ var errOverQuota = errors.New("the user has put too much in the log")
 // Their size is known only afterwards, so the quota is checked at the last moment, when few of the user's writes are running.
 func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 	a.statements = append(a.statements, statement{sql: "SELECT pg_catalog.current_setting('levada.written', true)"})
-	a.admit = func() error {
+	a.admit = func(*attempt) error {
 		if w.logQuotas.charge(t.Owner, 0) > 0 {
 			return errOverQuota
 		}
@@ -105,7 +105,7 @@ func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 	}
 	for {
 		r := w.pool.run(ctx, a)
-		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes { // it is empty if all rows are short
+		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes*int(1+t.More) { // it is empty if all rows are short
 			w.logQuotas.charge(t.Owner, bytes)
 		}
 		if r.err != errOverQuota {
@@ -120,8 +120,8 @@ func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 // payForRow makes a write wait for the long rejections that the client's next writes will log again. It comes before
 // the write, so closing the socket does not escape it. A client that acknowledges at each sampled write escapes it, but
 // then has at most twice sampleEvery rejections in its row, which payForRejection covers.
-func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
-	if t.ID%sampleEvery != 0 || t.Unsettled() <= sampleEvery {
+func (w *Writer) payForRow(ctx context.Context, t ticket, user string, commits int) error {
+	if (t.ID+t.More)%sampleEvery > t.More || t.Unsettled() <= sampleEvery {
 		return nil
 	}
 	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
@@ -135,7 +135,7 @@ func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
 		return r.err
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
-	return w.spend(ctx, t.Owner, sampleEvery*bytes)
+	return w.spend(ctx, t.Owner, max(sampleEvery, commits)*bytes)
 }
 
 // payForRejection makes a rejection wait for the writes that may log it before payForRow sees it.

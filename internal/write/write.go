@@ -71,6 +71,7 @@ type Writer struct {
 	backend *backend
 	policy  atomic.Pointer[sqlgen.Policy]
 	spare   spareCache
+	sharing sharing
 	warn    rate.Sometimes
 
 	succeeded   latestStart // of the writes that were saved
@@ -157,16 +158,11 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		began, patient, schema := time.Now(), wait > firstRetry, p.schema()
 		var o outcome
 		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
-		if t.FirstIDs = firstIDs(p.write); schema != nil && p.write.Mutator == "" {
-			t.Applied = []byte(schema.Applied)
-		}
-		if t.Ledger = w.ledger(); p.write.Mutator != "" {
-			t.History = w.pool.history()
-		}
+		t = w.renew(t, p.write, schema)
 		if failed.verdict != nil {
 			o = outcome{rejection: failed.verdict}
 		} else if o.retry == nil {
-			o = w.try(ctx, t, p, schema, patient)
+			o, p.answer = w.try(ctx, t, p, schema, patient), nil
 		}
 		if o == (outcome{}) || o.rejection == unclaimed {
 			w.succeeded.note(began)
@@ -207,6 +203,16 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	}
 }
 
+// renew returns the ticket for an attempt that begins now.
+func (w *Writer) renew(t ticket, write *protocol.Write, schema *row.Schema) ticket {
+	if t.Ledger = w.ledger(); write.Mutator != "" {
+		t.History, t.FirstIDs = w.pool.history(), firstIDs(write)
+	} else if schema != nil {
+		t.Applied = []byte(schema.Applied)
+	}
+	return t
+}
+
 // describe names a write for the operator. A client chose the mutator's name, so that is quoted and cut short.
 func describe(t ticket, p pending) string {
 	what := fmt.Sprintf("%d operations", len(p.write.Ops))
@@ -223,7 +229,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		return outcome{retry: err}
 	}
 	if !patient {
-		if err := w.payForRow(ctx, t, p.user()); err != nil {
+		if err := w.payForRow(ctx, t, p.user(), 1); err != nil {
 			return outcome{retry: err}
 		}
 	}
@@ -272,7 +278,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
 	for p.manner.Patient = patient; ; {
-		statements, rejection := policy.Compile(claimOf(t), p.manner, p.write, p.claims)
+		statements, rejection := policy.Compile(claimOf(t), p.manner, p.of(t.Client))
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -30,6 +31,9 @@ type Ticket struct {
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 
+	More       uint64 // writes after ID for which it also stands
+	LastNumber uint64 // in the origins of those, or 0
+
 	Owner    string // names the client's user
 	MostRows int    // that the owner may have in the ledger
 }
@@ -41,10 +45,14 @@ const (
 	VerdictStale  = "stale"
 )
 
-// advanceSQL uses up no id under a configuration that levada apply has replaced, or in another ledger.
-const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 OR $10::bigint NOT IN (0, ` + upstream.LedgerSQL + `)
-	THEN '` + VerdictStale + `'
-	ELSE levada.advance_from($9, $1, $2, $3, $4, $5, $7, $8) END`
+// unlessStale uses up no id under a configuration that levada apply has replaced, or in another ledger.
+const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bigint NOT IN (0, ` + upstream.LedgerSQL + `)
+	THEN '` + VerdictStale + `' ELSE `
+
+const (
+	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12) END"
+	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6) END"
+)
 
 // ErrRestored rejects a write whose origin has been settled before.
 var ErrRestored = protocol.Errorf(protocol.Restored,
@@ -77,13 +85,52 @@ func (t Ticket) String() string {
 	return fmt.Sprintf("%d.%d@%s", t.History, t.Ledger, text)
 }
 
+func decimal[N uint64 | uint32 | int](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
+
 func (t Ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
-		[]byte(t.Client), strconv.AppendUint(nil, t.ID, 10), strconv.AppendUint(nil, t.Settled, 10),
-		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, t.Applied,
-		[]byte(t.Owner), strconv.AppendInt(nil, int64(t.MostRows), 10), []byte(t.Origin),
-		strconv.AppendUint(nil, uint64(t.Ledger), 10),
+		t.Applied, decimal(t.Ledger), []byte(t.Origin), []byte(t.Client), decimal(t.ID), decimal(t.Settled),
+		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, []byte(t.Owner), decimal(t.MostRows),
+		decimal(t.More), decimal(t.LastNumber),
 	}
+}
+
+// Add makes the ticket stand for its client's next write too, unless that must have a ticket of its own.
+func (t *Ticket) Add(write *protocol.Write) bool {
+	origin := OriginOf(write)
+	run, number := SplitOrigin(origin)
+	own, first := SplitOrigin(t.Origin)
+	if write.ID != t.ID+t.More+1 || write.ID > math.MaxInt64 || write.Settled >= t.ID ||
+		origin != "" && (run != own || number <= max(first, t.LastNumber)) {
+		return false
+	}
+	t.More, t.Settled, t.LastNumber = t.More+1, max(t.Settled, write.Settled), max(t.LastNumber, number)
+	return true
+}
+
+// SplitOrigin returns the run and the number of an origin.
+func SplitOrigin(origin string) (run string, number uint64) {
+	run, digits, _ := strings.Cut(origin, ".")
+	number, _ = strconv.ParseUint(digits, 10, 64) // 0 if there is no origin
+	return run, number
+}
+
+// MayShare reports whether ClaimAll can take the ticket.
+func (t Ticket) MayShare() bool { return t.ID > 1 && t.Origin == "" }
+
+// ClaimAll is Claim for several clients at once, under the first one's configuration and ledger. It does not say which failed.
+func ClaimAll(tickets []Ticket) Statement {
+	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil}
+	for _, t := range tickets {
+		for i, element := range [][]byte{strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled)} {
+			args[2+i] = append(append(args[2+i], ','), element...)
+		}
+	}
+	for i, list := range args[2:] {
+		list[0] = '{'
+		args[2+i] = append(list, '}')
+	}
+	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: args}
 }
 
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.
@@ -126,4 +173,4 @@ func expired() *protocol.Error {
 }
 
 // Unsettled is how many of a client's writes its row may hold rejections of, once this one is in it.
-func (t Ticket) Unsettled() uint64 { return t.ID - min(t.Settled, t.ID) }
+func (t Ticket) Unsettled() uint64 { return t.ID + t.More - min(t.Settled, t.ID) }

@@ -22,6 +22,8 @@ type changeBuilder struct {
 func (o *operation) appendStatements(statements []Statement) []Statement {
 	steps := append(make([]func(*changeBuilder), 0, 4), (*changeBuilder).check)
 	switch {
+	case o.updatesAtOnce():
+		steps[0] = (*changeBuilder).updateAtOnce
 	case (o.verb == upsert || o.verb == remove) && slices.Contains(o.relies.Plain, o.table):
 		steps = append(steps, o.plainSteps()...)
 	case o.verb == insert:
@@ -33,7 +35,7 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	case o.changes():
 		steps = append(steps, (*changeBuilder).update)
 	}
-	if len(steps) > 1 {
+	if len(steps) > 1 && (!o.inert || o.verb == upsert) {
 		steps = append(steps, (*changeBuilder).checkSkipped)
 	}
 	if o.readsOwnTable() {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -13,9 +14,10 @@ import (
 
 // entry is what the statement that enters some tables depends on.
 type entry struct {
-	tables string // their ids
-	first  bool   // it runs in the trusted path. Postgres plans a statement again whenever it runs in another.
-	owns   bool   // as Manner.Denied
+	tables         string // their ids
+	first          bool   // it runs in the trusted path. Postgres plans a statement again whenever it runs in another.
+	inert, deletes bool   // the first table must be inert, for deletes or for the other verbs
+	owns           bool   // as Manner.Denied
 }
 
 // enter returns the statement that comes before a run of operations with one verb on the same tables. It locks those, makes
@@ -25,12 +27,12 @@ func (p *Policy) enter(o *operation, tables []*row.Table, first bool) Statement 
 	for _, t := range tables {
 		ids = binary.AppendUvarint(ids, uint64(t.ID))
 	}
-	key := entry{string(ids), first, o.relies.Denied}
+	key := entry{string(ids), first, o.inert, o.inert && o.verb == remove, o.relies.Denied}
 	sql, made := p.entries.Load(key)
 	if !made {
 		sql, _ = p.entries.LoadOrStore(key, enterSQL(tables, key))
 	}
-	return Statement{SQL: sql.(string), Op: o.number, Enters: true}
+	return Statement{SQL: sql.(string), Op: o.number, Enters: true, assumes: &use{o.table, o.verb == remove}}
 }
 
 // enterSQL has no arguments, so that the planner runs the functions that search the catalog. Those then run again only after
@@ -66,6 +68,10 @@ func enterSQL(tables []*row.Table, e entry) string {
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")
 	if !e.first {
 		b.add(" AS again")
+	}
+	if e.inert {
+		b.add(", CASE WHEN NOT levada.is_inert(", b.arg([]byte(names[0])), "::pg_catalog.regclass, ", strconv.FormatBool(e.deletes),
+			") THEN levada.expect('", VerdictActive, "') END")
 	}
 	if e.owns {
 		b.add(`, levada.expect((SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END

@@ -26,7 +26,8 @@ const clientIDDigits = 16
 // temporaryIDs are those that a write's operations have introduced so far, in decimal.
 type temporaryIDs struct {
 	known    map[string]bool
-	inserted [][2]string // a table and a temporary id, in the order of the inserts
+	inserted [][2]string // a table and a temporary id with its prefix, in the order of the inserts
+	prefix   string      // keeps them apart from those of the transaction's other writes
 }
 
 // longNumber matches at least every number from LeastClientID on.
@@ -56,7 +57,7 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	for i := 0; i < len(o.columns) && len(ids.known) > 0; i++ {
 		switch c := &o.table.Columns[o.columns[i]]; {
 		case c.Type.Kind == row.Int && ids.known[string(o.values[i])]:
-			o.references = append(o.references, o.columns[i])
+			o.references, o.values[i] = append(o.references, o.columns[i]), append([]byte(ids.prefix), o.values[i]...)
 		case ids.occurIn(o.values[i]), ids.occurIn(op.Row[c.Name]): // Postgres's spelling of a float has other digits
 			return bad("column %q is not an integer, so it can take a temporary id only in a later write", c.Name)
 		}
@@ -81,8 +82,8 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	if ids.known == nil {
 		ids.known = map[string]bool{}
 	}
-	ids.known[temporary], ids.inserted = true, append(ids.inserted, [2]string{o.table.Name, temporary})
-	o.generated = &generatedID{column, o.values[place]}
+	ids.known[temporary], ids.inserted = true, append(ids.inserted, [2]string{o.table.Name, ids.prefix + temporary})
+	o.generated = &generatedID{column, []byte(ids.prefix + temporary)}
 	o.columns, o.values = slices.Delete(o.columns, place, place+1), slices.Delete(o.values, place, place+1)
 	return nil
 }
@@ -104,14 +105,21 @@ func (b *changeBuilder) noteID() {
 	}
 }
 
-// report is the last statement of a write that has made ids. It puts them in the ledger, as a protocol.Result.
-func (ids *temporaryIDs) report(claim Claim) Statement {
+// result is what levada.keep_ids needs to know of a write that has made ids.
+type result struct {
+	ID       uint64           `json:"id"`
+	Origin   string           `json:"origin,omitempty"`
+	Inserted json.RawMessage  `json:"inserted"`
+	FirstIDs map[string]int64 `json:"first_ids,omitempty"`
+}
+
+func (ids *temporaryIDs) result(w Write) result {
 	inserted, _ := json.Marshal(ids.inserted) // cannot fail
-	return Statement{
-		SQL: `SELECT` + mark + `levada.keep_result($1, $2, pg_catalog.json_build_object('ids',
-			pg_catalog.json_agg(pg_catalog.json_build_array(name, levada.real_id(temporary)::text) ORDER BY place))::text, $4)
-			FROM pg_catalog.json_array_elements($3) WITH ORDINALITY AS inserted (pair, place),
-				pg_catalog.json_array_element_text(pair, 0) name, pg_catalog.json_array_element_text(pair, 1) temporary`,
-		Args: [][]byte{[]byte(claim.Client), strconv.AppendUint(nil, claim.ID, 10), inserted, claim.FirstIDs},
-	}
+	return result{w.ID, w.Origin, inserted, w.FirstIDs()}
+}
+
+// report follows a client's last write. It puts the ids that the client's writes have made in the ledger, as protocol.Results.
+func report(client string, results []result) Statement {
+	list, _ := json.Marshal(results) // cannot fail
+	return Statement{SQL: "SELECT" + mark + "levada.keep_ids($1, $2)", Args: [][]byte{[]byte(client), list}}
 }

@@ -24,6 +24,8 @@ import (
 
 // Manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type Manner struct {
+	Hopeful    bool // no failure will be explained, since the writes then run again in another manner
+	Shared     bool // it has several clients' writes, so their tables must be inert, and it hardly waits for any lock
 	Patient    bool // it has failed before
 	Firm       bool // a rule did not hold to its end
 	BansItself bool // a not exists did not hold to the end of a firm run
@@ -87,7 +89,7 @@ func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
 
 // briefly adds a test whose locks a first attempt hardly waits for, since their holder may be waiting for one of its own.
 func (b *sqlBuilder) briefly(test func()) {
-	if b.grants.Patient {
+	if b.grants.Patient || b.grants.Shared {
 		test()
 		return
 	}

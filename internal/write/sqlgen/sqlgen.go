@@ -2,7 +2,7 @@
 //
 // The statements can all be sent at once: each check ends the transaction if its rule fails, and comes before any
 // constraint could tell a stranger about other rows. Values only ever become arguments, and no name depends on the search
-// path. The package does no I/O. A Policy never changes, so any goroutine may use it.
+// path. The package does no I/O. Any goroutine may use a Policy.
 package sqlgen
 
 import (
@@ -27,6 +27,7 @@ type Policy struct {
 	rules    *query.Rules
 	lookups  query.Lookups
 	cascades cascades
+	active   sync.Map // has each use of a table that was found not to be inert
 	entries  sync.Map // the SQL of each entry that has been needed; the rules allow only so many
 }
 
@@ -38,12 +39,12 @@ func NewPolicy(schema *row.Schema) *Policy {
 	return p
 }
 
-// Claim is the statement that opens a write's transaction, and the id that it takes in the ledger.
-type Claim struct {
-	Statement Statement
-	Client    string
-	ID        uint64
-	FirstIDs  []byte // as the ticket has them
+// Write is a client's write, and what the ledger needs for its result.
+type Write struct {
+	*protocol.Write
+	Claims query.Values
+	Client string
+	Origin string // as the ticket has it
 }
 
 // Statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
@@ -59,6 +60,7 @@ type Statement struct {
 	Partial bool       // the change goes on in the next statement, so the check's verdict stands
 
 	refusals []*protocol.Error // that its verdict may name
+	assumes  *use              // set if it fails with VerdictActive unless that is inert
 	inserts  *operation        // set if it is the change of an insert or an upsert, and may make a row
 }
 
@@ -119,47 +121,76 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 	return nil
 }
 
-// Compile returns the statements of a write's transaction, or why it is rejected whatever the database holds.
-func (p *Policy) Compile(claim Claim, how Manner, write *protocol.Write, claims query.Values) ([]Statement, *protocol.Error) {
-	ops := write.Ops
-	if len(ops) == 0 && !write.Barrier {
-		return nil, protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
-	}
-	statements := append(make([]Statement, 0, 2+3*len(ops)), claim.Statement)
-	var size expansion
-	var ids temporaryIDs
-	var last *operation
-	var entered []*row.Table
-	grants := &grants{Manner: how}
-	for i, op := range ops {
-		o, rejection := p.parse(i+1, op, &size)
-		if rejection == nil {
-			rejection = ids.resolve(o, op)
-		}
-		if rejection == nil {
-			rejection = cmp.Or(p.permit(o, claims), o.checkKey())
-		}
-		if rejection != nil {
+// Compile returns the statements of a transaction, or why one of its writes is rejected whatever the database holds. The
+// claim opens it, and takes their ids in the ledger. Only Manner.Hopeful allows several writes; those of a client are adjacent.
+func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statement, *protocol.Error) {
+	t := transaction{policy: p, grants: grants{Manner: how}, statements: append(make([]Statement, 0, 4+3*len(writes)), claim)}
+	var results []result
+	for i, w := range writes {
+		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
+		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
 		}
-		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
-			o.read = p.rules.ReadColumns(o.table, o.columns, claims)
+		if len(ids.inserted) > 0 {
+			results = append(results, ids.result(w))
 		}
-		o.givable = how.FailedOp > 0 && p.givable(o)
-		o.relies, grants.revokes = grants, grants.revokes || p.revokes(o)
-		if tables := o.tables(); !slices.Equal(tables, entered) || last.verb != o.verb {
-			statements, entered = append(statements, p.enter(o, tables, last == nil)), tables
+		if len(results) > 0 && (i+1 == len(writes) || writes[i+1].Client != w.Client) {
+			t.statements, results = append(t.statements, report(w.Client, results)), nil
 		}
-		statements, last = o.appendStatements(statements), o
 	}
-	if len(ids.inserted) > 0 {
-		statements = append(statements, ids.report(claim))
-	}
-	statements = grants.appendEnd(statements)
+	statements := t.grants.appendEnd(t.statements)
 	if invariants.Enabled {
 		mustBeQualified(statements[1:])
 	}
 	return statements, nil
+}
+
+// transaction is what has been compiled so far. To the rules it is one write: each operation is judged in its turn, and
+// what they all rely on must hold to the end.
+type transaction struct {
+	policy     *Policy
+	grants     grants
+	statements []Statement
+	last       *operation
+	entered    []*row.Table // nil while the search path is the trusted one
+	ranApp     bool         // the latest write may have run the app's code
+}
+
+func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
+	if len(w.Ops) == 0 && !w.Barrier {
+		return protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
+	}
+	if t.ranApp {
+		t.statements, t.entered, t.ranApp = append(t.statements, t.grants.nextWrite()), nil, false
+	}
+	var size expansion
+	p, how := t.policy, t.grants.Manner
+	for _, op := range w.Ops {
+		number := 1
+		if t.last != nil {
+			number += t.last.number
+		}
+		o, rejection := p.parse(number, op, &size)
+		if rejection == nil {
+			rejection = ids.resolve(o, op)
+		}
+		if rejection == nil {
+			rejection = cmp.Or(p.permit(o, w.Claims), o.checkKey())
+		}
+		if rejection != nil {
+			return rejection
+		}
+		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
+			o.read = p.rules.ReadColumns(o.table, o.columns, w.Claims)
+		}
+		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Shared || how.Hopeful && p.seemsInert(o.table, o.verb == remove)
+		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
+		if tables := o.tables(); !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
+			t.statements, t.entered = append(t.statements, p.enter(o, tables, t.entered == nil)), tables
+		}
+		t.statements, t.last = o.appendStatements(t.statements), o
+	}
+	return nil
 }
 
 // RejectOp returns a rejection that names an operation by its number, unless that is 0.

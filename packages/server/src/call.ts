@@ -21,6 +21,8 @@ export interface Call {
   readonly exact?: string;
   /** Inside `exact`: the client is not one of JavaScript, so no long integer of its arguments is a double. */
   readonly bigints?: boolean;
+  /** The requests for the client's next writes. A node that sends this, even empty, wants to know how many were committed. */
+  readonly more?: readonly string[] | null;
 }
 
 /** Returns nothing if the text is not a write. */

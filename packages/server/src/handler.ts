@@ -41,6 +41,18 @@ type Verdict =
   | { outcome: "done"; committed?: boolean; leftRunning?: boolean }
   | { outcome: "rejected"; message: string; error: unknown; refused?: boolean };
 
+/** What the node is told. It is about the write after the `committed` ones, if it is a rejection. */
+interface Answer {
+  readonly outcome: Verdict["outcome"];
+  readonly committed: number;
+  readonly message?: string;
+  readonly unknown?: UnknownColumn["names"];
+  readonly refused?: boolean;
+}
+
+/** After this long, a request begins no more of its client's writes. */
+const longestSeriesMs = 250;
+
 const defaultIsolation = "repeatable read";
 
 /** A mutator that has lost so many conflicts, or more than one over so long, locks its tables. */
@@ -74,15 +86,8 @@ export function createMutatorHandler<S extends Schema>(
   const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
   const budget = new LockBudget();
 
-  return async (request) => {
-    const deadline = Date.now() + timeoutOf(options);
-    if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
-      return new Response("the secret is not the one in this backend's options", { status: 401 });
-    }
-    const call = readCall(await request.text().catch(() => ""));
-    if (!call) {
-      return new Response("post a write, as a Levada node does", { status: 400 });
-    }
+  /** Runs one write, and gives its answer or the response for a failure. */
+  async function serve(call: Call, deadline: number): Promise<Answer | Response> {
     const write = { mutator: call.mutator, client: call.client, id: call.id };
     let verdict: Verdict;
     let used: Session | undefined;
@@ -105,12 +110,35 @@ export function createMutatorHandler<S extends Schema>(
     }
     if (verdict.outcome === "done") {
       if (verdict.leftRunning) report(new TypeError(leftRunningAdvice), write);
-      return Response.json({ outcome: "done" });
+      return { outcome: "done", committed: verdict.committed ? 1 : 0 };
     }
     if (!isRefusal(verdict.error)) report(verdict.error, write);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
     const message = verdict.message.slice(0, longestMessage);
-    return Response.json({ outcome: "rejected", message, unknown, refused: verdict.refused || undefined });
+    return { outcome: "rejected", message, unknown, refused: verdict.refused || undefined, committed: 0 };
+  }
+
+  return async (request) => {
+    const began = Date.now();
+    if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
+      return new Response("the secret is not the one in this backend's options", { status: 401 });
+    }
+    const call = readCall(await request.text().catch(() => ""));
+    if (!call) {
+      return new Response("post a write, as a Levada node does", { status: 400 });
+    }
+    const deadline = began + timeoutOf(options);
+    const first = await serve(call, deadline);
+    if (first instanceof Response) return first;
+    let answer = first;
+    // The node sends again whatever is not answered here.
+    for (const [before, text] of (call.more ?? []).entries()) {
+      const next = answer.committed > before && Date.now() - began < longestSeriesMs && readCall(text);
+      const served = next && (await serve(next, deadline));
+      if (!served || served instanceof Response) break;
+      answer = { ...served, committed: answer.committed + served.committed };
+    }
+    return Response.json({ ...answer, committed: call.more ? answer.committed : undefined });
   };
 }
 

@@ -318,7 +318,7 @@ export class Rewrites {
   /** Leaves the connection inside a transaction, which keeps its counts. */
   async #hasReadOnly(reads: string | null, failed: unknown): Promise<boolean> {
     const [row] = await this.#ask(`${failed ? "ROLLBACK; BEGIN;" : ""} SELECT (${catalogueReads})::text AS reads`);
-    return reads !== null && row!.reads === reads;
+    return Boolean(reads) && row?.reads === reads;
   }
 
   /**

@@ -1,0 +1,145 @@
+package write
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/write/sqlgen"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A client's waiting writes are first tried together: row operations in one transaction, and mutators in one request.
+// That attempt only ever saves. Whatever stops it, the rest go to Writer.settle one by one, which alone rejects or retries.
+const (
+	firstReach = 8
+	mostReach  = 64
+	// batchTime is how long a batch should keep its connection and its locks.
+	batchTime = 50 * time.Millisecond
+
+	mostBatchBytes = 128 << 10 // by size, which also bounds the operations, and keeps their ids within one write's limit
+)
+
+// batch is some consecutive writes of a client, all of one kind.
+type batch struct {
+	ticket ticket // for all of them
+	writes []pending
+	bytes  int
+}
+
+// newBatch takes the first of the waiting writes, whose ticket is given, and up to reach in all.
+func newBatch(t ticket, waiting []pending, reach int) *batch {
+	b, first := &batch{ticket: t, bytes: waiting[0].bytes}, waiting[0].write
+	for _, p := range waiting[1:min(len(waiting), reach)] {
+		alike := isOrdinary(first) && isOrdinary(p.write) && (first.Mutator == "") == (p.write.Mutator == "")
+		if !alike || b.bytes+p.bytes > mostBatchBytes || !b.ticket.Add(p.write) {
+			break
+		}
+		b.bytes += p.bytes
+	}
+	b.writes = slices.Clone(waiting[:1+b.ticket.More])
+	return b
+}
+
+func isOrdinary(w *protocol.Write) bool {
+	return w.ID > 0 && w.ID <= math.MaxInt64 && w.Settled < w.ID && w.Unresolved == nil && (w.Mutator == "" || len(w.Ops) == 0)
+}
+
+func (b *batch) compilable() []sqlgen.Write {
+	writes := make([]sqlgen.Write, len(b.writes))
+	for i, p := range b.writes {
+		writes[i] = p.of(b.ticket.Client)
+	}
+	return writes
+}
+
+// stride is what a queue has learned from its batches.
+type stride struct {
+	reach      float64   // how many writes the next may have; at least 1
+	aloneUntil time.Time // it has failed, and may not share a transaction with other clients before then
+}
+
+// together returns how many of a batch's writes it has saved, from the first.
+func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) {
+	first := b.writes[0]
+	schema := first.schema()
+	policy, err := w.policyFor(schema)
+	mutates := first.write.Mutator != ""
+	if err != nil || !isOrdinary(first.write) || b.bytes > mostBatchBytes || mutates && w.backend == nil {
+		return 0
+	}
+	if len(b.writes) == 1 && (mutates || !policy.SeemsInert(first.write)) {
+		s.reach = min(1.1*s.reach, mostReach) // slowly, or batches that can never pass would double the work
+		return 0
+	}
+	began := time.Now()
+	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
+	commits := 1
+	if mutates {
+		commits = len(b.writes)
+	}
+	if w.awaitRun(ctx, b.ticket, first) != nil || w.payForRow(ctx, b.ticket, first.user(), commits) != nil {
+		return 0
+	}
+	var worked time.Duration
+	if b.ticket = w.renew(b.ticket, first.write, schema); mutates {
+		saved, worked = w.mutateTogether(ctx, b)
+	} else if worked = w.saveTogether(ctx, b, policy, s); worked > 0 {
+		saved = len(b.writes)
+	}
+	if saved == 0 {
+		s.reach = max(s.reach/4, 1)
+		return 0
+	}
+	s.reach = max(min(2*s.reach, mostReach, float64(saved)*float64(batchTime)/float64(worked)), 1)
+	w.succeeded.note(began)
+	w.saved.Add(int64(saved))
+	return saved
+}
+
+// saveTogether saves all of a batch's row operations and returns how long Postgres took, or returns 0. After a commit that
+// is in doubt, the ledger tells each write whether it was saved.
+func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Policy, s *stride) time.Duration {
+	inert := true
+	for _, p := range b.writes {
+		if policy.Awaits(p.write.Ops) != nil {
+			return 0
+		}
+		inert = inert && policy.SeemsInert(p.write)
+	}
+	if inert && b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
+		worked, alone := w.share(ctx, b, policy)
+		if worked > 0 {
+			return worked
+		} else if alone {
+			s.aloneUntil = time.Now().Add(aloneTime)
+		}
+	}
+	for range 1 + mostActiveTables {
+		statements, rejection := policy.Compile(claimOf(b.ticket), sqlgen.Manner{Hopeful: true}, b.compilable()...)
+		if rejection != nil || ctx.Err() != nil {
+			break
+		}
+		r := w.runPaced(ctx, b.ticket, attempt{statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user()})
+		if r.err == nil {
+			return r.took
+		} else if !noteActive(policy, statements, r) {
+			break
+		}
+	}
+	s.aloneUntil = time.Now().Add(aloneTime)
+	return 0
+}
+
+// mostActiveTables is how many tables one batch may find not to be inert.
+const mostActiveTables = 2
+
+// noteActive reports whether an attempt has failed only for a table that it took to be inert, and tells the policy.
+func noteActive(policy *sqlgen.Policy, statements []sqlgen.Statement, r result) bool {
+	active := raisedVerdict(r.err) == sqlgen.VerdictActive && r.failed < len(statements)
+	if active {
+		policy.NoteActive(statements[r.failed])
+	}
+	return active
+}

@@ -1,0 +1,65 @@
+package sqlgen
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A table is inert if writing it runs none of the app's code, and changes no other table: see levada.is_inert. Nothing can
+// then skip or alter the row, defer work to the commit, or notice that a transaction has several users' writes.
+// A hopeful attempt takes each table to be inert until Postgres has said otherwise, and has that checked as it enters.
+
+// VerdictActive says that a table is not inert.
+const VerdictActive = "active"
+
+// use is a way to write a table. A foreign key that cascades matters only to deletes.
+type use struct {
+	table   *row.Table
+	deletes bool
+}
+
+func (p *Policy) seemsInert(t *row.Table, deletes bool) bool {
+	_, active := p.active.Load(use{t, deletes})
+	return !active
+}
+
+// SeemsInert reports whether all of a write's tables are taken to be inert.
+func (p *Policy) SeemsInert(w *protocol.Write) bool {
+	return !slices.ContainsFunc(w.Ops, func(op protocol.Op) bool {
+		return !p.seemsInert(p.Schema.Table(cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)), op.Delete != "")
+	})
+}
+
+// NoteActive is told of a statement that has failed with VerdictActive.
+func (p *Policy) NoteActive(failed Statement) {
+	if failed.assumes != nil {
+		p.active.Store(*failed.assumes, true)
+	}
+}
+
+// updatesAtOnce reports whether the operation is an update whose check fits in its WHERE.
+func (o *operation) updatesAtOnce() bool {
+	return o.inert && o.verb == update && o.changes() && len(o.fixed)+len(o.unsure) == 0 &&
+		!hasSubquery(o.stored.Before) && !hasSubquery(o.stored.After) && !needs(o.stored.After, o.regenerates)
+}
+
+// updateAtOnce touches no row that fails its rule, so a stranger meets no lock and no constraint.
+func (b *changeBuilder) updateAtOnce() {
+	b.add("WITH changed AS (UPDATE ", b.name, " AS r")
+	b.set()
+	b.whereKey()
+	b.add(" AND ")
+	b.cond(b.stored.Before, b.row)
+	if after := b.stored.After; after != b.stored.Before || needs(after, func(c int) bool { return slices.Contains(b.changed, c) }) {
+		b.add(" AND ")
+		b.cond(after, b.proposed(after, b.changed))
+	}
+	b.add(" RETURNING ")
+	b.verdict(b.stored.After, b.row, sqlOK)
+	b.add(" AS verdict")
+	b.weigh()
+	b.add(") SELECT levada.expect(coalesce((SELECT verdict FROM changed), ", sqlNotFound, "))")
+}
