@@ -46,6 +46,11 @@ func isOrdinary(w *protocol.Write) bool {
 	return w.ID > 0 && w.ID <= math.MaxInt64 && w.Settled < w.ID && w.Unresolved == nil && (w.Mutator == "" || len(w.Ops) == 0)
 }
 
+// gainsNothing reports whether the batch is one write that may run the app's code, which a failure would then run again.
+func (b *batch) gainsNothing(policy *sqlgen.Policy) bool {
+	return len(b.writes) == 1 && (b.writes[0].write.Mutator != "" || !policy.SeemsInert(b.writes[0].write))
+}
+
 func (b *batch) compilable() []sqlgen.Write {
 	writes := make([]sqlgen.Write, len(b.writes))
 	for i, p := range b.writes {
@@ -69,7 +74,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	if err != nil || !isOrdinary(first.write) || b.bytes > mostBatchBytes || mutates && w.backend == nil {
 		return 0
 	}
-	if len(b.writes) == 1 && (mutates || !policy.SeemsInert(first.write)) {
+	if b.gainsNothing(policy) {
 		s.reach = min(1.1*s.reach, mostReach) // slowly, or batches that can never pass would double the work
 		return 0
 	}
@@ -117,6 +122,9 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 		}
 	}
 	for range 1 + mostActiveTables {
+		if b.gainsNothing(policy) {
+			return 0
+		}
 		statements, rejection := policy.Compile(claimOf(b.ticket), sqlgen.Manner{Hopeful: true}, b.compilable()...)
 		if rejection != nil || ctx.Err() != nil {
 			break
