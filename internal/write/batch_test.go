@@ -78,6 +78,9 @@ func TestEachWriteOfABatchEndsAsIfItWereCommitted(t *testing.T) {
 		"a local setting ends": {`CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			IF current_setting('app.busy', true) = 'on' THEN NEW.secret := 'leaked'; END IF;
 			PERFORM set_config('app.busy', 'on', true); RETURN NEW; END $$;` + onDoc, "2 []", "1", []string{newDoc(3, ""), newDoc(4, "")}},
+		"a deferred trigger has a commit of its own": {`CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+			CREATE CONSTRAINT TRIGGER t AFTER INSERT ON doc INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION t()`,
+			"2 []", "2", []string{newDoc(3, ""), newDoc(4, "")}},
 		"a temporary table ends": {`CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			CREATE TEMPORARY TABLE IF NOT EXISTS seen (what text) ON COMMIT DELETE ROWS; NEW.secret := (TABLE seen LIMIT 1);
 			INSERT INTO seen VALUES ('leaked'); RETURN NEW; END $$;` + onDoc, "2 []", "2", []string{newDoc(3, ""), newDoc(4, "")}},

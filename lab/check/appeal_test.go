@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -89,6 +90,27 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 			f.settle(false, nil)
 			r := f.finish()
 			if r.ViolationCount != c.wrong || r.ByPromise[WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestAWriteMayRestOnAnEarlierOneOfItsCommit(t *testing.T) {
+	t.Parallel()
+	const insertSQL = `INSERT INTO "Note" (id, team) VALUES (7, 1);`
+	for id, wrong := range map[string]int{"7": 0, "9": 1} {
+		t.Run(id, func(t *testing.T) {
+			t.Parallel()
+			f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), writtenRules)
+			f.connect(`{"sub": "ann"}`)
+			f.patch(protocol.Patch{}, nil)
+			f.write(false, `[{"insert": "Note", "row": {"id": 7, "team": 1}}]`)
+			f.write(false, `[{"update": "Note", "row": {"id": `+id+`, "title": "x"}}]`)
+			f.commit(f.claim(false) + insertSQL + `UPDATE "Note" SET title = 'x' WHERE id = ` + id)
+			f.settle(false, nil)
+			f.recorder.Reported(1, history.Saved, "", nil)
+			if r := f.finish(); r.ViolationCount != wrong || r.ByPromise[WriteRulesHold] != wrong {
 				t.Error(r)
 			}
 		})

@@ -179,6 +179,8 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 			overwritten := slices.ContainsFunc(e.ofWrite[w][i+1:], planned.sameRow)
 			switch {
 			case ok || overwritten:
+			case (planned.verb == "delete" || planned.verb != "insert" && len(planned.values) == 0) &&
+				e.applied[tx.End] > 1 && e.isChanged(tx, planned): // by a later write of the commit
 			case planned.verb == "delete" || planned.verb != "insert" && len(planned.values) == 0:
 				idle = append(idle, planned)
 			default:
@@ -187,6 +189,13 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 		}
 	}
 	return idle
+}
+
+// isChanged reports whether a commit inserts or deletes the row of an effect.
+func (e *effects) isChanged(tx *transaction, planned *effect) bool {
+	return slices.ContainsFunc(tx.Changes, func(c change) bool {
+		return (c.Op == opInsert || c.Op == opDelete) && nameRow(e.eraAt(tx.End).catalog[c.Table], c.Key) == nameRow(planned.table, planned.key)
+	})
 }
 
 // migrated takes note of what a migration left, since it may bring back a write's values without repeating it.
