@@ -97,8 +97,10 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 		"the most that clients' writes use in Postgres (default: a sixth of what Postgres allows, from 2 to 16)")
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that an idle client hears nothing (default 3s); an active one hears something in a third of that")
-	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
-		"the least time between two patches to one client (default 10ms)")
+	flags.DurationVar(&options.Hold, "hold", 0,
+		"how long a change waits to share its patch, for a client that gets many (default 35ms); less takes more cores")
+	flags.Duration("patch-gap", 0, "")
+	_ = flags.MarkDeprecated("patch-gap", "it has no effect; see --hold") // the flag exists
 	// This spares an app from declaring its queries. It gains no speed that we measured. It is off because a user can
 	// then aim any query at hidden rows, and make the node build indexes. Turn it on in development, or if you trust
 	// every user. See journal/534-declared-queries.md.

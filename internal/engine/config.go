@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
@@ -15,9 +16,6 @@ import (
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-// defaultGap spares a busy client a patch for every tick. To save frames on a busy node is the business of Config.Hold.
-const defaultGap = 10 * time.Millisecond
-
 // Config is what an Engine needs. Any field may be left out.
 type Config struct {
 	Budget       Budget
@@ -25,10 +23,10 @@ type Config struct {
 	Workers      int  // by default, one for each core
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
-	Gap   time.Duration // the least between one client's patches
+	Hold  time.Duration // the pacer's budget
 
 	Behind  func() time.Duration    // how far the copy is behind Postgres
-	Hold    func() time.Duration    // how long a change should now wait for others to share its patch
+	Load    func() pace.Load        // of the whole node
 	Damaged func(error)             // is told when a read of the copy fails
 	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy

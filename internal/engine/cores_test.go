@@ -43,7 +43,7 @@ func newBoards(b *testing.B) *boards {
 	schema.Rules = []byte(`{"card": {"read": true}}`)
 	f := &boards{copy: storetest.Open(b, schema)}
 	go cores.Govern(b.Context())
-	f.Engine = begin(b, Config{Gap: time.Nanosecond, Workers: runtime.GOMAXPROCS(0)},
+	f.Engine = begin(b, Config{Hold: time.Nanosecond, Workers: runtime.GOMAXPROCS(0)},
 		row.Epoch{ID: "test", Schema: schema}, f.commit(b, row.Insert, cardsPerBoard))
 	f.patches.Add(boardCount)
 	for board := range boardCount {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -31,15 +32,14 @@ type Engine struct {
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
-	config.Gap, config.Workers = cmp.Or(config.Gap, defaultGap), cmp.Or(config.Workers, cores.Most())
+	config.Hold, config.Workers = cmp.Or(config.Hold, pace.DefaultBudget), cmp.Or(config.Workers, cores.Most())
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.recovers = config.recovers || !invariants.Enabled
-	none := func() time.Duration { return 0 }
 	if config.Behind == nil {
-		config.Behind = none
+		config.Behind = func() time.Duration { return 0 }
 	}
-	if config.Hold == nil {
-		config.Hold = none
+	if config.Load == nil {
+		config.Load = func() pace.Load { return pace.Load{} }
 	}
 	return &Engine{config: config, indexes: newIndexes(config)}
 }
@@ -97,8 +97,8 @@ func (e *Engine) State() gateway.State {
 	version := r.version.Load() // first, so that the schema is at least as new
 	state, late, behind := *r.schema.Load(), time.Duration(r.late.Load()), time.Duration(r.behind.Load())
 	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(r.opening.Load())
-	slowedTicks := r.now()-time.Duration(r.slowedTicks.Load()) < overloadedBehind
-	state.Overloaded = behind > overloadedBehind || slowedTicks && state.Behind > overloadedBehind
+	strained := r.now()-time.Duration(r.strained.Load()) < overloadedBehind
+	state.Overloaded = behind > overloadedBehind || strained && state.Behind > overloadedBehind
 	longAgo := int64(r.now() - overloadedBehind)
 	state.Stuck = r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
 	return state

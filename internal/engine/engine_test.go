@@ -94,7 +94,7 @@ func join(t testing.TB, e *Engine, client int, queries []protocol.Query, socket 
 func TestManyWorkersKeepEveryClientInStep(t *testing.T) {
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
-		e := begin(t, Config{Gap: time.Nanosecond, Workers: 4}, epoch, commit())
+		e := begin(t, Config{Hold: time.Nanosecond, Workers: 4}, epoch, commit())
 		watchers := make([]*watcher, 1000)
 		for i := range watchers {
 			watchers[i] = &watcher{t: t}

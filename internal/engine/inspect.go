@@ -27,10 +27,9 @@ func (e *Engine) Stats() map[string]int64 { return ask(e, (*run).stats) }
 
 func (r *run) stats(h *hub.Hub) map[string]int64 {
 	groups, views, queue := h.Stats, h.Views().Stats, h.Queue()
-	busyHold, repeats := h.BusyHold()
 	stats := map[string]int64{
-		"busy_hold_ms": busyHold.Milliseconds(), "repeats_per_s": int64(repeats),
-		"version": int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": r.ticks,
+		"busy_hold_ms": h.Pacer.Hold().Milliseconds(),
+		"version":      int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": r.ticks,
 		"engine_busy_us": r.busy.Microseconds(), "engine_workers": int64(r.config.Workers),
 		"tasks_waiting": int64(queue.Waiting()), "tasks_late_ms": queue.Behind().Milliseconds(),
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
@@ -27,15 +28,15 @@ type run struct {
 	running sync.WaitGroup // the workers, and those who have borrowed a snapshot
 
 	// What State reads without the lock.
-	schema      atomic.Pointer[gateway.State] // the part that only a migration changes
-	version     atomic.Uint64
-	late        atomic.Int64 // sched.Queue.Late
-	behind      atomic.Int64 // sched.Queue.Behind
-	opening     atomic.Int64 // tasks that wait to open queries
-	slowedTicks atomic.Int64 // when a tick last had to wait for the workers
-	ticked      atomic.Int64 // when the last tick was taken
-	worked      atomic.Int64 // when a worker last finished a batch
-	stopped     atomic.Bool  // set under the lock
+	schema   atomic.Pointer[gateway.State] // the part that only a migration changes
+	version  atomic.Uint64
+	late     atomic.Int64 // sched.Queue.Late
+	behind   atomic.Int64 // sched.Queue.Behind
+	opening  atomic.Int64 // tasks that wait to open queries
+	strained atomic.Int64 // when a tick last found tasks overdue
+	ticked   atomic.Int64 // when the last tick was taken
+	worked   atomic.Int64 // when a worker last finished a batch
+	stopped  atomic.Bool  // set under the lock
 
 	mu      spinLock
 	hub     *hub.Hub
@@ -59,10 +60,10 @@ func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run
 	views := config.Budget.views(&x.advisor)
 	r := &run{config: config, env: views.Env, limits: config.Budget.limits(), started: time.Now(), awake: config.Workers}
 	r.work.L = &r.mu
-	r.slowedTicks.Store(int64(-time.Hour))
+	r.strained.Store(int64(-time.Hour))
 	r.hub = hub.New(hub.Config{
 		Epoch: epoch, Compiler: r.newCompiler, Views: views, Limits: r.limits,
-		Grace: config.Grace, Gap: config.Gap, Recover: config.recovers,
+		Grace: config.Grace, Recover: config.recovers,
 	}, first)
 	r.publishSchema(epoch.ID)
 	r.version.Store(first.Version)
@@ -235,30 +236,16 @@ func (r *run) takeBatch(batch *[]*sched.Run) {
 	}
 }
 
-// While tasks are over lateForTicks late, the next tick waits for the workers. The follower then puts more commits in each
-// tick, which makes each commit cheaper, so a node that falls behind gets more efficient.
-const (
-	lateForTicks = 20 * time.Millisecond
-	mostTickWait = 250 * time.Millisecond
-)
-
-// tickWait returns how long a tick may wait for tasks that are so late. It is never longer than those tasks have waited, so
-// a node that is 30 ms late during a garbage collection delays its clients by 30 ms more, and not by mostTickWait.
-func tickWait(late time.Duration) time.Duration {
-	if late <= lateForTicks {
-		return 0
-	}
-	return min(late-lateForTicks, mostTickWait)
-}
+// strainedWhenLate is how overdue tasks must be to show that the engine is short of cores.
+const strainedWhenLate = 20 * time.Millisecond
 
 func (r *run) tick(t store.Tick) {
-	for began := r.now(); r.now()-began < tickWait(time.Duration(r.late.Load())) && !r.stopped.Load(); {
-		r.slowedTicks.Store(int64(r.now()))
-		time.Sleep(lateForTicks / 4)
+	if time.Duration(r.late.Load()) > strainedWhenLate {
+		r.strained.Store(int64(r.now()))
 	}
-	hold := r.config.Hold()
+	pacer := pace.New(r.config.Hold, r.config.Load())
 	took := r.do(func(h *hub.Hub) {
-		h.Hold = hold
+		h.Pacer = pacer
 		h.Advance(t)
 		if epoch := r.schema.Load().Epoch; epoch.Schema != h.Compiler().Schema() {
 			r.publishSchema(epoch.ID)

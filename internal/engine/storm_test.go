@@ -119,7 +119,7 @@ func TestARunEndsOrBreaksWhileClientsComeAndGo(t *testing.T) {
 			var frail frailCopy
 			var damaged, over atomic.Bool
 			e := begin(t, Config{
-				Gap: time.Nanosecond, Grace: 10 * time.Millisecond, Workers: 4, Log: slog.New(slog.DiscardHandler),
+				Hold: time.Nanosecond, Grace: 10 * time.Millisecond, Workers: 4, Log: slog.New(slog.DiscardHandler),
 				Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
 			}, epoch, frail.lend(commit()))
 			var clients sync.WaitGroup

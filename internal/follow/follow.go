@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	leastTick             = 5 * time.Millisecond // between the starts of two ticks
 	defaultCheckpointRate = 100 << 20
 
 	// The pause after a failure doubles between these, so that one which repeats cannot swamp Postgres with copies.
@@ -48,6 +47,9 @@ type Config struct {
 	TLS            *tls.Config             // for both ends of a transfer; nil for none
 	CheckpointRate int                     // bytes a second given to another node, 100 MiB by default
 	Idle           func() bool             // if set, reports that the rate would protect fewer clients than it holds up
+
+	// TickGap, if set, returns the least time from the start of a whole tick to that of the next.
+	TickGap func() time.Duration
 
 	// Identified, if set, is told the installation's secret before each run of ticks. A restore can bring another.
 	Identified func(secret []byte)

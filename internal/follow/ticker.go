@@ -175,8 +175,8 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 			t.compared = began
 			go t.walEnd(ctx)
 		}
-		if !tick.More {
-			time.Sleep(leastTick - time.Since(began))
+		if gap := t.config.TickGap; gap != nil && !tick.More && len(t.rest) == 0 {
+			time.Sleep(gap() - time.Since(began))
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/engine"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
@@ -67,7 +68,7 @@ type Options struct {
 	AnyQuery bool // serve queries that are not declared
 
 	WriteConnections int
-	PatchGap, Beat   time.Duration // zero for the defaults
+	Hold, Beat       time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
 	NoCompression             bool
@@ -180,6 +181,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(secret []byte) { n.secret.Store(&secret) },
+		TickGap:    func() time.Duration { return n.load().TickGap() },
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {
@@ -234,9 +236,9 @@ func (n *Node) openGateway() error {
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
-		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
+		Hold: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
-		Hold:    func() time.Duration { return n.gateway.Hold() },
+		Load:    n.load,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	n.gateway = gateway.New(gateway.Config{
@@ -253,6 +255,10 @@ func (n *Node) openGateway() error {
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
+}
+
+func (n *Node) load() pace.Load {
+	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse()}
 }
 
 type writeQueue struct{ *write.Queue }

@@ -36,12 +36,12 @@ type Case struct {
 
 // Knobs must not change what any client holds at a version.
 type Knobs struct {
-	Nodes  int   `json:"nodes,omitempty"` // beyond the first
-	Spare  []int `json:"spare,omitempty"` // rows past a window's edge, for each node
-	Lag    bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
-	GapMS  int   `json:"gap_ms,omitempty"`
-	HoldMS int   `json:"hold_ms,omitempty"`
-	Tick   int   `json:"tick,omitempty"` // a tick takes so many times more of the log
+	Nodes  int   `json:"nodes,omitempty"`   // beyond the first
+	Spare  []int `json:"spare,omitempty"`   // rows past a window's edge, for each node
+	Lag    bool  `json:"lag,omitempty"`     // the last node is slow to apply the log
+	GapMS  int   `json:"gap_ms,omitempty"`  // the hold of clients with many changes
+	HoldMS int   `json:"hold_ms,omitempty"` // that of all clients
+	Tick   int   `json:"tick,omitempty"`    // a tick takes so many times more of the log
 
 	RecordMS int     `json:"record_ms,omitempty"` // how soon a record is written; without it, hardly ever
 	Crashes  []Crash `json:"crashes,omitempty"`

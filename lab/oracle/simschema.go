@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
@@ -44,10 +45,13 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 			Queries: plenty, Closed: 1, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
 			Wait: cmp.Or(time.Duration(k.WaitMS)*time.Millisecond, 24*time.Hour),
 		},
-		Grace: grace, Gap: time.Duration(k.GapMS) * time.Millisecond,
+		Grace:      grace,
 		RecordSoon: time.Duration(k.RecordMS) * time.Millisecond,
 	}, store.Tick{Version: version, Snapshot: n.store.Snapshot()})
-	n.hub.Hold = time.Duration(k.HoldMS) * time.Millisecond
+	n.hub.Pacer = pace.New(time.Duration(k.GapMS)*time.Millisecond, pace.Load{Cores: 1})
+	if k.HoldMS > 0 { // a full link holds every change, for three budgets
+		n.hub.Pacer = pace.New(time.Duration(k.HoldMS)*time.Millisecond/3, pace.Load{Link: 1})
+	}
 	n.hub.SetTime(n.now)
 	n.hub.KeepOldSchemas(n.lingers)
 }

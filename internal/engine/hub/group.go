@@ -100,7 +100,7 @@ func (h *Hub) newGroup(u *user, claims query.Values, a *arrival) *Group {
 	g := &Group{hub: h, user: u, claims: claims, arrival: a}
 	g.opening.Account, g.upkeep.Account = &u.Account, &u.upkeep
 	g.task.Job, g.schema = g, joinSchema(h.schemas)
-	g.patcher = patcher{group: g, hub: h, timer: patchTimer{sent: h.now() - h.config.Gap}}
+	g.patcher = patcher{group: g, hub: h}
 	g.planChores(h.now() + loadingReview)
 	return g
 }
@@ -223,9 +223,9 @@ func (g *Group) charge(class sched.Class, cost time.Duration) {
 }
 
 // RowsChanged implements registry.Subscriber.
-func (g *Group) RowsChanged(view registry.ID, news registry.News) {
+func (g *Group) RowsChanged(view registry.ID, news registry.News, arrived time.Duration) {
 	if g.patcher.slots.changed.add(view); news != registry.NoNews {
-		g.patcher.rowsChanged(news == registry.BulkNews)
+		g.patcher.rowsChanged(news == registry.BulkNews, arrived)
 	}
 }
 

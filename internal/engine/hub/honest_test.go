@@ -303,6 +303,7 @@ func TestAChangeThatMissesAClientsViewsDoesNotHoldItUp(t *testing.T) {
 func TestALaterChangePassesTheBurstOfAHotRow(t *testing.T) {
 	n := newNode(t)
 	n.notices(2)
+	const burstGroups = 2048
 	for person := range 5 * burstGroups {
 		n.connect(1+person).open(notice, 1)
 	}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -40,7 +41,6 @@ type Config struct {
 	Limits   Limits
 
 	Grace time.Duration // for which a closed query stays synced
-	Gap   time.Duration // the least between one group's patches
 
 	// Recover has a panic in the work for one query refuse that query, instead of ending the process.
 	Recover bool
@@ -72,8 +72,8 @@ func (l Limits) userMemory() int {
 // Hub is every group and view of one node.
 type Hub struct {
 	Stats Stats
-	// Hold is how long a change that no client has asked for waits for others to share its patch.
-	Hold time.Duration
+	// Pacer says when news is due. The owner replaces it as the load changes.
+	Pacer pace.Pacer
 
 	config   Config
 	queue    sched.Queue
@@ -83,8 +83,6 @@ type Hub struct {
 	all      []*Group          // the same, in an order that a simulation can repeat
 	users    users
 	migrator migrator
-	bursts   bursts
-	busyHold busyHold
 	refusals refusals
 	waits    waitLog
 	survey   lagSurvey

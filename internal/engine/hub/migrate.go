@@ -162,7 +162,7 @@ func (m *migrator) move(g *Group) {
 		h.Stats.UnrehearsedMoves++
 	}
 	m.leave(old)
-	g.patcher.sendAt(h.now() + h.Hold)
+	g.patcher.sendAt(h.Pacer.Unhurried(h.now()))
 }
 
 func (m *migrator) leave(v *rollover.Version) {

@@ -183,7 +183,7 @@ func (p *patchStep) Finish(err error) {
 	case p.failure != nil:
 		g.fail(p.failure)
 	case p.sent:
-		g.patcher.replica, g.patcher.timer.sent, g.state = p.replica, h.now(), live
+		g.patcher.replica, g.state = p.replica, live
 		if len(p.patch.Queries) > 0 && len(g.patcher.news.endings) == 0 || p.patch.First {
 			g.drops.sentAllBut(g.queries.closed)
 		}

@@ -37,19 +37,12 @@ type patcher struct {
 // busyRetry is how soon a group is looked at again when its socket could not take a patch.
 const busyRetry = 20 * time.Millisecond
 
-// rowsChanged takes news of one of the group's views. The change waits out the hub's Hold, counted from the first change
-// and not from the last patch, which gives the fewest patches for the longest wait.
-func (p *patcher) rowsChanged(bulk bool) {
-	t, h := &p.timer, p.hub
-	at := h.now() + h.Hold
-	if h.busyHold.note(t, h.now(), h.config.Gap); t.isBusy(h.now()) {
-		at = max(at, h.now()+h.busyHold.hold)
-	}
-	switch {
+// rowsChanged takes news of one of the group's views, from a tick that arrived at some time.
+func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
+	t := &p.timer
+	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now()); {
 	case t.due == 0:
-		if t.burst = bulk && !p.awaitsPromptNews(); h.bursts.sudden(h.now(), h.Hold) && bulk {
-			at = h.now() // the patches of a burst queue for the link anyway, which would stand idle meanwhile
-		}
+		t.burst = bulk && !p.awaitsPromptNews()
 		p.sendAt(at)
 	case t.due > at, t.burst && !bulk:
 		t.burst = t.burst && bulk
@@ -83,9 +76,8 @@ func (p *patcher) sendSoon() {
 // sendAt has a patch sent at a time, or sooner if one is already due.
 func (p *patcher) sendAt(at time.Duration) {
 	t, h := &p.timer, p.hub
-	t.dueBy(at)
-	if at := t.earliest(h.config.Gap); at > max(h.now(), 1) && p.group.state == live {
-		h.patchAlarms.Set(&p.alarm, at, p.group)
+	if t.dueBy(at); t.due > max(h.now(), 1) && p.group.state == live {
+		h.patchAlarms.Set(&p.alarm, t.due, p.group)
 	} else {
 		p.enqueue()
 	}
@@ -106,11 +98,10 @@ func (p *patcher) sendClass() sched.Class {
 // mayPatch reports whether a patch is due, and the socket can take it. If it will be later, the group is woken then.
 func (p *patcher) mayPatch() bool {
 	t, h := &p.timer, p.hub
-	at := t.earliest(h.config.Gap)
 	switch {
 	case p.group.state == loading && p.group.queries.count.unready > 0, t.due == 0:
-	case at > max(h.now(), 1) && p.group.state == live:
-		h.patchAlarms.Set(&p.alarm, at, p.group)
+	case t.due > max(h.now(), 1) && p.group.state == live:
+		h.patchAlarms.Set(&p.alarm, t.due, p.group)
 	case p.socket.Busy():
 		p.awaitSocket()
 	default:

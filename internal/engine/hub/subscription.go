@@ -205,9 +205,6 @@ func inspect(uses []registry.Use) (allReady bool, revisions uint32, err error) {
 	return allReady, revisions, nil
 }
 
-// gatherTime is how long a query that is ready waits for others of its group that are not, to share their patch.
-const gatherTime = 25 * time.Millisecond
-
 func (s *subscription) becomeReady() {
 	g := s.group
 	s.become(ready)
@@ -216,7 +213,7 @@ func (s *subscription) becomeReady() {
 	case s.complete:
 		g.patcher.rebind(s)
 	case g.queries.count.unready > 0:
-		g.patcher.sendAt(g.hub.now() + gatherTime)
+		g.patcher.sendAt(g.hub.Pacer.Partial(g.hub.now()))
 	default:
 		g.patcher.sendSoon()
 	}
@@ -338,7 +335,7 @@ func (s *subscription) refuse(err error) {
 func (s *subscription) drop() {
 	g := s.group
 	s.end()
-	g.patcher.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped}, g.hub.now()+g.hub.Hold)
+	g.patcher.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped}, g.hub.Pacer.Unhurried(g.hub.now()))
 }
 
 func (s *subscription) end() {

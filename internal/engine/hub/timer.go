@@ -1,14 +1,17 @@
 package hub
 
-import "time"
+import (
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/pace"
+)
 
 // patchTimer says when a group is sent its next patch, and since when it has waited for the node. It has no clock.
 type patchTimer struct {
-	due  time.Duration // 0 if the group has no news
-	sent time.Duration // when it was last sent a patch
-	news time.Duration // when busyHold last counted news of the group
+	due    time.Duration // 0 if the group has no news
+	rhythm pace.Rhythm
 	// heldSince is since when views that are behind have kept the group from any later version, or 0. It has nothing to do
-	// with Hub.Hold.
+	// with the pacer's hold.
 	heldSince time.Duration
 	// owedSince is when the oldest news that a lagSurvey has found came to the node, or 0.
 	owedSince time.Duration
@@ -26,16 +29,6 @@ func (t *patchTimer) dueBy(at time.Duration) {
 		t.due = at
 	}
 }
-
-// earliest returns when the patch that is due may be sent, if patches must be a gap apart.
-func (t *patchTimer) earliest(gap time.Duration) time.Duration { return max(t.due, t.sent+gap) }
-
-// busyWithin is how soon after a patch further news shows that the group is busy. Yet more is then likely to come during a
-// short hold, whereas the patch of a quiet group would only be late.
-const busyWithin = 150 * time.Millisecond
-
-// isBusy is asked when news comes. A group that already has some is busy too.
-func (t *patchTimer) isBusy(now time.Duration) bool { return t.due != 0 || now-t.sent < busyWithin }
 
 // heldByView notes that the patch waits for a repair, and reports whether that wait has just begun.
 func (t *patchTimer) heldByView(now time.Duration) (begun bool) {
@@ -70,29 +63,4 @@ func (t *patchTimer) wait(now time.Duration) (since time.Duration, what string) 
 		return t.due, forPatch
 	}
 	return 0, ""
-}
-
-// bursts notices when very many groups get news at once, as they do from a row that nearly everybody has.
-type bursts struct {
-	began     time.Duration // the present window
-	groups    int           // that have got news in it
-	crowdedAt time.Duration // when a window last had too many
-	afterCalm bool          // no window had for a hold before that
-}
-
-const (
-	burstWindow = 20 * time.Millisecond
-	burstGroups = 2048
-)
-
-// sudden takes note of one more group, and reports whether that is beyond burstGroups in a short time. A crowd that comes
-// within a hold of the last one is not sudden: it is the usual load, and is held like any other news.
-func (b *bursts) sudden(now, hold time.Duration) bool {
-	if now-b.began > burstWindow {
-		b.began, b.groups = now, 0
-	}
-	if b.groups++; b.groups == burstGroups {
-		b.afterCalm, b.crowdedAt = now-b.crowdedAt >= hold, now
-	}
-	return b.groups >= burstGroups && b.afterCalm
 }

@@ -103,7 +103,7 @@ func (a *audience) tellStateChanged() {
 }
 
 // tellRowsChanged fetches each subscriber, and then its account, while it tells earlier ones. They are far apart in memory.
-func (a *audience) tellRowsChanged(id ID, news News) {
+func (a *audience) tellRowsChanged(id ID, news News, arrived time.Duration) {
 	const ahead, subscriberLines = 3, 6
 	for i, all := -2*ahead, a.subscribers; i < len(all); i++ {
 		if next := i + 2*ahead; next < len(all) {
@@ -113,7 +113,7 @@ func (a *audience) tellRowsChanged(id ID, news News) {
 			all[next].Payer(sched.Upkeep).Prefetch()
 		}
 		if i >= 0 && all[i].watches == 0 {
-			all[i].RowsChanged(id, news)
+			all[i].RowsChanged(id, news, arrived)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (r *Registry) publish(v *View, at *tick, passed gap, out *ivm.Output, class
 		news = OwnNews
 	}
 	if replaced || news != NoNews {
-		v.tellRowsChanged(v.id, news)
+		v.tellRowsChanged(v.id, news, at.arrived)
 	}
 	v.tellMentioned(mentions, out.Mentions)
 	if exportsChanged && out.ExportsChanged {

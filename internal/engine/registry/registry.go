@@ -96,7 +96,8 @@ type Subscriber interface {
 	// Payer pays for the subscriber's views, in turn with their other subscribers.
 	Payer(sched.Class) *sched.Client
 	// RowsChanged says that one of its views has other rows as of some tick, or has long been behind and so may have.
-	RowsChanged(ID, News)
+	// The time is when that tick arrived.
+	RowsChanged(ID, News, time.Duration)
 	// StateChanged says that one of its views has become ready or has failed, or that a gate has another fact.
 	StateChanged()
 }
@@ -274,7 +275,7 @@ func (r *Registry) reportLag() {
 	r.reported = now
 	for v := range r.views.all() {
 		for i := 0; v.Lags() && i < len(v.subscribers); i++ {
-			v.subscribers[i].RowsChanged(v.id, OwnNews)
+			v.subscribers[i].RowsChanged(v.id, OwnNews, v.BehindSince())
 		}
 	}
 }

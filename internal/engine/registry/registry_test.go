@@ -73,9 +73,11 @@ func (r *reader) Payer(sched.Class) *sched.Client {
 	r.payer.Account = &r.account
 	return &r.payer
 }
-func (r *reader) RowsChanged(_ ID, news News) { r.rowChanges += int(bit(news != NoNews)) }
-func (r *reader) StateChanged()               { r.states++ }
-func (r *reader) Wake()                       { r.wakeUp++ }
+func (r *reader) RowsChanged(_ ID, news News, _ time.Duration) {
+	r.rowChanges += int(bit(news != NoNews))
+}
+func (r *reader) StateChanged() { r.states++ }
+func (r *reader) Wake()         { r.wakeUp++ }
 
 func (r *reader) rowsAt(tick int64) int {
 	set, _ := r.Rows(tick)

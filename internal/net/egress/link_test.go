@@ -121,25 +121,6 @@ func TestCrowdingFollowsTheUseOfTheLink(t *testing.T) {
 	}
 }
 
-func TestTheHoldGrowsOnlyAsTheLinkFills(t *testing.T) {
-	p, now := NewLink(firstRate), time.Now()
-	holds := func(used float64) (calm, bursting time.Duration) {
-		var got float64
-		for range 30 {
-			now = now.Add(time.Second)
-			p.charge(now, int(used*firstRate), nil, false)
-			got = p.Crowding(now)
-		}
-		return holdFor(got, false), holdFor(got, true)
-	}
-	if calm, bursting := holds(0.5); calm != crowdedHold || bursting <= calm {
-		t.Errorf("on a crowded link it is %v, and %v in a burst", calm, bursting)
-	}
-	if calm, bursting := holds(0.1); calm+bursting != 0 {
-		t.Errorf("on a roomy link it is %v, and %v in a burst", calm, bursting)
-	}
-}
-
 func TestThroughputIsOfBurstsAlone(t *testing.T) {
 	var seen throughput
 	now := time.Now()

@@ -72,11 +72,9 @@ type Outbox struct {
 	unsent      atomic.Int64 // bytes of all patches that wait for their sockets
 	compressor  *compressor
 	senders     int
-	used        duty           // of each sender, as frames are counted
 	running     sync.WaitGroup // the senders
 	compressing sync.WaitGroup
 	started     time.Time
-	bursting    atomic.Bool
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -175,7 +173,6 @@ func (o *Outbox) next(batch []*Socket) (_ []*Socket, left int) {
 		s.queues &^= 1 << u
 		batch = append(batch, s)
 	}
-	o.bursting.Store(o.queues[inBurst].length() >= burstLength)
 	return batch, o.waiting()
 }
 
@@ -242,7 +239,6 @@ func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample
 			s.write(w, f)
 		}
 	}
-	o.used.add(time.Duration(count) * frameCost / time.Duration(o.senders))
 	o.counters.sentWrites.Add(int64(writes))
 	o.counters.sentFrames.Add(int64(count))
 	o.counters.sentBytes.Add(int64(bytes))

@@ -88,20 +88,3 @@ func TestABurstIsPaced(t *testing.T) {
 		}
 	})
 }
-
-func TestFramesThatCrowdTheSendersAreHeldOnAnyLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		o := newOutbox(t, firstRate)
-		if hold := o.Hold(); hold != 0 {
-			t.Fatalf("an idle node holds changes for %v", hold)
-		}
-		sendToNew(o, 1)
-		if time.Sleep(time.Millisecond); o.used.share(time.Now()) == 0 {
-			t.Fatal("the frame was not counted")
-		}
-		o.used.add(crowdingSpan / 2)
-		if time.Sleep(time.Millisecond); o.Hold() < crowdedHold/2 {
-			t.Errorf("with its senders half used, a node holds changes for %v", o.Hold())
-		}
-	})
-}

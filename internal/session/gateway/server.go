@@ -170,6 +170,12 @@ func (s *Server) Serve(l net.Listener) error {
 // Load returns the measure of the whole process's load.
 func (s *Server) Load() *load.Meter { return &s.load }
 
+// LinkUse returns how much of its link the node has used lately, from 0 to 1.
+func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
+
+// Crowded reports whether the node has little of its link to spare.
+func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
+
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool {
 	return s.admission.Competing()+s.tlsLine.Length() > admit.Crowd

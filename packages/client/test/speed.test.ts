@@ -51,7 +51,7 @@ async function measurePatches(page: Page, rig: Rig, patches: number, gapMs: numb
 
 test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) => {
   const [rig, site] = await Promise.all([
-    startRig({ sql: rows, env: { LEVADA_PATCH_GAP: "1ms" } }),
+    startRig({ sql: rows, env: { LEVADA_HOLD: "1ms" } }),
     serveScript(new URL("speed.page.ts", import.meta.url)),
   ]);
   // A profile on disk, since a private window keeps IndexedDB in memory.

@@ -1,0 +1,90 @@
+// Package pace decides how long a change waits on a node on purpose. No other package delays one.
+//
+// Waiting buys one thing: changes that come meanwhile share the tick, the patch and the frame. So the pacer makes a
+// change wait only if more are likely to come, and only for as long as the node's load makes that worth while. The time
+// counts from when the change reached the engine, so a repair that was slow is not followed by a whole hold.
+//
+// A Pacer has no clock or lock. It belongs to its hub.
+package pace
+
+import "time"
+
+const (
+	// DefaultBudget is the longest hold while the link has room. With a tick, a change then waits for at most 40 ms.
+	DefaultBudget = 35 * time.Millisecond
+	// Beat is the usual time between two ticks. Holds end on its multiples, so that their patches share a wake-up.
+	Beat = 5 * time.Millisecond
+
+	// An idle node uses idleShare of the budget, which spares a client hundreds of patches a second. A node uses all of it
+	// once it is at work, since its cores are then what it costs.
+	idleShare    = 0.3
+	idle, atWork = 0.05, 0.2
+	// Between these uses of the link, the hold grows by linkStretch budgets, and comes to apply to every client. A link
+	// that overflows costs far more than that.
+	roomyLink, fullLink = 0.45, 0.85
+	linkStretch         = 2
+	// Between these uses of the cores, ticks come to be two beats apart.
+	busyCores, fullCores = 0.6, 0.9
+
+	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
+	// twentieth of the frames, and double the median wait.
+	worthHolding = 4
+	quiet        = time.Second // a longer time between two changes counts as this
+)
+
+// Load is how much of its cores and of its link a node has used lately, each from 0 to 1.
+type Load struct{ Cores, Link float64 }
+
+// TickGap returns the least time from the start of one whole tick to that of the next.
+func (l Load) TickGap() time.Duration { return times(Beat, 1+ramp(l.Cores, busyCores, fullCores)) }
+
+func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }
+func times(d time.Duration, x float64) time.Duration { return time.Duration(float64(d) * x) }
+
+// Pacer says when patches are due. The zero Pacer holds no change.
+type Pacer struct {
+	hold   time.Duration
+	within time.Duration // the mean time between a client's changes, up to which they are held
+}
+
+// New returns the pacer for a load.
+func New(budget time.Duration, l Load) Pacer {
+	link := ramp(l.Link, roomyLink, fullLink)
+	hold := times(budget, idleShare+(1-idleShare)*ramp(max(l.Cores, l.Link), idle, atWork)+linkStretch*link)
+	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link)}
+}
+
+// Hold returns for how long a change is now held at most.
+func (p Pacer) Hold() time.Duration { return p.hold }
+
+// Change notes a change in a client's rhythm, and returns when it is due. That may be in the past.
+func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
+	if r.note(arrived); r.mean() > p.within {
+		return arrived
+	}
+	return p.Unhurried(arrived)
+}
+
+// Unhurried returns when news is due for which no user waits, such as the drop of a closed query.
+func (p Pacer) Unhurried(since time.Duration) time.Duration {
+	return max((since+p.hold)/Beat*Beat, since)
+}
+
+// Partial returns when the answer to a query is due, if the client has others that are still to be answered.
+func (Pacer) Partial(ready time.Duration) time.Duration { return ready + 2*Beat }
+
+// Rhythm is how often one client's rows change. It does not depend on whether they are held. The zero Rhythm is quiet.
+type Rhythm struct {
+	last  time.Duration
+	haste time.Duration // by how much the running mean of the time between changes is less than quiet
+}
+
+func (r *Rhythm) mean() time.Duration { return quiet - r.haste }
+
+// note counts the changes of one tick as one, since they share a patch anyway.
+func (r *Rhythm) note(at time.Duration) {
+	if at > r.last {
+		r.haste += (max(quiet-(at-r.last), 0) - r.haste) / 4
+		r.last = at
+	}
+}
