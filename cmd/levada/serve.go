@@ -96,7 +96,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&options.WriteConnections, "write-connections", 0,
 		"the most that clients' writes use in Postgres (default: a sixth of what Postgres allows, from 2 to 16)")
 	flags.DurationVar(&options.Beat, "beat", 0,
-		"the longest that an idle client hears nothing (default 3s); an active one hears something in a third of that")
+		"the longest that an idle client hears nothing (default 3s); an active one hears something in about half of that")
 	flags.DurationVar(&options.Hold, "hold", 0,
 		"how long a change waits to share its patch, for a client that gets many (default 35ms); less takes more cores")
 	flags.Duration("patch-gap", 0, "")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -17,20 +18,21 @@ const (
 	QuickHeartbeats = 3
 )
 
-// heartbeat is one socket's place in the rounds of its node's heartbeat loop. The socket's lock guards all but lag.
+// heartbeat is one socket's promise of a next frame. The socket's lock guards all but the atomic fields.
 type heartbeat struct {
 	lag       atomic.Int64
-	rounds    int32 // the silence that the socket's last frame has promised not to exceed
-	quickLeft uint8 // heartbeats before the socket counts as idle
-	patched   bool  // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
+	due       atomic.Int64  // the uptime at which its silence must end
+	silence   time.Duration // the silence that the socket's last frame has promised not to exceed
+	quickLeft uint8         // heartbeats before the socket counts as idle
+	patched   bool          // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
 }
 
 // promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
 // frame, since until then the client is still waiting. The caller holds the socket's lock.
 func (s *Socket) promise(idle bool) {
-	s.heartbeat.rounds = s.outbox.cfg.QuickRounds
+	s.heartbeat.silence = s.outbox.cfg.Quick
 	if idle || !s.heartbeat.patched {
-		s.heartbeat.rounds = s.outbox.cfg.IdleRounds
+		s.heartbeat.silence = s.outbox.cfg.Idle
 	}
 }
 
@@ -39,9 +41,9 @@ func (s *Socket) Heard() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeat.quickLeft = QuickHeartbeats
-	if quick := s.outbox.cfg.QuickRounds; s.heartbeat.patched && s.roundsLeft.Load() > quick {
-		s.heartbeat.rounds = quick
-		s.roundsLeft.Store(quick)
+	if now, quick := clock.Uptime(), s.outbox.cfg.Quick; s.heartbeat.patched && s.HeartbeatDue() > now+quick {
+		s.heartbeat.silence = quick
+		s.heartbeat.startSilence(now)
 	}
 }
 
@@ -54,7 +56,7 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	urgency := idle
-	if s.heartbeat.rounds < s.outbox.cfg.IdleRounds {
+	if s.heartbeat.silence < s.outbox.cfg.Idle {
 		urgency = prompt
 	}
 	if s.queued != nil && behind <= FarBehind {
@@ -67,15 +69,14 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 	var buffer [64]byte
 	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
 	s.promise(beat.Idle)
-	s.roundsLeft.Store(s.heartbeat.rounds)
+	s.heartbeat.startSilence(clock.Uptime())
 	return true
 }
 
-// CountRound is called once in each round of the heartbeat loop. It returns how many are left until a heartbeat is due.
-func (s *Socket) CountRound() (left int32) {
-	s.offerAgain()
-	return s.roundsLeft.Add(-1)
-}
+func (h *heartbeat) startSilence(now time.Duration) { h.due.Store(int64(now + h.silence)) }
+
+// HeartbeatDue returns the uptime by which the client has been promised a frame.
+func (s *Socket) HeartbeatDue() time.Duration { return time.Duration(s.heartbeat.due.Load()) }
 
 // Lag returns where the engine keeps the time.Duration by which this client is behind the node.
 func (s *Socket) Lag() *atomic.Int64 { return &s.heartbeat.lag }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/net/wire"
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
@@ -41,8 +42,8 @@ type Config struct {
 	Passing    time.Duration
 	MostUnsent int64 // bytes of patches that may wait for all sockets together; 0 is no bound
 
-	// The longest silence of an active socket, and of an idle one, in rounds of the heartbeat loop.
-	QuickRounds, IdleRounds int32
+	// The longest silence of an active socket, and of an idle one.
+	Quick, Idle time.Duration
 
 	// While Starved is set, an unserved socket's frames are held. After MostHeld, it is closed with ErrStarved.
 	Starved    *atomic.Bool
@@ -213,6 +214,7 @@ func (o *Outbox) runSender() {
 
 func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
+	now := clock.Uptime()
 	for _, s := range batch {
 		mapped.Prefetch(s, 3)
 	}
@@ -223,7 +225,7 @@ func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample
 		if o.cfg.Starved.Load() && !s.mayWrite() {
 			continue
 		}
-		f, compress := s.take()
+		f, compress := s.take(now)
 		if f == nil {
 			continue
 		}

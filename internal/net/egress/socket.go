@@ -49,14 +49,13 @@ type Socket struct {
 
 	paced bool
 	// Deflate has large patches compressed. It is set before the first patch.
-	Deflate    bool
-	busy       atomic.Bool
-	held       atomic.Bool  // mayWrite has held its frames, so it is in no queue
-	roundsLeft atomic.Int32 // of the heartbeat loop, until a heartbeat is due
-	queues     uint8        // those of the outbox that it is in; guarded by outbox.mu
-	peer       uint32       // a hash of the address of its proxy, or zero
-	outbox     *Outbox
-	Conn       wire.Conn
+	Deflate bool
+	busy    atomic.Bool
+	held    atomic.Bool // mayWrite has held its frames, so it is in no queue
+	queues  uint8       // those of the outbox that it is in; guarded by outbox.mu
+	peer    uint32      // a hash of the address of its proxy, or zero
+	outbox  *Outbox
+	Conn    wire.Conn
 
 	owner Owner
 	// FirstPatch, if set, is called when the first patch is queued. It must not block.
@@ -80,7 +79,7 @@ func (s *Socket) Init(conn net.Conn, o *Outbox, owner Owner) {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}
 	s.promise(true)
-	s.roundsLeft.Store(s.heartbeat.rounds)
+	s.heartbeat.startSilence(clock.Uptime())
 }
 
 // Busy is false while frames are held, since the hold may wait for the very patch that a busy socket is not sent.
@@ -185,7 +184,7 @@ func (s *Socket) settle() {
 }
 
 // take makes the caller the socket's writer, unless there is nothing for it to write.
-func (s *Socket) take() (f *wire.Frames, compress bool) {
+func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f = s.queued; f == nil || s.writing {
@@ -193,7 +192,7 @@ func (s *Socket) take() (f *wire.Frames, compress bool) {
 	}
 	s.queued, s.writing = nil, true
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
-	s.roundsLeft.Store(s.heartbeat.rounds)
+	s.heartbeat.startSilence(now)
 	return f, s.compress
 }
 

@@ -23,8 +23,8 @@ func (s *Socket) mayWrite() bool {
 	return !unserved
 }
 
-// offerAgain gives the senders the frames that mayWrite has held.
-func (s *Socket) offerAgain() {
+// OfferAgain gives the senders the frames that mayWrite has held.
+func (s *Socket) OfferAgain() {
 	if s.held.Load() && s.held.Swap(false) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -14,15 +14,18 @@ const (
 	// roundSlices spreads a round over its time, so that sockets which fell silent together are no burst.
 	roundSlices = 10
 	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
-	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
-	idleRounds, quickRounds = 15, 7
+	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 400 ms.
+	idleRounds, quickRounds = 15, 8
 	// A socket that the node has been late with for over lateRounds gets no heartbeat (starvation.go). To know that when
 	// one is due, the node looks at the socket lookAheadRounds before.
 	lateRounds, lookAheadRounds = 6, 4
 
+	// longestPassing is how long later frames may pass one that is not urgent.
+	longestPassing = 600 * time.Millisecond
+
 	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
 	// late for lateFor afterwards, which is the time that it needs to reach them all again.
-	lateAfter = 600 * time.Millisecond
+	lateAfter = 400 * time.Millisecond
 	lateFor   = 2 * time.Second
 )
 
@@ -47,17 +50,16 @@ func (p *punctuality) late(now time.Duration) bool {
 	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
 }
 
-// heartbeatPlan is how often sockets get heartbeats. The intervals are counted in rounds of the heartbeat loop.
+// heartbeatPlan is how often sockets get heartbeats.
 type heartbeatPlan struct {
 	round       time.Duration
-	quick, idle int32 // the longest silence of an active socket, and of an idle one
+	quick, idle time.Duration // the longest silence of an active socket, and of an idle one
 	mayBeLate   time.Duration
 }
 
 func newHeartbeatPlan(cfg Config) heartbeatPlan {
 	round := min(cfg.Beat/idleRounds, longestRound)
-	idle := int32(cfg.Beat / round)
-	plan := heartbeatPlan{round: round, quick: idle * quickRounds / idleRounds, idle: idle, mayBeLate: lateRounds * round}
+	plan := heartbeatPlan{round: round, quick: cfg.Beat * quickRounds / idleRounds, idle: cfg.Beat, mayBeLate: lateRounds * round}
 	if cfg.Alone {
 		plan.quick = plan.idle
 	}
@@ -69,56 +71,94 @@ func (p heartbeatPlan) quickMS() int64 {
 	if p.quick == p.idle {
 		return 0
 	}
-	return (time.Duration(p.quick) * p.round).Milliseconds()
+	return p.quick.Milliseconds()
 }
 
-// runHeartbeats sends heartbeats, and closes sockets whose tokens have expired. A timer for each socket would do too,
-// but the runtime then walks them all whenever another timer is moved forward.
+// heartbeatLoop sends heartbeats, and closes sockets whose tokens have expired. It looks at each socket once in a round,
+// and notes those that will soon need a heartbeat, so that each gets it as late as its promise allows. A timer for each
+// socket would do too, but the runtime then walks them all whenever another timer is moved forward.
 //
 // It runs apart from the engine. An engine that is overloaded is then reported as behind, and its clients leave only
 // for a fresher node; were it silent, they would all reconnect at once and add to the load.
+type heartbeatLoop struct {
+	*Server
+	step  time.Duration // of one slice
+	slice int           // how many have begun
+	at    time.Duration // the uptime at which the present slice was to begin
+	// soon has the sessions for each coming slice. It spans two rounds, since a session can move in the table.
+	soon [2 * roundSlices][]*session
+
+	now    time.Time
+	ends   time.Duration // the uptime before which a heartbeat is due in this slice
+	behind time.Duration // the node
+}
+
 func (s *Server) runHeartbeats() {
-	plan, due := s.heartbeats, time.Now()
-	var all []*session
-	for round := 0; ; round++ {
-		clear(all)
+	l := heartbeatLoop{Server: s, step: s.heartbeats.round / roundSlices, at: uptime()}
+	for all := []*session(nil); ; clear(all) {
 		all = s.sessions.appendAll(all[:0])
-		for slice := range roundSlices {
-			// A late slice makes up for lost time. On a starved node each wake-up is late, and if those delays added
-			// up, it would fall silent just when its clients must not all reconnect.
-			if due = due.Add(plan.round / roundSlices); time.Since(due) > s.cfg.Beat {
-				due = time.Now().Add(-s.cfg.Beat)
-			}
-			if !pause(s.ctx, time.Until(due)) {
+		for i := range roundSlices {
+			if !l.awaitSlice() {
 				return
 			}
-			now, nodeBehind := time.Now(), s.cfg.Engine.State().Behind
-			s.punctuality.note(uptime(), max(now.Sub(due), s.outbox.Delay()))
-			if slice == 0 {
-				s.cpu.noteUsage(now, s.cfg.timeUsed())
-			}
-			s.cpu.noteWake(now)
-			s.outbox.FreeUnsent(s.sockets)
-			beats := 0
-			sessions := all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices]
-			for i, c := range sessions {
-				const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
-				mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
-				behind := nodeBehind + time.Duration(c.socket.Lag().Load())
-				betweenPatches := behind > egress.FarBehind && round%int(plan.idle) == slice
-				switch left := c.socket.CountRound(); {
-				case c.credentials.expired(now):
-					c.socket.Close(errTokenExpired)
-				case (left <= 0 || betweenPatches) && !c.socket.Busy() && !c.isUnserved():
-					if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
-						beats++
-					}
-				case left == lookAheadRounds:
-					c.lateness()
+			l.lookAt(all[len(all)*i/roundSlices : len(all)*(i+1)/roundSlices])
+			soon := &l.soon[l.slice%len(l.soon)]
+			for _, c := range *soon {
+				if c.socket.HeartbeatDue() < l.ends {
+					l.beat(c)
 				}
 			}
-			s.counters.beats.Add(int64(beats))
+			clear(*soon)
+			*soon, l.slice = (*soon)[:0], l.slice+1
 		}
+	}
+}
+
+// awaitSlice reports false when the server has closed. A late slice makes up for lost time. On a starved node each wake-up
+// is late, and if those delays added up, it would fall silent just when its clients must not all reconnect.
+func (l *heartbeatLoop) awaitSlice() bool {
+	if l.at = max(l.at+l.step, uptime()-l.cfg.Beat); !pause(l.ctx, l.at-uptime()) {
+		return false
+	}
+	now := uptime()
+	l.now, l.ends, l.behind = time.Now(), now+l.step, l.cfg.Engine.State().Behind
+	l.punctuality.note(now, max(now-l.at, l.outbox.Delay()))
+	if l.slice%roundSlices == 0 {
+		l.cpu.noteUsage(l.now, l.cfg.timeUsed())
+	}
+	l.cpu.noteWake(l.now)
+	l.outbox.FreeUnsent(l.sockets)
+	return true
+}
+
+func (l *heartbeatLoop) lookAt(sessions []*session) {
+	plan := &l.heartbeats
+	saysBehind := l.slice/roundSlices%int(plan.idle/plan.round) == l.slice%roundSlices // once in a beat, for each slice
+	for i, c := range sessions {
+		const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
+		mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
+		c.socket.OfferAgain()
+		switch due := c.socket.HeartbeatDue(); {
+		case c.credentials.expired(l.now):
+			c.socket.Close(errTokenExpired)
+		case due < l.ends, saysBehind && l.behindFor(c) > egress.FarBehind:
+			l.beat(c)
+		case int((due-l.at)/l.step) < len(l.soon):
+			soon := &l.soon[(l.slice+int((due-l.at)/l.step))%len(l.soon)]
+			*soon = append(*soon, c)
+		case (due-l.at-1)/plan.round == lookAheadRounds:
+			c.lateness()
+		}
+	}
+}
+
+func (l *heartbeatLoop) behindFor(c *session) time.Duration {
+	return l.behind + time.Duration(c.socket.Lag().Load())
+}
+
+func (l *heartbeatLoop) beat(c *session) {
+	if !c.socket.Busy() && !c.isUnserved() && c.socket.SendHeartbeat(l.behindFor(c), c.reader.input.doing.Load() == listening) {
+		l.counters.beats.Add(1)
 	}
 }
 

@@ -103,8 +103,8 @@ func New(cfg Config) *Server {
 	s.heartbeats = newHeartbeatPlan(cfg)
 	s.outbox = egress.New(egress.Config{
 		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
-		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(lateAfter, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
-		QuickRounds: s.heartbeats.quick, IdleRounds: s.heartbeats.idle,
+		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(longestPassing, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
+		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
 		Starved: &s.cpu.starved, MostHeld: cfg.patience.held, ErrStarved: errStarved,
 	})
 	s.admission = admit.NewLine(admit.Config{

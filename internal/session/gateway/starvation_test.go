@@ -104,7 +104,7 @@ func TestAMomentsLatenessCostsAnActiveClientNoHeartbeat(t *testing.T) {
 		h.Socket.SendPatch([]byte("patch"), false)
 		for h.frame().Header.OpCode != ws.OpBinary {
 		}
-		began, due := time.Now(), time.Duration(plan.quick)*plan.round
+		began, due := time.Now(), plan.quick
 		time.Sleep(due / 2)
 		h.overdue.Store(true)
 		time.AfterFunc(due, func() { h.overdue.Store(false) })
