@@ -160,3 +160,15 @@ func TestOnlyCommittedRowsCountAgainstAQuerysBudget(t *testing.T) {
 		}
 	}
 }
+
+// The shared part is not repaired before the commit ends, so the new personal part must not wait for that.
+func TestAQueryThatIsOpenedDuringALongCommitIsNotRefused(t *testing.T) {
+	n, _, _, _ := openLatest(t)
+	n.advancePartway(n.op(row.Insert, "task", 10, 1, 10))
+	d := n.connect(8)
+	d.open(latestWithMyTags, 1)
+	n.wait(2 * n.config.Limits.Wait)
+	n.commit()
+	n.wait(time.Second)
+	n.expect("refusals, complete queries and rows", []any{n.Stats.Refusals, d.complete(), d.rows()}, []int{0, 1, 10})
+}

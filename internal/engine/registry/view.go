@@ -35,7 +35,7 @@ type View struct {
 	registry *Registry
 	plan     *plan
 	key      viewKey
-	created  int64   // the latest tick when it was first asked for
+	created  int64   // the latest whole tick when it was first asked for
 	extras   *extras // nil until one of them is set
 
 	revision      uint32         // counts the facts of a gate
@@ -116,7 +116,7 @@ const (
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
 	v := &View{registry: r, key: key, plan: r.plans.use(form), class: class}
 	v.since = never
-	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().number
+	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().whole.Tick
 	r.views.add(v)
 	if key.base != nil {
 		base := key.base.extend()
