@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
 // maxTake bounds the bytes of transactions that are handed on at once, give or take one batch or piece.
@@ -24,6 +25,10 @@ type chain struct {
 	sizes     []int // of each in ready
 	readySize int
 	spool     *spool // a complete one follows ready
+
+	staging  *staging      // nil if nothing is staged
+	skipping uint64        // a stage whose parts are coming, of which only the last is needed
+	staged   *stagedCommit // follows ready, until Reader.Commit takes it
 }
 
 // fit is how a batch relates to a chain.
@@ -81,6 +86,9 @@ func (c *chain) offer(b *batch) (fit, error) {
 }
 
 func (c *chain) offerPart(b *batch) (_ fit, err error) {
+	if of := c.staging.get(b.run); of != nil {
+		return c.offerStaged(b, of)
+	}
 	if b.part == 0 && !c.spool.holds(b) {
 		c.dropSpool()
 		if c.spool, err = newSpool(c.dir, b); err != nil {
@@ -103,19 +111,44 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 	return joined, nil
 }
 
+func (c *chain) offerStaged(b *batch, of *staged) (fit, error) {
+	c.dropSpool()
+	if b.more {
+		c.skipping = b.run
+		return joined, nil
+	}
+	all, err := parseTransactions(b.body)
+	if err != nil || len(all) != 1 || len(all[0].Ops) > 0 {
+		return afterGap, errDamaged
+	}
+	all[0].Stage = b.run
+	c.staged = &stagedCommit{Transaction: all[0], of: of, parts: b.part, version: c.version, time: c.time}
+	c.version, c.time, c.history = b.last, all[0].Time.UnixMicro(), b.history
+	return joined, nil
+}
+
 func (c *chain) position() position {
+	if c.skipping != 0 {
+		return position{c.version, c.skipping, allButLast}
+	}
 	if c.spool == nil {
 		return position{version: c.version}
 	}
 	return position{c.version, c.spool.run, c.spool.parts}
 }
 
-func (c *chain) full() bool { return c.readySize >= maxTake || c.spool.complete() }
+func (c *chain) full() bool { return c.readySize >= maxTake || c.blocked() }
+
+// blocked reports whether a large commit must be taken before any batch is offered.
+func (c *chain) blocked() bool { return c.spool.complete() || c.staged != nil }
 
 // take returns the next transactions, if there are any. Only the last can be a piece whose commit has not ended.
 func (c *chain) take() ([]row.Transaction, error) {
 	if len(c.ready) == 0 && c.spool.complete() {
 		return c.takePieces()
+	}
+	if len(c.ready) == 0 && c.staged != nil {
+		return []row.Transaction{c.staged.Transaction}, nil
 	}
 	n, size := 0, 0
 	for ; n < len(c.ready) && size < maxTake; n++ {
@@ -145,8 +178,9 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 }
 
 func (c *chain) dropSpool() {
+	c.skipping = 0
 	if c.spool != nil {
-		c.spool.file.Close()
+		scratch.Discard(c.spool.file)
 		c.spool = nil
 	}
 }

@@ -162,7 +162,7 @@ func (r *Reader) fillFromStream(ctx context.Context) (progress bool, err error) 
 
 // join offers every batch of a fetched message. It returns ErrGap if they are damaged, or leave something out.
 func (r *Reader) join(message []byte) (progress bool, _ error) {
-	for len(message) > 0 && !r.chain.spool.complete() {
+	for len(message) > 0 && !r.chain.blocked() {
 		b, rest, err := parseBatch(message)
 		if err != nil || b.epoch != r.epoch {
 			return progress, errors.Join(ErrGap, err)

@@ -36,6 +36,7 @@ type Reader struct {
 	stop    func()
 	timer   *time.Timer
 	chain   chain
+	staging *staging
 
 	heard uint64 // the latest version known to exist
 	// ahead is the live batches that came after a gap. Keeping them means that the gap does not grow while the reader
@@ -53,14 +54,25 @@ type Reader struct {
 // If version is a commit's, committed says when that was made, and the reader refuses to continue any other commit of
 // the same version: it reports ErrGap. For a snapshot's version, committed is zero.
 func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string) *Reader {
+	return l.ReadAndStage(epoch, version, committed, dir, nil)
+}
+
+// ReadAndStage is Read for an owner that makes large transactions ready while they are open. Begin is called for each,
+// on a goroutine of its own.
+func (l *Log) ReadAndStage(epoch string, version uint64, committed time.Time, dir string, begin func() (Stager, error)) *Reader {
+	stages := &staging{log: l, begin: begin, active: map[uint64]*staged{}, heard: map[uint64]time.Time{}}
+	stages.ctx, stages.stop = context.WithCancel(context.Background())
 	r := &Reader{
 		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
-		chain: chain{dir: dir, version: version},
+		chain: chain{dir: dir, version: version, staging: stages}, staging: stages,
 	}
 	if !committed.IsZero() {
 		r.chain.time = committed.UnixMicro()
 	}
 	r.stop = l.failover.listen(func(b *live) {
+		if b.epoch == epoch {
+			stages.hear(b)
+		}
 		select {
 		case r.live <- b:
 		default:
@@ -73,16 +85,21 @@ func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string
 // History names a run of the Postgres server whose history has every commit that Next has returned.
 func (r *Reader) History() uint64 { return r.chain.history }
 
-// Close releases the reader.
+// Close releases the reader, and has closed every Stager when it returns.
 func (r *Reader) Close() {
 	r.stop()
+	r.staging.close()
 	r.chain.dropSpool()
 }
 
 // Next waits for commits, through any outage, and returns as many as have come, up to a bound. If the last is a piece
-// with More, the rest of its commit is already here. The reader never touches what it has returned.
+// with More, the rest of its commit is already here. The commit of a stage comes alone; see Commit. The reader never
+// touches what it has returned.
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
+	if !r.chain.blocked() {
+		r.staging.passed.Store(r.chain.version)
+	}
 	for ctx.Err() == nil {
 		r.joinAhead()
 		for n := len(r.live); n > 0 && !r.chain.full(); n-- {
@@ -125,7 +142,7 @@ func (r *Reader) receive(b *live) {
 		r.otherEpoch = true
 		return
 	}
-	if !b.whole() || b.last <= r.chain.version {
+	if !b.whole() && !b.staged || b.last <= r.chain.version {
 		return
 	}
 	latest := b.last >= r.heard

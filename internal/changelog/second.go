@@ -31,7 +31,7 @@ func (t *tailer) runSecond(ctx context.Context) {
 		switch {
 		case ctx.Err() != nil, errors.Is(err, upstream.ErrSlotBusy):
 			pause = standbyKeepaliveGap
-		case errors.Is(err, errRelieved), errors.Is(err, upstream.ErrEpochEnded):
+		case errors.Is(err, errRelieved), errors.Is(err, upstream.ErrEpochEnded), errors.Is(err, upstream.ErrRestart):
 			t.Log.logger.Info("this process is no longer the second tailer", "reason", err)
 		default:
 			t.Log.logger.Warn("this process cannot be the second tailer", "error", err)

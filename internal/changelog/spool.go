@@ -7,9 +7,10 @@ import (
 	"os"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-// spool keeps the parts of one large commit on disk until all have come, and then gives its pieces.
+// spool keeps the parts of one large commit that was not staged on disk until all have come, and then gives its pieces.
 type spool struct {
 	file       *os.File
 	run, after uint64
@@ -20,11 +21,10 @@ type spool struct {
 }
 
 func newSpool(dir string, first *batch) (*spool, error) {
-	file, err := os.CreateTemp(dir, "spool")
+	file, err := scratch.File(dir)
 	if err != nil {
 		return nil, fmt.Errorf("making room for a large transaction: %w", err)
 	}
-	os.Remove(file.Name()) // it lives until it is closed, so a crash leaves nothing
 	return &spool{file: file, run: first.run, after: first.after}, nil
 }
 

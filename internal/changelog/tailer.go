@@ -104,6 +104,9 @@ func (t *tailer) runFirst(ctx context.Context) error {
 			return err
 		case errors.Is(err, upstream.ErrSlotBusy):
 			t.worked = true
+		case errors.Is(err, upstream.ErrRestart):
+			t.Log.logger.Info("taking the slot again", "reason", err)
+			continue
 		case errors.Is(err, upstream.ErrEpochEnded):
 			t.Log.logger.Warn("starting a new epoch", "reason", err)
 		case time.Since(warned) > warnEvery:
@@ -250,6 +253,7 @@ func (t *tailer) hold(ctx context.Context) error {
 func (t *tailer) newRun(tail *upstream.Tail) run {
 	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
+	r.dir, r.unstage = t.SpoolDir, tail.Unstage
 	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version
 	}

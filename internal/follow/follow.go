@@ -74,6 +74,7 @@ type Follower struct {
 	logger           *slog.Logger
 	copy             *store.Store
 	marks            *sequences.Marks
+	marksMu          sync.Mutex        // for marks, while there is a reader: its stages use them too
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
 	logOf            string // the database against which the log has been checked
@@ -84,7 +85,7 @@ type Follower struct {
 	history  atomic.Pointer[History]
 	outdated atomic.Pointer[finding]
 
-	version, applied, postgresCopies, checkpoints, gaps atomic.Int64
+	version, applied, postgresCopies, checkpoints, gaps, stagedCommits atomic.Int64
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -171,7 +172,7 @@ func (f *Follower) Stats() map[string]int64 {
 	maps.Copy(stats, f.config.Log.Stats())
 	maps.Copy(stats, map[string]int64{
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
-		"log_gaps":        f.gaps.Load(),
+		"log_gaps": f.gaps.Load(), "staged_commits": f.stagedCommits.Load(),
 		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
 	})
 	return stats

@@ -39,7 +39,7 @@ type ticker struct {
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
 	epoch := current.origin.Epoch.ID
-	reader := f.config.Log.Read(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir)
+	reader := f.config.Log.ReadAndStage(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir, f.beginStage)
 	origin := f.copy.Origin()
 	return &ticker{
 		ledger: current.ledger, Follower: f, epoch: epoch, loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored,
@@ -71,7 +71,7 @@ func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
 		transactions, err = t.reader.Next(ctx)
 	}
 	if err == nil {
-		err = t.marks.Note(t.copy.Origin().Epoch.Schema, transactions)
+		err = t.noteIDs(transactions)
 	}
 	return transactions, err
 }
@@ -84,15 +84,26 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 		return store.Tick{}, began, err
 	}
 	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded, Ledger: t.ledger})
-	transactions, t.rest = store.Cut(transactions)
-	tick, err := t.copy.Apply(transactions)
-	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
+	tick, err := t.apply(ctx, transactions)
+	if errors.Is(err, changelog.ErrNotStaged) {
+		return t.next(ctx)
+	}
 	t.applied.Add(1)
 	t.needsRollback = err != nil || tick.More
 	if err == nil {
 		t.saveConfiguration(tick)
 	}
 	return tick, began, err
+}
+
+func (t *ticker) apply(ctx context.Context, transactions []row.Transaction) (store.Tick, error) {
+	if transactions[0].Stage != 0 {
+		return t.commitStage(ctx, transactions[0])
+	}
+	transactions, t.rest = store.Cut(transactions)
+	tick, err := t.copy.Apply(transactions)
+	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
+	return tick, err
 }
 
 // saveConfiguration saves the copy before anybody is shown its first version under other tables or rules. After a crash

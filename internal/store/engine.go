@@ -33,6 +33,8 @@ type tuning struct {
 	smallRun         int64         // runs below this size count as this size
 	smallMerge       int64         // merges up to this size never queue behind larger ones
 	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
+	mostListed       int           // how many changes of a stage its tick may list,
+	mostListedBytes  int           // and how many bytes of rows
 	leastIndexBudget int64         // a smaller copy has the same budget for local indexes as one of this size
 }
 
@@ -40,13 +42,17 @@ var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 6,
-	leastIndexBudget: 64 << 20,
+	mostListed: 128 << 10, mostListedBytes: 64 << 20, leastIndexBudget: 64 << 20,
 }
+
+// Each stage that commits brings an arena or two, and every read looks into all. With many a flush starts, and with the
+// most, ticks wait for it.
+const manyFrozen, mostFrozen = 4, 12
 
 var errClosed = errors.New("the copy was closed")
 
-// engine is an open copy: the present layout of its layers, and the three things that change that layout, which are a
-// tick, a flush and the installing of a new run. Its parts decide what else to do in the background, and keep the files.
+// engine is an open copy: the present layout of its layers, and the things that change that layout, which are a
+// tick, a flush, the installing of a new run and the commit of a stage. Its parts decide what else to do in the background, and keep the files.
 // The Store replaces the engine whenever the copy is loaded, restored or rolled back.
 type engine struct {
 	tuning
@@ -96,19 +102,33 @@ type engine struct {
 
 // start runs the engine on the runs of a manifest.
 func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[indexRequest]) error {
-	e.changed.L = &e.mu
-	e.beingCopied, e.saved = map[layer]*[]uint64{}, version
-	e.version.Store(version)
-	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
-	if err := e.renewArena(l, 0); err != nil {
+	l, err := e.emptyLayout(schema, nil)
+	if err != nil {
 		return err
 	}
+	e.saved = version
+	e.version.Store(version)
 	for _, r := range runs {
 		t := &l.tables[schema.Heir(r.Table).ID]
 		t.runs = append(t.runs, r)
 	}
 	l.schema, e.building = l.markUnbuilt()
 	e.publish(l, 0)
+	e.startWorkers(wanted)
+	return nil
+}
+
+func (e *engine) emptyLayout(schema *row.Schema, locals []localIndex) (*layout, error) {
+	e.changed.L, e.beingCopied = &e.mu, map[layer]*[]uint64{}
+	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
+	for _, local := range locals {
+		t := &l.tables[local.Index.Table.ID]
+		t.locals = append(t.locals, local)
+	}
+	return l, e.renewArena(l, 0)
+}
+
+func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
@@ -118,7 +138,6 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
 	e.workers.Go(func() { every(ctx, adaptEvery, func() { e.pageCache.check(ctx) }) })
 	e.compactor.start(ctx, &e.workers)
-	return nil
 }
 
 func every(ctx context.Context, gap time.Duration, do func()) {
@@ -189,14 +208,19 @@ func (e *engine) failed() error {
 	return nil
 }
 
-func (e *engine) close() {
-	e.folder.close()
+// stopWorkers leaves the layout as it is for good. What they had not yet installed is dropped.
+func (e *engine) stopWorkers() {
 	e.fail(errClosed)
 	e.mu.Lock()
 	e.stop()
 	e.changed.Broadcast()
 	e.mu.Unlock()
 	e.workers.Wait()
+}
+
+func (e *engine) close() {
+	e.folder.close()
+	e.stopWorkers()
 	if _, m, err := readManifest(e.folder.path); err == nil && errors.Is(e.failed(), errClosed) {
 		removeStrays(e.folder.path, m)
 	}
@@ -261,10 +285,10 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 func (e *engine) makeRoom(more bool) error {
 	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
-		a, need := e.current.layout.active, e.roomNeeded()
-		fits := need <= a.Room() && a.Used() < e.memtableLimit
+		l, need := e.current.layout, e.roomNeeded()
+		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit && len(l.frozen) < mostFrozen
 		switch {
-		case e.flush == nil && (!fits || entering || a.Used() >= e.flushBytes):
+		case e.flush == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes || len(l.frozen) >= manyFrozen):
 			return e.startFlush(need)
 		case fits:
 			return nil
@@ -298,10 +322,7 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 	l.active.UnlinkDead(e.arenaReaders[0].tick)
 	if len(truncated) > 0 {
 		l = l.clone()
-	}
-	for _, t := range truncated {
-		e.retire(l.tables[t.ID].runs...)
-		l.tables[t.ID] = layers{active: l.active.NewTable(t, l.tables[t.ID].localSpecs()), locals: l.tables[t.ID].locals}
+		e.truncate(l, truncated)
 	}
 	for _, edit := range edits {
 		t := &l.tables[edit.Table.ID]
@@ -318,6 +339,14 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 	e.publish(l, tick)
 	if tick%e.trimEvery == 0 {
 		e.trimDeaths()
+	}
+}
+
+// truncate empties some tables of a layout that has not been published.
+func (e *engine) truncate(l *layout, tables []*row.Table) {
+	for _, t := range tables {
+		e.retire(l.tables[t.ID].runs...)
+		l.tables[t.ID] = layers{active: l.active.NewTable(t, l.tables[t.ID].localSpecs()), locals: l.tables[t.ID].locals}
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// flush is the writing of the frozen memtables to new runs, one for each table that has rows in them. It is also how
+// flush is the writing of the frozen memtables to new runs, one for each that has rows. It is also how
 // the copy is saved: the flush ends by writing a manifest.
 type flush struct {
 	at      *snapshot
@@ -44,17 +45,15 @@ func (e *engine) startFlushInto(l *layout, need int) error {
 	if err := e.renewArena(l, need); err != nil {
 		return err
 	}
-	l.frozen = was.active
+	l.frozen = append(slices.Clip(was.frozen), was.active)
 	for id, t := range was.tables {
-		if t.active.Rows() > 0 {
-			l.tables[id].frozen, e.beingCopied[t.active] = t.active, new([]uint64)
+		l.tables[id].frozen = t.memtables()
+		for _, rows := range l.tables[id].frozen {
+			e.beingCopied[rows] = new([]uint64)
 		}
 	}
 	e.publish(l, e.current.tick)
-	// The flush reads only what is frozen, so it is not among the readers of the new arena.
-	at := &snapshot{engine: e, layout: l, tick: e.current.tick}
-	l.snapshots.Add(1)
-	at.Retain()
+	at := e.current.another() // the flush reads only what is frozen
 	e.maybeHeld = append(e.maybeHeld, at)
 	e.flush = &flush{at: at, version: e.version.Load(), time: e.time.Load(), whole: !e.midTransaction, retired: e.retired}
 	e.retired = nil
@@ -141,16 +140,15 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		}
 	}()
 	for _, t := range f.at.layout.tables {
-		if t.frozen == nil {
-			continue
+		for _, rows := range t.frozen {
+			spec, name := e.folder.newRun(rows.Table(), pace)
+			spec.Rows = rows.Rows()
+			r, err := run.Write(spec, func(w *run.Writer) error { return rows.Fill(w, f.at.tick) })
+			if err != nil {
+				return nil, err
+			}
+			made = append(made, newReplacement([]layer{rows}, f.at.tick, name, r))
 		}
-		spec, name := e.folder.newRun(t.frozen.Table(), pace)
-		spec.Rows = t.frozen.Rows()
-		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
-		if err != nil {
-			return nil, err
-		}
-		made = append(made, newReplacement([]layer{t.frozen}, f.at.tick, name, r))
 	}
 	if f.whole {
 		if err := e.folder.save(f, f.runs(made)); err != nil {
@@ -169,7 +167,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		delete(e.beingCopied, r.sources[0])
 	}
 	l := e.current.layout.clone()
-	l.frozen = nil
+	l.frozen = slices.Clone(l.frozen[len(f.at.layout.frozen):]) // a stage may have brought others meanwhile
 	e.publish(l, e.current.tick)
 	return kept, nil
 }

@@ -34,7 +34,10 @@ func (c *compactor) nextMerge(large bool) *compaction {
 // geometrically, and a table has few runs.
 func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	e := c.engine
-	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool { return e.beingCopied[r.Run] != nil })
+	spare := len(runs) < 2*manyRuns // a stage would have to find its doomed rows again, perhaps just as it commits
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool {
+		return e.beingCopied[r.Run] != nil || spare && r.HasDoomed()
+	})
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {

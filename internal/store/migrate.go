@@ -166,7 +166,7 @@ func (l *layout) markUnbuilt() (schema *row.Schema, some bool) {
 
 func (t *layers) lack(x *row.Index) bool {
 	lacks := func(source *row.Table) bool { return source != x.Table && x.Table.From(source).Indexes[x.Number] < 0 }
-	return t.frozen != nil && lacks(t.frozen.Table()) ||
+	return slices.ContainsFunc(t.frozen, func(rows *memtable.Table) bool { return lacks(rows.Table()) }) ||
 		slices.ContainsFunc(t.runs, func(r *runFile) bool { return lacks(r.Table) })
 }
 

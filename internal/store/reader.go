@@ -122,7 +122,7 @@ type cursor struct {
 	given, held int
 
 	bounds []byte
-	lists  [2]memtable.Scan
+	lists  []memtable.Scan
 	runs   []run.Scan
 }
 
@@ -159,6 +159,9 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	parts.prefetchFilters(hash)
 	if len(c.runs) < len(parts.runs) {
 		c.runs = make([]run.Scan, 2*len(parts.runs))
+	}
+	if len(c.lists) < len(parts.lists) {
+		c.lists = make([]memtable.Scan, 2*len(parts.lists))
 	}
 	for i, part := range parts.runs {
 		if c.runs[i].Start(part.entries, low, high, hash, reverse, tick) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -124,9 +125,7 @@ func (e *engine) swap(r *replacement) {
 		}
 		return
 	}
-	if r.sources[0] == layer(t.frozen) {
-		t.frozen = nil
-	}
+	t.frozen = slices.DeleteFunc(slices.Clone(t.frozen), func(rows *memtable.Table) bool { return layer(rows) == r.sources[0] })
 	t.runs = slices.DeleteFunc(t.runs, func(old *runFile) bool {
 		replaced := slices.Contains(r.sources, layer(old.Run))
 		if replaced {

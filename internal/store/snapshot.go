@@ -49,8 +49,9 @@ func newRunID() runID { return runID(rand.Uint64()) }
 type runFile struct {
 	*run.Run
 	holders
-	id    runID
-	sides atomic.Pointer[[]*sideFile]
+	id       runID
+	sides    atomic.Pointer[[]*sideFile]
+	unsynced atomic.Bool // its floor was set after it was written, and may not be on the disk
 }
 
 func newRunFile(id runID, r *run.Run) *runFile {
@@ -67,9 +68,9 @@ func bySize(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) }
 // layers is all the rows of one table.
 type layers struct {
 	active *memtable.Table
-	frozen *memtable.Table // being written to a run, or nil
-	runs   []*runFile      // smallest first
-	locals []localIndex    // the active memtable keeps exactly these; the slice is never changed
+	frozen []*memtable.Table // they take no more rows, and are being written to runs or will be by the next flush
+	runs   []*runFile        // smallest first
+	locals []localIndex      // the active memtable keeps exactly these; the slice is never changed
 
 	// The rest follows from the above, and is set by layout.complete.
 	all     []layer      // the largest run first: it has most rows
@@ -77,6 +78,14 @@ type layers struct {
 	sides   []*sideFile  // of all the runs
 	indexes []indexParts // of the layout's own table by number, and then of its local indexes
 	usable  []*row.Index // what Reader.Indexes returns for that table
+}
+
+// memtables returns those that have rows.
+func (t *layers) memtables() []*memtable.Table {
+	if t.active.Rows() == 0 {
+		return t.frozen
+	}
+	return append(slices.Clip(t.frozen), t.active)
 }
 
 // localSpecs returns the local indexes as a memtable takes them.
@@ -99,10 +108,11 @@ func (t *layers) filterSpans(dst []mapped.Span, hash filter.Hash) []mapped.Span 
 // layout is the layers of every table. It never changes once a snapshot has it: a flush, a merge, a migration or a new
 // index publishes a changed clone. Ticks in between share one layout.
 type layout struct {
-	schema         *row.Schema
-	tables         []layers
-	active, frozen *arena
-	snapshots      atomic.Int32
+	schema    *row.Schema
+	tables    []layers
+	active    *arena
+	frozen    []*arena // of the frozen memtables; like their lists, the slice is never changed
+	snapshots atomic.Int32
 }
 
 func (l *layout) clone() *layout {
@@ -111,6 +121,22 @@ func (l *layout) clone() *layout {
 		c.tables[i].runs = slices.Clone(c.tables[i].runs)
 	}
 	return c
+}
+
+func (l *layout) locals() (all []localIndex) {
+	for i := range l.tables {
+		all = append(all, l.tables[i].locals...)
+	}
+	return all
+}
+
+// memtableBytes returns what the memtables take, frozen or not.
+func (l *layout) memtableBytes() int {
+	size := l.active.Used()
+	for _, a := range l.frozen {
+		size += a.Used()
+	}
+	return size
 }
 
 // complete readies a layout for its first snapshot.
@@ -131,8 +157,8 @@ func (t *layers) complete(table *row.Table) {
 		all, sides = append(all, r.Run), append(sides, r.sideFiles()...)
 	}
 	all = append(all, t.active)
-	if t.frozen != nil {
-		all = append(all, t.frozen)
+	for _, rows := range t.frozen {
+		all = append(all, rows)
 	}
 	// The local indexes need no comparing, since the active memtable is replaced whenever they are.
 	if slices.Equal(all, t.all) && slices.Equal(sides, t.sides) && t.indexes[0].index == table.Indexes[0] {
@@ -155,8 +181,8 @@ func (t *layers) complete(table *row.Table) {
 // each visits the reference count of everything that the layout reads.
 func (l *layout) each(f func(*holders)) {
 	f(&l.active.holders)
-	if l.frozen != nil {
-		f(&l.frozen.holders)
+	for _, a := range l.frozen {
+		f(&a.holders)
 	}
 	for _, t := range l.tables {
 		for _, r := range t.runs {
@@ -174,6 +200,15 @@ type snapshot struct {
 	layout  *layout
 	tick    uint64
 	holders atomic.Int32
+}
+
+// another returns a snapshot of the same state, which is not among the engine's readers of the arena. It keeps the
+// layout's memory for as long as it is held, but holds up no tidying.
+func (s *snapshot) another() *snapshot {
+	other := &snapshot{engine: s.engine, layout: s.layout, tick: s.tick}
+	s.layout.snapshots.Add(1)
+	other.Retain()
+	return other
 }
 
 func (s *snapshot) Reader() Reader { return &reader{snapshot: s} }

@@ -17,6 +17,9 @@
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
 //   - A watcher reads the runs back into memory when the kernel has dropped them (pagecache.go).
 //
+// A large transaction is made ready while it is still open, in layers that no snapshot has (stage.go). Its commit adds
+// those layers to the copy, and marks the rows that they replace (doom.go).
+//
 // The package promises that a snapshot never changes, that no read returns bytes which fail their checksum, and that
 // after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
 // has no write-ahead log, since the change log can replay whatever was lost.

@@ -1,7 +1,8 @@
 // Package stream owns the connection to a replication slot, and the framing of what pgoutput sends on it. It knows
 // nothing of schemas: the messages' meaning is upstream's business.
 //
-// It promises that no message in memory is much longer than MaxRowBytes, whatever Postgres sends.
+// It promises that no message in memory is much longer than MaxRowBytes, whatever Postgres sends, and that of a
+// transaction which is streamed while it is open, only a little is in memory.
 //
 // One goroutine reads a Conn, while another sends its status.
 package stream

@@ -162,14 +162,20 @@ func (t *trimmer) text(most int) (kept []byte) {
 }
 
 // trimChange rewrites a message of the replication stream. The epoch is empty unless a backfill's message may come.
-func trimChange(t *trimmer, epoch string, relations map[uint32]*Relation) {
+func trimChange(t *trimmer, epoch string, relations map[uint32]*Relation, inBlock bool) {
 	const walHeader = 1 + 3*8
 	t.copy(walHeader)
-	switch t.copy(1).Byte() {
+	kindAt := t.trimmed.Len()
+	kind := t.copy(1).Byte()
+	if inBlock && hasXID(kind) {
+		t.copy(4)
+	}
+	switch kind {
 	case 'I', 'U', 'D':
-		kindAt, oid := t.trimmed.Len()-1, t.copy(4).Uint32()
+		oid := t.copy(4).Uint32()
+		tuplesAt := t.trimmed.Len()
 		if trimTuples(t, relations[oid]) > MaxRowBytes && t.err == nil {
-			t.trimmed.Truncate(kindAt + 1 + 4)
+			t.trimmed.Truncate(tuplesAt)
 			t.trimmed.Bytes()[kindAt], t.overfull = LongRow, false
 		}
 	case 'M':

@@ -3,11 +3,11 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -40,7 +40,7 @@ type ddlPoller struct {
 // segment is a part of the stream.
 type segment struct {
 	messages row.Row  // a cell each
-	xids     []uint32 // of the transactions that begin in it
+	xids     []uint32 // of the transactions that it shows to have committed
 	position uint64   // at which the last of those commits
 }
 
@@ -52,7 +52,6 @@ type lateNote struct {
 }
 
 func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte, error)) error {
-	const beginBytes = 1 + 8 + 8 + 4
 	for sinceBegin := 0; ; {
 		message, err := receive(sinceBegin > pieceBytes)
 		if err != nil {
@@ -69,9 +68,8 @@ func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte,
 			s = new(segment)
 		}
 		s.messages, sinceBegin = s.messages.Append(message), sinceBegin+len(message)
-		if message[0] == 'B' && len(message) == beginBytes {
-			s.position, sinceBegin = binary.BigEndian.Uint64(message[1:]), 0
-			s.xids = append(s.xids, binary.BigEndian.Uint32(message[beginBytes-4:]))
+		if xid, position, ok := stream.ReadEnding(message); ok {
+			s.position, s.xids, sinceBegin = position, append(s.xids, xid), 0
 		}
 		select {
 		case p.gathered <- s:

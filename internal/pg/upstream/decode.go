@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// decoder turns pgoutput's messages, of protocol version 1, into the ops of one commit after another.
+// decoder turns pgoutput's messages, as they are for transactions that are sent whole, into the ops of one commit after another.
 type decoder struct {
 	epoch     string
 	state     *state
@@ -33,8 +33,9 @@ type decoder struct {
 	// Of the open transaction.
 	xid                 uint32
 	heartbeat, migrated bool
-	backfilling         bool // it is ours, so its chunk is no forgery
-	claimed             bool // it has changed the ledger, which a client's write does first
+	backfilling         bool   // it is ours, so its chunk is no forgery
+	claimed             bool   // it has changed the ledger, which a client's write does first
+	stage               uint64 // that has its ops, in place of the spool
 
 	old, new tuple
 }
@@ -66,6 +67,7 @@ type commit struct {
 	version     uint64
 	time        time.Time
 	noHeartbeat bool   // as in row.Transaction
+	stage       uint64 // likewise
 	state       *state // if the transaction changed it
 }
 
@@ -82,7 +84,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	w := &stream.Reader{Rest: message}
 	switch kind := w.Byte(); kind {
 	case 'B':
-		d.heartbeat, d.backfilling, d.claimed = false, false, false
+		d.heartbeat, d.backfilling, d.claimed, d.stage = false, false, false, 0
 		d.migrated = len(d.awaited) > 0
 		d.anticipate(w.Uint64())
 		w.Take(8) // its time
@@ -115,9 +117,10 @@ func (d *decoder) commit(w *stream.Reader) (c commit, err error) {
 		return c, err
 	}
 	w.Take(1 + 8) // flags, and where the commit's record starts
-	if version, micros := w.Uint64(), w.Uint64(); d.heartbeat || d.migrated || !d.spool.empty() {
-		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond)}
-		c.noHeartbeat = !d.heartbeat && d.spool.empty()
+	hasOps := !d.spool.empty() || d.stage != 0
+	if version, micros := w.Uint64(), w.Uint64(); d.heartbeat || d.migrated || hasOps {
+		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond), stage: d.stage}
+		c.noHeartbeat = !d.heartbeat && !hasOps
 	}
 	if d.migrated {
 		c.state = d.state

@@ -258,10 +258,14 @@ func (g *guard) awaitVisible(ctx context.Context, xid uint32) error {
 	}
 }
 
+// xidsSQL lists the ids in $1, to which wholeXIDSQL gives their high bits.
+const (
+	xidsSQL     = "pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest($1::int8[]) xid"
+	wholeXIDSQL = "(next + ((xid - next) << 32 >> 32))::text::xid8"
+)
+
 // visible takes ids without their high bits.
 func visible(ctx context.Context, conn *pgx.Conn, xids ...uint32) (shown bool, _ error) {
-	err := conn.QueryRow(ctx, `select bool_and(pg_visible_in_snapshot((next + ((xid - next) << 32 >> 32))::text::xid8, now))
-		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest($1::int8[]) xid`, xids).
-		Scan(&shown)
+	err := conn.QueryRow(ctx, "select bool_and(pg_visible_in_snapshot("+wholeXIDSQL+", now)) from "+xidsSQL, xids).Scan(&shown)
 	return shown, err
 }

@@ -7,12 +7,13 @@ import (
 	"os"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
 // pieceBytes bounds a piece, but for its last op.
 const pieceBytes = 256 << 10
 
-// spool holds the ops of the open transaction, since the stream gives its version only at its end. The last piece is
+// spool holds the ops of the transaction that is being decoded, since the stream gives its version only at its end. The last piece is
 // in memory, and any before it are in a file without a name, so a stream that is cut leaves nothing behind.
 type spool struct {
 	dir   string
@@ -45,10 +46,7 @@ func (s *spool) add(op row.Op) error {
 
 func (s *spool) spill() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.dir, "levada-transaction-"); err != nil {
-			return err
-		}
-		if err = os.Remove(s.file.Name()); err != nil {
+		if s.file, err = scratch.File(s.dir); err != nil {
 			return err
 		}
 	}
@@ -76,9 +74,7 @@ func (s *spool) drain(take func(ops []row.Op, more bool) error) error {
 }
 
 func (s *spool) reset() {
-	if s.file != nil {
-		_ = s.file.Close() // nothing in it is wanted
-	}
+	scratch.Discard(s.file)
 	s.last, s.ops, s.file, s.filed = s.last[:0], 0, nil, nil
 }
 

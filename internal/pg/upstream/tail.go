@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -53,6 +52,7 @@ type Tail struct {
 	stream  *stream.Conn
 	guard   *guard
 	poller  *ddlPoller // nil if no migration can avoid the event triggers
+	ending  uint64     // where the latest commit that has begun to arrive starts; only receive uses it
 	written int        // how many tables the stream's reader has put in levada.written
 
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
@@ -183,7 +183,7 @@ func (t *Tail) run() {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
-	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })
+	group.Go(func() { t.fail(t.guard.watch(t.running, t.watchConfirmed)) })
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -210,6 +210,13 @@ func (t *Tail) report() error {
 	return cmp.Or(err, send())
 }
 
+func (t *Tail) watchConfirmed(ctx context.Context, conn *pgx.Conn) error {
+	if err := t.recordConfirmed(ctx, conn); err != nil || t.stream.Streaming {
+		return err
+	}
+	return t.db.detour.check(ctx, conn, t.confirmed.Load())
+}
+
 // recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whySkipped.
 func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	confirmed := t.confirmed.Load()
@@ -233,61 +240,17 @@ func (t *Tail) recordLast() {
 	}
 }
 
-func (t *Tail) read() error {
-	spool := &spool{dir: t.options.SpoolDir}
-	defer spool.reset()
-	decoder := newDecoder(t.epoch.ID, t.state.Load(), spool, t.missed)
-	decoder.oversized = t.db.warnOversized
-	previous, seen := t.start, t.options.seen(t.epoch.ID)
-	for t.running.Err() == nil {
-		message, err := t.nextMessage(decoder)
-		if err != nil {
-			return err
-		}
-		c, err := decoder.decode(message)
-		t.chunks.Store(decoder.chunks)
-		if err == nil && previous < seen && seen < c.version {
-			err = ended(reasonForked)
-		}
-		if errors.Is(err, ErrEpochEnded) && !t.second {
-			return t.endEpoch(err)
-		} else if errors.Is(err, errNeedsText) {
-			t.db.metText.Store(true)
-		}
-		if err == nil && c.state != nil { // whoever learns of it goes on to ask Postgres, and must find it there
-			err = t.guard.awaitVisible(t.running, decoder.xid)
-		}
-		if err == nil && c.state != nil {
-			err = t.recordState(c)
-		}
-		if err == nil && c.version != 0 {
-			err = t.recordWritten(decoder.written)
-		}
-		if err == nil && c.version != 0 {
-			previous, err = c.version, t.deliver(c, decoder.xid, spool)
-			t.decoded.Store(c.version)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
-	if t.poller != nil {
-		return t.poller.next(t.running, d)
-	}
-	return t.receive(d.spool.large())
-}
-
 func (t *Tail) receive(bulk bool) ([]byte, error) {
 	message, err := t.stream.Next(bulk)
 	if err != nil {
 		return nil, t.streamFailed(t.running, err)
 	}
-	if message[0] == 'C' {
-		t.db.passed(message)
+	if _, position, ok := stream.ReadEnding(message); ok {
+		t.ending = position
+	}
+	if t.stream.Between() && t.ending > t.db.furthest.Load() { // a commit has passed that no stream got through before
+		t.db.furthest.Store(t.ending)
+		t.db.silences.Store(0)
 	}
 	return message, nil
 }
@@ -302,6 +265,9 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 		return errors.Join(errNeedsText, err)
 	}
 	reason := whyUnreadable(err)
+	if xid := t.stream.Block(); reason != "" && xid != 0 && !lacksWAL(err) {
+		return t.db.detour.begin(xid, err)
+	}
 	if reason == "" || t.second {
 		return err
 	}
@@ -311,43 +277,6 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 	}
 	defer hangUp(conn)
 	return errors.Join(ended("%s", reason), err, endEpoch(ctx, conn, t.epoch.ID, reason))
-}
-
-// passed takes note of a commit's message.
-func (db *DB) passed(commit []byte) {
-	w := stream.Reader{Rest: commit}
-	w.Take(1 + 1) // its kind and its flags
-	if position := w.Uint64(); position > db.furthest.Load() {
-		db.furthest.Store(position)
-		db.silences.Store(0)
-	}
-}
-
-// endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.
-func (t *Tail) endEpoch(cause error) error {
-	reason := strings.TrimPrefix(cause.Error(), ErrEpochEnded.Error()+": ")
-	return errors.Join(cause, endEpoch(t.running, t.guard.barriers.conn, t.epoch.ID, reason))
-}
-
-func (t *Tail) deliver(c commit, xid uint32, spool *spool) error {
-	err := t.guard.awaitStandbys(t.running, c.version)
-	if err == nil && t.poller == nil {
-		err = t.guard.checkTriggers(t.running, xid)
-	}
-	if err != nil {
-		return err
-	}
-	return spool.drain(func(ops []row.Op, more bool) error {
-		if err := t.room.Acquire(t.running, weight(ops)); err != nil {
-			return err
-		}
-		select {
-		case t.queue <- row.Transaction{Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat}:
-			return nil
-		case <-t.running.Done():
-			return t.running.Err()
-		}
-	})
 }
 
 func weight(ops []row.Op) (bytes int64) {
@@ -369,6 +298,7 @@ func (t *Tail) History() uint64 { return t.epoch.history }
 func (t *Tail) Start() uint64 { return t.start }
 
 // Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.
+// Between commits it may also return the pieces of stages, as row.Transaction describes them.
 // Any error but the context's is final, and can come between two pieces; the slot has then been let go.
 func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
 	select {

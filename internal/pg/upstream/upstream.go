@@ -136,6 +136,7 @@ type DB struct {
 	publication atomic.Uint32            // the OID of the last Tail's
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
+	detour  detour
 }
 
 // The SQLSTATEs of a statement that did not get a lock.

@@ -32,9 +32,10 @@ type markLine struct {
 	latest uint32 // a place in deaths, or 0
 }
 
+// death is that of some entries of one leaf.
 type death struct {
-	tick              uint64
-	position, earlier uint32
+	tick                   uint64
+	leaf, entries, earlier uint32
 }
 
 func (m *marks) word(number int) (*markLine, *uint32) {
@@ -46,21 +47,26 @@ func (m *marks) span(number int) mapped.Span {
 	return mapped.SpanOf(&m.lines[uint(number)/leavesInLine], 1)
 }
 
-// markDead reports whether the entry was alive. The bit is set last: whoever sees it also finds the death.
+// markDead reports whether the entry was alive.
 func (m *marks) markDead(position int, tick uint64) bool {
-	line, word := m.word(position / leafEntries)
-	bit := uint32(1) << (position % leafEntries)
-	if *word&bit != 0 {
+	return m.markLeaf(position/leafEntries, 1<<(position%leafEntries), tick)
+}
+
+// markLeaf marks some entries of a leaf, if all of them are alive. The bits are set last: whoever sees one also finds its
+// death.
+func (m *marks) markLeaf(number int, entries uint32, tick uint64) bool {
+	line, word := m.word(number)
+	if *word&entries != 0 {
 		return false
 	}
 	m.used++
-	m.deaths[m.used] = death{tick, uint32(position), line.latest}
+	m.deaths[m.used] = death{tick, uint32(number), entries, line.latest}
 	atomic.StoreUint32(&line.latest, m.used)
 	if m.last.Load() != tick {
 		m.last.Store(tick)
 		m.some.Store(true)
 	}
-	atomic.OrUint32(word, bit)
+	atomic.OrUint32(word, entries)
 	return true
 }
 
@@ -73,8 +79,8 @@ func (m *marks) deadAt(number int, tick uint64) uint32 {
 	}
 	// A death that is being trimmed just now reads as it was, or as of tick 0. Either ends the walk.
 	for i := atomic.LoadUint32(&line.latest); i > m.trimmed.Load() && m.deaths[i].tick > tick; i = m.deaths[i].earlier {
-		if position := m.deaths[i].position; int(position/leafEntries) == number {
-			dead &^= 1 << (position % leafEntries)
+		if int(m.deaths[i].leaf) == number {
+			dead &^= m.deaths[i].entries
 		}
 	}
 	return dead

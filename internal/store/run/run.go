@@ -21,7 +21,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -65,6 +67,7 @@ type Run struct {
 	rowLines  int   // cache lines that a typical row touches
 	wholeKeys bool  // its filters cannot be asked for the start of a key
 	dead      int
+	doomed    atomic.Int32 // how many sets of its rows are open
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -123,6 +126,22 @@ func (r *Run) Index(number int) *Index { return &r.indexes[number] }
 // Floor returns a version that no row's is below.
 func (r *Run) Floor() uint64 { return r.floor }
 
+// SetFloor moves every row's version with the floor, in the run's file too, which it does not sync. It changes the Seal.
+// Nobody may be reading the run.
+func (r *Run) SetFloor(path string, floor uint64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	var was, now [footerSize]byte
+	le.PutUint64(was[:], r.floor)
+	le.PutUint64(now[:], floor)
+	_, err = file.WriteAt(now[:8], r.Seal.Size-footerSize)
+	// A CRC is linear, so the change in the file's follows from the change in its last bytes alone.
+	r.floor, r.Seal.Sum = floor, r.Seal.Sum^Checksum(0, was[:])^Checksum(0, now[:])
+	return errors.Join(err, file.Close())
+}
+
 // Leaves returns how many its indexes have.
 func (r *Run) Leaves() (n int) {
 	for i := range r.indexes {
@@ -156,16 +175,22 @@ func uvarint(b []byte, at int) (v uint64, next int) {
 
 // Find returns the row with a primary sort key, if it is alive at a tick.
 func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+	_, at, ok := r.Locate(key, hash, tick)
+	return at, ok
+}
+
+// Locate is Find, and also returns the row's position in the primary index.
+func (r *Run) Locate(key []byte, hash filter.Hash, tick uint64) (position int, at Ref, ok bool) {
 	x := &r.indexes[0]
 	if !x.filter.MayHave(hash) {
-		return 0, false
+		return 0, 0, false
 	}
-	position, at, ok := x.find(x.locate(key), key)
+	position, at, ok = x.find(x.locate(key), key)
 	if !ok || x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0 {
-		return 0, false
+		return 0, 0, false
 	}
 	mapped.Prefetch(&r.data[at], r.rowLines)
-	return at, true
+	return position, at, true
 }
 
 // FilterSpan returns where an index's filter knows of a hash.
