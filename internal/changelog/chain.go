@@ -168,6 +168,7 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		piece.Version = c.version // which the pieces of a stage did not know
 		pieces, size = append(pieces, piece), size+n
 		if !piece.More {
 			c.time = piece.Time.UnixMicro()

@@ -254,13 +254,15 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	n.want(0, 1, 0)
 }
 
-// It has a server of its own, or every other test's slot would read through its rows too.
+// It has a server of its own, or every other test's slot would read through its rows too. Its migration keeps the
+// transaction from being staged.
 func TestMillionRowTransactionCutByATailersDeath(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, pgtest.Server(t, localpg.Options{}).URL("postgres"), 1)
 	n := w.current()
 	before := w.stream(n.state().version).State.Bytes
-	count := w.grow(1_000_000)
+	pgtest.Exec(t, w.url, "alter table item add extra int; select grow(1000000)")
+	count := w.number("select n from item where id = 0")
 	await(t, "parts in the stream", func() bool { return w.stream(0).State.Bytes > before+1<<20 })
 	w.tailers[0].kill()
 	t.Logf("killed the tailer with %d bytes in the stream", w.stream(0).State.Bytes)

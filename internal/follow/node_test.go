@@ -78,20 +78,25 @@ func (n *node) Begin(epoch row.Epoch, first store.Tick) {
 	if epoch.ID == s.epoch && first.Version < s.version {
 		n.t.Errorf("began again at %d, after %d", first.Version, s.version)
 	}
-	s.running, s.epoch, s.version, s.rows, s.lastTick = true, epoch.ID, first.Version, 0, time.Now()
+	s.running, s.epoch, s.version, s.lastTick = true, epoch.ID, first.Version, time.Now()
 	s.inside = false
-	reader := first.Snapshot.Reader()
-	cursor := reader.Scan(epoch.Schema.Table("item").Indexes[0], nil, []byte{0xff}, false)
-	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
-		n.put(r.Row)
-	}
-	cursor.Close()
-	if err := reader.Close(); err != nil {
+	if err := n.recount(first.Snapshot, epoch.Schema.Table("item")); err != nil {
 		n.ReportDamage(err)
 	} else if s.begunAt = s.count; s.rows != s.count {
 		n.t.Errorf("began with %d rows and a count of %d", s.rows, s.count)
 	}
 	first.Snapshot.Release()
+}
+
+func (n *node) recount(snapshot store.Snapshot, item *row.Table) error {
+	n.seen.rows = 0
+	reader := snapshot.Reader()
+	cursor := reader.Scan(item.Indexes[0], nil, []byte{0xff}, false)
+	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+		n.put(r.Row)
+	}
+	cursor.Close()
+	return reader.Close()
 }
 
 func (n *node) put(r row.Row) {
@@ -113,6 +118,11 @@ func (n *node) Tick(tick store.Tick) {
 	for _, change := range tick.Changes {
 		if change.Table.Name == "item" {
 			n.put(change.New.Row)
+		}
+	}
+	for _, t := range tick.Truncated {
+		if err := n.recount(tick.Snapshot, t); err != nil {
+			n.t.Error(err)
 		}
 	}
 	s.largestTick = max(s.largestTick, len(tick.Changes))

@@ -34,13 +34,13 @@ func (s stager) Add(ctx context.Context, after uint64, ops []row.Op) error {
 	if err := s.Stage.Add(ops); err != nil {
 		return err
 	}
-	return s.of.noteIDs([]row.Transaction{{Ops: ops}}) // a sequence does not take back the ids of a transaction that aborts
+	return s.of.noteIDs(s.Schema, []row.Transaction{{Ops: ops}}) // a sequence does not take back the ids of an abort
 }
 
-func (f *Follower) noteIDs(transactions []row.Transaction) error {
+func (f *Follower) noteIDs(schema *row.Schema, transactions []row.Transaction) error {
 	f.marksMu.Lock()
 	defer f.marksMu.Unlock()
-	return f.marks.Note(f.copy.Origin().Epoch.Schema, transactions)
+	return f.marks.Note(schema, transactions)
 }
 
 // commitStage makes the tick of a staged commit. After changelog.ErrNotStaged, the reader gives that commit again in pieces.

@@ -71,7 +71,7 @@ func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
 		transactions, err = t.reader.Next(ctx)
 	}
 	if err == nil {
-		err = t.noteIDs(transactions)
+		err = t.noteIDs(t.copy.Origin().Epoch.Schema, transactions)
 	}
 	return transactions, err
 }

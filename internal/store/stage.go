@@ -25,6 +25,8 @@ const stagedVersion = 1
 //
 // One goroutine at a time may use it, and it must be closed before the copy is replaced or rolled back.
 type Stage struct {
+	Schema *row.Schema // of its ops: the copy's when it began
+
 	copy, own *engine
 	doom      doom
 	listing   listing
@@ -41,7 +43,7 @@ func (s *Store) Stage() (*Stage, error) {
 	}
 	now := e.snapshot()
 	defer now.Release()
-	g := &Stage{copy: e, doom: doom{rows: map[layer]doomedRows{}}}
+	g := &Stage{Schema: now.layout.schema, copy: e, doom: doom{rows: map[layer]doomedRows{}}}
 	g.listing = listing{mostChanges: e.mostListed, mostBytes: e.mostListedBytes}
 	g.own = &engine{tuning: e.tuning, midTransaction: true, coalescer: coalescer{under: &g.doom}}
 	g.own.memtableLimit = min(e.memtableLimit, 2*e.flushBytes)
@@ -65,12 +67,12 @@ func (g *Stage) Add(ops []row.Op) error {
 		return errClosed
 	}
 	defer now.Release()
-	schema := g.own.schema()
+	tables := g.Schema.Tables
 	for i := range ops {
-		if int(ops[i].Table) >= len(schema.Tables) || schema.Tables[ops[i].Table].Hidden || ops[i].Kind > row.Truncate {
+		if int(ops[i].Table) >= len(tables) || tables[ops[i].Table].Hidden || ops[i].Kind > row.Truncate {
 			return fmt.Errorf("%w: it does more than change rows of served tables", ErrUnfit)
 		}
-		if t := schema.Tables[ops[i].Table]; !slices.Contains(g.tables, t) {
+		if t := tables[ops[i].Table]; !slices.Contains(g.tables, t) {
 			g.tables = append(g.tables, t)
 		}
 		g.bytes += len(ops[i].Row)
@@ -93,12 +95,6 @@ func (g *Stage) Add(ops []row.Op) error {
 
 // unfit hides the kind of its cause: what is damage in a commit may only show that a stage has been rolled back.
 func unfit(cause error) error { return fmt.Errorf("%w: %v", ErrUnfit, cause) }
-
-func (e *engine) schema() *row.Schema {
-	now := e.snapshot()
-	defer now.Release()
-	return now.layout.schema
-}
 
 func (g *Stage) apply(pieces []row.Transaction) (rest []row.Transaction, _ error) {
 	tick, err := g.own.apply(pieces)
@@ -131,7 +127,7 @@ func (g *Stage) followLocals(of *layout) error {
 	defer own.Release()
 	var wanted []localIndex
 	changed := false
-	for id, t := range own.layout.schema.Tables {
+	for id, t := range g.Schema.Tables {
 		if of.schema.Has(t) {
 			wanted = append(wanted, of.tables[id].locals...)
 			changed = changed || !sameSet(of.tables[id].locals, own.layout.tables[id].locals)
@@ -140,7 +136,7 @@ func (g *Stage) followLocals(of *layout) error {
 	if !changed {
 		return nil
 	}
-	err := g.own.adoptLocals(own.layout.schema, wanted)
+	err := g.own.adoptLocals(g.Schema, wanted)
 	for i := 0; i < len(wanted) && err == nil; i++ {
 		err = g.own.indexer.backfill(wanted[i], g.own.indexer.request.Load(), true)
 	}

@@ -239,7 +239,8 @@ func (f *fixture) next() (row.Transaction, error) {
 		case tx.More:
 			f.stages[tx.Stage] = append(f.stages[tx.Stage], tx)
 		default:
-			f.pending = append(f.stages[tx.Stage], tx)
+			f.pending = f.stages[tx.Stage]
+			f.pending[len(f.pending)-1].More = false
 			for i := range f.pending {
 				f.pending[i].Version, f.pending[i].Time = tx.Version, tx.Time
 			}

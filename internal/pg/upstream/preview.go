@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -121,23 +120,14 @@ func (p *preview) moveTo(next *state) bool {
 		return true
 	}
 	for oid := range d.relations {
-		if was := d.state.entriesOf(oid); was == "" || was != next.entriesOf(oid) {
+		was, now := d.state.namesOf(oid), next.namesOf(oid)
+		edited := func(name string) bool { return next.Entries[name] != d.state.Entries[name] }
+		if len(was) == 0 || len(now) != len(was) || slices.ContainsFunc(was, edited) {
 			return false
 		}
 	}
 	d.state = next
 	return true
-}
-
-// entriesOf returns the text of the entries that have a relation as a leaf.
-func (s *state) entriesOf(oid uint32) (text string) {
-	for _, name := range slices.Sorted(maps.Keys(s.Entries)) {
-		if e := s.Entries[name]; e.Note.Shape.leaf(oid) != nil {
-			encoded, _ := json.Marshal(e) // nothing in it can fail to marshal
-			text += string(encoded)
-		}
-	}
-	return text
 }
 
 // finishPreview comes once the decoder has begun the committed transaction. If the preview holds, it sends the remaining

@@ -198,13 +198,19 @@ func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
 	firstPiece := func() (tx row.Transaction) {
 		for len(tx.Ops) == 0 {
 			var err error
-			tx, err = f.tail.Next(f.ctx)
+			tx, err = f.next()
 			f.must(err)
 		}
 		return tx
 	}
-	cut := firstPiece()
-	f.tail.Confirm(cut.Version)
+	var err error
+	var cut row.Transaction
+	for ; len(cut.Ops) == 0; f.must(err) { // the stage has not ended
+		cut, err = f.tail.Next(f.ctx)
+	}
+	f.tail.Confirm(ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
+	f.retail(options)
+	cut = firstPiece()
 	f.retail(options)
 
 	next := int64(1)

@@ -1,0 +1,279 @@
+package upstream
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/failover"
+)
+
+const streamedTables = `create table t (id int primary key, n int, v text, twice int generated always as (2 * n) stored);
+	alter table t alter v set storage external;
+	create table other (id int primary key, n int)`
+
+// session is a connection with an open transaction.
+type session struct {
+	f    *fixture
+	conn *pgx.Conn
+}
+
+func (f *fixture) begin(statements ...string) session {
+	s := session{f, pgtest.Connect(f, f.url)}
+	s.exec("begin")
+	s.exec(statements...)
+	return s
+}
+
+func (s session) exec(statements ...string) {
+	s.f.Helper()
+	for _, statement := range statements {
+		_, err := s.conn.Exec(s.f.ctx, statement)
+		s.f.must(err)
+	}
+}
+
+func insertRange(table string, from, to int) string {
+	return fmt.Sprintf("insert into %s (id, n) select i, i from generate_series(%d, %d) i", table, from, to)
+}
+
+// wantStages catches up, and checks how many stages are open and how many have committed since the last call.
+func (f *fixture) wantStages(open, committed int) {
+	f.Helper()
+	if f.catchUp(); len(f.stages) != open || f.staged != committed {
+		f.Fatalf("%d stages are open and %d have committed; want %d and %d", len(f.stages), f.staged, open, committed)
+	}
+	f.staged = 0
+}
+
+func followStreamed(t *testing.T, triggered bool) *fixture {
+	f := followOwnServer(t, triggered, streamedTables, tables("t", "other"))
+	f.verify()
+	return f
+}
+
+func TestOpenTransactionsAreStagedAndLaterCommitsPassThem(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		f := followStreamed(t, triggered)
+		first, second := f.begin(insertRange("t", 1, 20_000)), f.begin(insertRange("other", 1, 30_000))
+		f.exec("insert into other values (0, 0)")
+		f.wantStages(2, 0)
+		if len(f.copy) != 1 {
+			t.Fatalf("%d rows are shown", len(f.copy))
+		}
+		second.exec("rollback")
+		f.wantStages(1, 0)
+		first.exec("update t set id = -id, v = "+large+" where id <= 100", "update t set id = id - 1000, n = 0 where id < 0", "commit")
+		f.wantStages(0, 1)
+		f.exec("update t set n = 7 where id = 5000") // Postgres does not describe the table again
+		f.verify()
+	})
+}
+
+func TestARollbackToASavepointTakesBackWhatWasStaged(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	s := f.begin(insertRange("t", 1, 10_000), "savepoint a", insertRange("other", 1, 10_000),
+		"savepoint b", "update t set n = -n", "release b")
+	f.wantStages(1, 0)
+	s.exec("rollback to a", "update t set n = 1 where id < 5", insertRange("other", 1, 3), "commit")
+	f.wantStages(0, 1)
+	f.verify()
+}
+
+func TestSmallRollbacksKeepTheStage(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	s := f.begin(insertRange("t", 1, 10_000))
+	f.wantStages(1, 0)
+	stage := slices.Collect(maps.Keys(f.stages))[0]
+	s.exec(`do $$ begin for i in 1..2000 loop begin
+		insert into t (id, n) select -10 * i - j, j from generate_series(0, 9) j;
+		if i % 3 = 0 then raise 'no'; end if;
+	exception when raise_exception then end; end loop; end $$`)
+	if f.catchUp(); f.stages[stage] == nil {
+		t.Error("the stage was begun again")
+	}
+	s.exec("commit")
+	f.wantStages(0, 1)
+	f.verify()
+}
+
+// After a restart, Postgres spills what it reads again of an open transaction. It then streams the first subtransaction from
+// its files, forgets that it has, and says nothing when that is rolled back.
+func TestRowsOfARollbackThatPostgresDoesNotReportAreNeverShown(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	s := f.begin("insert into other values (0, 0)", "savepoint a", insertRange("other", 1, 10_000),
+		"savepoint b", insertRange("other", 10_001, 20_000))
+	f.catchUp()
+	f.tail.Confirm(f.version)
+	f.retail(TailOptions{})
+	s.exec(insertRange("other", 20_001, 30_000))
+	f.catchUp()
+	s.exec("rollback to a", "insert into other values (-1, 0)", "commit")
+	before := f.tail
+	if f.verify(); len(f.copy) != 2 {
+		t.Fatalf("%d rows are shown", len(f.copy))
+	}
+	t.Log("Postgres has the fault:", f.tail != before)
+	f.awaitStreaming()
+}
+
+// awaitStreaming follows the Tail until it is past any detour.
+func (f *fixture) awaitStreaming() {
+	f.await("the slot is streamed again", func() bool {
+		f.catchUp()
+		f.tail.Confirm(f.version)
+		return f.tail.stream.Streaming
+	})
+}
+
+func TestARowThatCannotBeReadEndsNothingIfItIsRolledBack(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"), "create database app template template0 locale_provider libc locale 'C' encoding WIN1252")
+	f := followAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", tables("t"))
+	s := f.begin("insert into t values (0, 0, chr(129))", insertRange("t", 1, 10_000))
+	f.exec("insert into t values (-1)")
+	if f.catchUp(); f.tail.stream.Streaming || len(f.copy) != 1 {
+		t.Fatalf("%d rows are shown, and streaming is %v", len(f.copy), f.tail.stream.Streaming)
+	}
+	s.exec("rollback")
+	f.awaitStreaming()
+	f.verify()
+}
+
+func TestAnOpenTransactionThatTheDiskRefusesHoldsUpNoCommit(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	f.retail(TailOptions{SpoolDir: t.TempDir() + "/missing"})
+	s := f.begin(insertRange("other", 1, 20_000))
+	f.exec("insert into other values (0, 0)")
+	if f.catchUp(); len(f.copy) != 1 {
+		t.Fatalf("%d rows are shown", len(f.copy))
+	}
+	s.exec("rollback")
+	f.awaitStreaming()
+	f.verify()
+}
+
+func TestMigrationsAndTruncationsInAndBesideAnOpenTransaction(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		f := followStreamed(t, triggered)
+		s := f.begin(insertRange("t", 1, 10_000))
+		f.wantStages(1, 0)
+		f.exec("alter table other add beside int")
+		s.exec("update t set n = 0", "commit")
+		f.verify()
+
+		s = f.begin("update t set n = 1", "alter table t add inside int", "update t set inside = id")
+		f.catchUp()
+		s.exec("commit")
+		f.verify()
+
+		s = f.begin("alter table t drop inside", "update t set n = 2")
+		f.catchUp()
+		s.exec("rollback", "update t set inside = 0 where id = 1")
+		f.verify()
+
+		s = f.begin("update t set n = 3", "truncate t", insertRange("t", 5000, 15_000))
+		f.catchUp()
+		s.exec("commit")
+		f.verify()
+
+		f.exec("alter table t add filled uuid default gen_random_uuid()") // the backfill runs beside the next
+		s = f.begin("update t set n = 4 where id > 7000")
+		f.catchUp()
+		s.exec("commit")
+		f.verify()
+	})
+}
+
+func TestASecondTailGivesTheSameOpsWithoutStages(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	second := f.second()
+	second.stages = nil
+	f.catchUp()
+	s := f.begin(insertRange("t", 1, 10_000), "savepoint a", "delete from t where id > 100")
+	second.wantStages(0, 0)
+	s.exec("rollback to a", "update t set n = 1 where id < 9000", "commit")
+	if first, again := f.catchUp(), second.catchUp(); f.staged != 1 || !reflect.DeepEqual(first, again) {
+		t.Errorf("%d stages gave %d ops, and the second Tail %d", f.staged, len(first), len(again))
+	}
+}
+
+func TestAStagedCommitWaitsForTheStandby(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL("count(*) = 1 from levada.replica where servers > 0")
+	f.say(failover.MayPromote, "spare")
+	s := f.begin("insert into t select i, 'v' from generate_series(10, 20000) i")
+	f.wantStages(1, 0)
+	standby.Kill()
+	s.exec("commit")
+	f.wantHeldBack("spare")
+	for f.tail.Buffered() {
+		if tx, _ := f.tail.Next(f.ctx); tx.Stage != 0 && !tx.More {
+			t.Fatal("the stage was committed")
+		}
+	}
+}
+
+// Sessions write, set savepoints, roll back and commit at random, while the tailer restarts.
+func TestRandomOpenTransactionsAddUpToWhatPostgresHas(t *testing.T) {
+	t.Parallel()
+	for seed, major := range []string{"", "", "17", "18"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			url := pgtest.Server(t, localpg.Options{}).URL("postgres")
+			if major != "" {
+				url = onPostgres(t, major)
+			}
+			f, random := followAs(t, url, true, streamedTables, tables("t", "other")), rand.New(rand.NewPCG(uint64(seed), 0))
+			f.verify()
+			sessions, depths := []session{f.begin(), f.begin(), f.begin()}, make([]int, 3)
+			for range 150 {
+				i := random.IntN(len(sessions))
+				from := i*1_000_000 + random.IntN(6000)
+				to, table := from+[]int{3, 300, 5000}[random.IntN(3)], []string{"t", "other"}[random.IntN(2)]
+				where := fmt.Sprintf(" where id between %d and %d", from, to)
+				switch s, what := sessions[i], random.IntN(20); {
+				case what < 5:
+					s.exec(insertRange(table, from, to) + " on conflict (id) do update set n = excluded.n + 1")
+				case what < 6:
+					s.exec("delete from " + table + where)
+				case what < 8:
+					s.exec(fmt.Sprintf("update t set v = repeat('x', %d)%s and id %% 2000 = 0", random.IntN(600_000), where))
+				case what < 11:
+					depths[i]++
+					s.exec(fmt.Sprint("savepoint s", depths[i]))
+				case what < 14 && depths[i] > 0:
+					depths[i] = 1 + random.IntN(depths[i])
+					s.exec(fmt.Sprint("rollback to s", depths[i]))
+				case what < 16:
+					depths[i] = 0
+					s.exec([]string{"commit", "commit", "rollback"}[random.IntN(3)], "begin")
+				case what < 19:
+					f.catchUp()
+				default:
+					f.tail.Confirm(f.version)
+					f.retail(TailOptions{})
+				}
+			}
+			for _, s := range sessions {
+				s.exec("commit")
+			}
+			f.verify()
+		})
+	}
+}
