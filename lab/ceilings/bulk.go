@@ -16,12 +16,14 @@ var (
 	bulkRows     = flag.Int("bulk", 1_000_000, "bulk: rows that the job updates")
 	unsyncedRows = flag.Int("unsynced", 5_000_000, "bulk: rows inserted into a table that is not synced")
 	mediumRows   = flag.Int("medium", 20_000, "bulk: rows in each of five commits that change every reader's list")
-	jobs         = flag.String("jobs", "batches,medium,unsynced,one", "bulk: the jobs to run")
+	jobs         = flag.String("jobs", "batches,medium,unsynced,insert,one", "bulk: the jobs to run")
 )
 
 // bulk times a client that reads none of the rows of some large jobs.
 func bulk(s *stack) {
 	s.seed()
+	s.sql("create table bare (id int primary key, tenant int not null, n bigint not null) with (autovacuum_enabled = off)")
+	s.syncTable("bare")
 	log, tailer, node := s.logServer(), s.tailer(), s.clusterNode("node", 10).awaitReady()
 	lists := readers(node, 200)
 	beside := func(label string, job func()) *waits {
@@ -43,6 +45,8 @@ func bulk(s *stack) {
 	}
 	if wanted("medium") {
 		var last waits
+		tailer.profile("medium", 7)
+		node.profile("medium", 7)
 		beside(fmt.Sprintf("five commits of %d", *mediumRows), func() {
 			for range 5 {
 				last.add(s.changeEveryList(lists))
@@ -57,6 +61,14 @@ func bulk(s *stack) {
 			s.sql(fmt.Sprintf("insert into unsynced select g, md5(g::text) from generate_series(1, %d) g", *unsyncedRows))
 		})
 		s.sql("drop table unsynced")
+	}
+	if wanted("insert") { // which Postgres makes many times faster than an update
+		tailer.profile("insert", 3)
+		node.profile("insert", 3)
+		beside("one insert into a table with only a key", func() {
+			s.sql(fmt.Sprintf("insert into bare select g, g %% %d, g from generate_series(1, %d) g", tenants, *bulkRows))
+		})
+		s.awaitAnswer(open(lists[0], "bare", 1), "bare", 1, listLimit)
 	}
 	if !wanted("one") {
 		s.checkAnswers(node, lists)

@@ -124,6 +124,7 @@ var metrics = []metric{
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
 	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
 		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},
+	one("staged_commits_total", "staged_commits", "Large transactions that the node had made ready before they committed."),
 	one("log_fetches_total", "log_fetches", "Questions for batches that did not come live."),
 	one("log_fetched_bytes_total", "log_fetched_bytes", "Bytes of the answers."),
 	one("log_fetch_timeouts_total", "log_fetch_timeouts", "Such questions that got no answer in time."),
