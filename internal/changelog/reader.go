@@ -36,7 +36,7 @@ type Reader struct {
 	stop    func()
 	timer   *time.Timer
 	chain   chain
-	staging *staging
+	staging staging
 
 	heard uint64 // the latest version known to exist
 	// ahead is the live batches that came after a gap. Keeping them means that the gap does not grow while the reader
@@ -60,18 +60,19 @@ func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string
 // ReadAndStage is Read for an owner that makes large transactions ready while they are open. Begin is called for each,
 // on a goroutine of its own.
 func (l *Log) ReadAndStage(epoch string, version uint64, committed time.Time, dir string, begin func() (Stager, error)) *Reader {
-	stages := &staging{log: l, begin: begin, active: map[uint64]*staged{}, heard: map[uint64]time.Time{}}
-	stages.ctx, stages.stop = context.WithCancel(context.Background())
 	r := &Reader{
 		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
-		chain: chain{dir: dir, version: version, staging: stages}, staging: stages,
+		chain:   chain{dir: dir, version: version},
+		staging: staging{log: l, begin: begin, active: map[uint64]*staged{}, heard: map[uint64]time.Time{}},
 	}
+	r.chain.staging = &r.staging
+	r.staging.ctx, r.staging.stop = context.WithCancel(context.Background())
 	if !committed.IsZero() {
 		r.chain.time = committed.UnixMicro()
 	}
 	r.stop = l.failover.listen(func(b *live) {
 		if b.epoch == epoch {
-			stages.hear(b)
+			r.staging.hear(b)
 		}
 		select {
 		case r.live <- b:
