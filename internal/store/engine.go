@@ -79,6 +79,7 @@ type engine struct {
 	key       []byte // scratch
 
 	midTransaction bool // the last tick ended within a transaction, so the present state must not be saved
+	committing     bool // a stage is taking the present local indexes into its commit, so they must not change
 	building       bool // some index of the schema waits for a rewrite
 
 	// arenaReaders is the snapshots that may still be reading the active memtables, oldest first. A dead row is unlinked

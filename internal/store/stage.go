@@ -145,6 +145,8 @@ func (g *Stage) followLocals(of *layout) error {
 
 // Commit makes one tick of the stage, which must then be closed. It belongs to the goroutine that calls Apply.
 func (g *Stage) Commit(version uint64, at time.Time) (Tick, error) {
+	g.copy.setCommitting(true)
+	defer g.copy.setCommitting(false)
 	if err := g.Add(nil); err != nil { // whatever has moved is found again before the ticks' lock is taken
 		return Tick{}, err
 	}
@@ -159,10 +161,16 @@ func (g *Stage) Commit(version uint64, at time.Time) (Tick, error) {
 	if err := g.install(&tick); err != nil {
 		return Tick{}, err
 	}
-	g.copy.indexer.wake() // in case it has adopted an index just now
 	g.listing.fill(&tick)
 	checkTick(tick)
 	return tick, nil
+}
+
+func (e *engine) setCommitting(committing bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.committing = committing
+	e.changed.Broadcast() // which also lets the compactor see the stage's runs
 }
 
 func (g *Stage) setVersion(version uint64) error {
@@ -218,7 +226,6 @@ func (g *Stage) install(tick *Tick) error {
 	e.publish(l, number)
 	e.version.Store(tick.Version)
 	e.time.Store(tick.Time.UnixMicro())
-	e.changed.Broadcast()
 	tick.Snapshot = e.snapshot()
 	return nil
 }
