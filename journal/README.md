@@ -628,3 +628,4 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
+- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
