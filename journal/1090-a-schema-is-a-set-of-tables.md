@@ -48,6 +48,12 @@ A small schema is sent whole, because then an offline Go client can show writes 
 
 The Go client found one trap. After a restore, it dooms a write that names a lost row by its key, and it took the key's name from the schema. For a table outside its subset it now tests every column.
 
+## Backfills
+
+A backfill of 500,000 narrow rows ran at its default limit, 19,000 rows a second. Postgres took 13.6 ms for each chunk of 1,000, and the tailer waited for each to come back through the WAL before it asked for the next.
+With a limit of 100,000, four chunks on their way, and no function call for a row that is not too long, it ran at 69,000 to 77,000, under a load of 70 to 85. Adding up a row's sizes before searching for its longest value took a chunk from 9.5 to 8.1 ms.
+So Postgres's one process allows about 120,000, which is now the limit.
+
 ## What is left
 
 - With 1,000 tables a node answered after 23 s, under a load of 70. With 5,000, the first copy ran out of Postgres's lock table, since each worker locks every table at once.

@@ -9,14 +9,15 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// DefaultBackfillRate takes about a tenth of a core on each node, for narrow rows.
-const DefaultBackfillRate = 20_000
+// DefaultBackfillRate takes about half a core on each node, for narrow rows.
+const DefaultBackfillRate = 120_000
 
 const (
 	// A chunk is small enough to travel as any other commit does, and to keep its rows locked for milliseconds.
 	chunkBytes    = 128 << 10
 	mostInChunk   = 1000
 	firstInChunk  = 16
+	chunksAhead   = 4 // that may be on their way through the WAL
 	progressEvery = 10 * time.Second
 )
 
@@ -37,7 +38,7 @@ type backfill struct {
 	notBefore, readInVain time.Time
 }
 
-// backfill sends the next chunk of an entry's shadow table down the WAL, and waits until it has come back and the rate allows the
+// backfill sends the next chunk of an entry's shadow table down the WAL, and waits until few are on their way and the rate allows the
 // next. So it goes no faster than the log takes it, and holds nothing in memory.
 func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	f, err := r.backfillOf(s, e.Shadow)
@@ -50,7 +51,8 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	var count, size int
 	var atEnd bool
 	var obstacle *Obstacle
-	began, chunks := time.Now(), r.chunks.Load()
+	began := time.Now()
+	r.chunksSent = max(r.chunksSent, r.chunks.Load()) // a former tailer's may have come too
 	err = r.conn.QueryRow(r.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
 		r.epoch.ID, f.birth, f.name, e.Note.Shape.OID, selectList(e.Shadow), e.Note.Shape.Key, f.most, oversizeSQL(e.Shadow)).
 		Scan(&count, &size, &atEnd, &obstacle)
@@ -67,6 +69,7 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 		r.try("backfill "+f.name, errors.New(obstacle.String()))
 		return false, nil
 	}
+	r.chunksSent++
 	f.most = max(1, min(2*f.most, f.most*chunkBytes/max(size, 1), mostInChunk, r.db.BackfillRate/10))
 	f.rows += int64(count)
 	if time.Since(f.logged) > progressEvery {
@@ -76,7 +79,7 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	if atEnd {
 		return true, r.finish(f)
 	}
-	r.await(func() bool { return r.chunks.Load() > chunks }) // a former tailer's chunk can only end this wait early
+	r.await(func() bool { return r.chunks.Load()+chunksAhead > r.chunksSent })
 	r.pause(time.Duration(count)*time.Second/time.Duration(r.db.BackfillRate) - time.Since(began))
 	return true, nil
 }

@@ -69,24 +69,29 @@ var errRowTooLong = stream.ErrRowTooLong
 // oversizeSQL returns an expression for the name of the first column of the row t whose value is too long. If there is
 // none, it gives the empty text for a row that is too long as a whole, and otherwise NULL.
 func oversizeSQL(table *row.Table) string {
-	sizes := "(null::text, 0::int8)"
+	sizes, total := "(null::text, 0::int8)", "0::int8"
 	for _, c := range table.Columns {
+		var size string
 		value := "t." + pgx.Identifier{c.Name}.Sanitize()
-		name := "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name) + "'"
 		switch c.Type.Kind {
 		case row.Bytes:
-			sizes += fmt.Sprintf(", (%s, pg_catalog.octet_length(%s))", name, value)
+			size = "pg_catalog.octet_length(" + value + ")"
 		case row.Array:
-			sizes += fmt.Sprintf(`, (%s, (select %d operator(pg_catalog.+) pg_catalog.sum(%d operator(pg_catalog.+) coalesce(%s, 0))
-				from (select pg_catalog.unnest(%s) e) a))`,
-				name, arrayOverhead, elementOverhead, elementBytesSQL(c.Type.Elem), value)
+			size = fmt.Sprintf(`(select %d operator(pg_catalog.+) pg_catalog.sum(%d operator(pg_catalog.+) coalesce(%s, 0))
+				from (select pg_catalog.unnest(%s) e) a)`, arrayOverhead, elementOverhead, elementBytesSQL(c.Type.Elem), value)
 		case row.Text, row.JSON, row.Other:
-			sizes += fmt.Sprintf(", (%s, levada.printed_bytes(%s))", name, value)
+			size = "levada.printed_bytes(" + value + ")"
+		default:
+			continue
 		}
+		sizes += fmt.Sprintf(", (E'%s', %s)", strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name), size)
+		total += " operator(pg_catalog.+) coalesce(" + size + ", 0)"
 	}
-	return fmt.Sprintf(`(select coalesce((pg_catalog.array_agg(v.name) filter (where v.bytes operator(pg_catalog.>) %d))[1],
-		case when pg_catalog.sum(v.bytes) operator(pg_catalog.>) %d then '' end) from (values %s) v(name, bytes))`,
-		maxValueBytes, maxRowBytes-rowOverhead, sizes)
+	// The subquery costs more than reading the row, so it is only for a row that is long enough to need it.
+	return fmt.Sprintf(`(case when (%s) operator(pg_catalog.>) %[2]d then (
+		select coalesce((pg_catalog.array_agg(v.name) filter (where v.bytes operator(pg_catalog.>) %[2]d))[1],
+		case when pg_catalog.sum(v.bytes) operator(pg_catalog.>) %d then '' end) from (values %s) v(name, bytes)) end)`,
+		total, maxValueBytes, maxRowBytes-rowOverhead, sizes)
 }
 
 // unprintable reports whether Postgres failed because a value would take over 1 GB as text, which is its own limit.

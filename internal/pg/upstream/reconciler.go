@@ -33,6 +33,8 @@ type reconciler struct {
 	conn      *pgx.Conn
 	backfills map[uint32]*backfill // by birth
 	warned    map[string]time.Time
+	// chunksSent is what Tail.chunks will be once every chunk so far has come back.
+	chunksSent uint64
 
 	compared   time.Time
 	madeWhole  time.Time

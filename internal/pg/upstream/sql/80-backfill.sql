@@ -83,7 +83,8 @@ begin
     string_agg(own || equals || 'k.k' || place, ' and '), string_agg('k.k' || place, ', ' order by place),
     string_agg('k.k' || place || '::text', ', ' order by place)
   into texts, is_given, is_chosen, chosen, chosen_texts from levada.key_parts(root, key_columns);
-  source := format('select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t',
+  source := format('select case when %1$s is null or levada.passable(%1$s, array[%2$s], t.xmin) then record_send(row(%3$s)) end r
+    from %4$s t',
     oversize, texts, select_list, root::regclass);
   select 0, 0, false into taken, bytes, at_end;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
