@@ -1,0 +1,24 @@
+// Package scratch makes files that have no name, so that a crash leaves nothing behind.
+package scratch
+
+import "os"
+
+// File makes one in a folder, or in the temporary folder if that is empty. It takes room until it is closed.
+func File(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "levada-scratch-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// Discard closes such a file, or nil, in the background: the kernel takes tenths of a second to free a gigabyte.
+func Discard(file *os.File) {
+	if file != nil {
+		go file.Close()
+	}
+}
