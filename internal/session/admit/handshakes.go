@@ -3,112 +3,63 @@ package admit
 import (
 	"cmp"
 	"container/list"
+	"context"
 	"net/netip"
 	"runtime"
-	"sync"
 	"time"
 )
 
-// fewHandshakes is how many handshakes of one network may wait before its further ones go behind those of others.
-const fewHandshakes = 8
+const (
+	// fewHandshakes is how many handshakes of one network may wait before its further ones go behind those of others.
+	fewHandshakes = 8
+	// A turn that ends wakes the next handshake on the same core, ahead of all other work there. So only so many run in a row.
+	handshakesInARow = 4
+)
 
-// Handshakes lets only a few TLS handshakes compute their keys and signatures at once. Each takes about a millisecond, and
-// Go shares its cores equally among the goroutines that can run. So the 3,000 handshakes of a dead machine's clients
-// would keep ticks and heartbeats waiting for seconds, and the node's own clients would take it for dead too.
+// Handshake waits for a turn to compute a TLS handshake's keys and signature. It reports false if none came in time.
+// Otherwise the caller must call EndHandshake.
 //
 // The newest goes first. A client gives a dial only a few seconds, so in a long line the oldest has no time left to use
 // its signature. It would dial again, the line would stay as long, and nobody would ever get through.
 //
 // A stranger who dials faster than the node can sign would nearly always be the newest. So what a network has beyond a
 // few waits in a second list. Behind a load balancer that list has the whole crowd, in the same order.
-//
-// Invariant: nobody waits while a turn is free. Any goroutine may use the line.
-type Handshakes struct {
-	patience time.Duration
-
-	mu           sync.Mutex
-	free         int       // turns
-	few, further list.List // of *tlsWaiter, oldest first
-	byNetwork    map[netip.Addr]int
-}
-
-type tlsWaiter struct {
-	network netip.Addr
-	list    *list.List // nil once it has been answered
-	hasTurn chan bool
-}
-
-// NewHandshakes leaves at least half of several cores to the clients that are connected.
-func NewHandshakes(cores int, patience time.Duration) *Handshakes {
-	return &Handshakes{free: max(cores/2, 1), patience: patience, byNetwork: map[netip.Addr]int{}}
-}
-
-// TakeTurn reports false if no turn came in time. Otherwise the caller must end it.
-func (l *Handshakes) TakeTurn(network netip.Addr) bool {
-	if !l.await(network) {
+func (c *Controller) Handshake(network netip.Addr) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.Handshake)
+	defer cancel()
+	c.mu.Lock()
+	if c.handshakes() >= MaxUnauthenticated { // Conns has closed the oldest by now
+		c.answer(cmp.Or(c.further.Front(), c.waiters[handshake].Front()).Value.(*waiter), false)
+	}
+	in := &c.waiters[handshake]
+	if c.byNetwork[network]++; c.byNetwork[network] > fewHandshakes {
+		in = &c.further
+	}
+	alone := c.handshakes() == 0
+	if !c.await(ctx, &waiter{stage: handshake, network: network}, in, false) {
 		return false
 	}
 	// All else that can run goes first, and so the listener too. On one core each handshake would otherwise be over
 	// before the next was accepted, and the crowd would wait in the kernel, where the oldest is first.
-	runtime.Gosched()
+	if alone || c.shaken.Add(1)%handshakesInARow == 0 {
+		runtime.Gosched()
+	}
 	return true
 }
 
-func (l *Handshakes) await(network netip.Addr) bool {
-	l.mu.Lock()
-	if l.free > 0 {
-		l.free--
-		l.mu.Unlock()
-		return true
-	}
-	if l.few.Len()+l.further.Len() >= MaxUnauthenticated { // the connection limiter has closed the oldest by now
-		l.answer(cmp.Or(l.further.Front(), l.few.Front()), false)
-	}
-	w := &tlsWaiter{network: network, list: &l.few, hasTurn: make(chan bool, 1)}
-	if l.byNetwork[network]++; l.byNetwork[network] > fewHandshakes {
-		w.list = &l.further
-	}
-	place := w.list.PushBack(w)
-	l.mu.Unlock()
+// EndHandshake ends the turn that Handshake gave.
+func (c *Controller) EndHandshake() { c.end(handshake) }
 
-	defer time.AfterFunc(l.patience, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.answer(place, false)
-	}).Stop()
-	return <-w.hasTurn
+// handshakes returns how many wait. The caller holds the lock, as for the next two.
+func (c *Controller) handshakes() int { return c.waiters[handshake].Len() + c.further.Len() }
+
+func (c *Controller) nextHandshake() *waiter {
+	return cmp.Or(c.waiters[handshake].Back(), c.further.Back()).Value.(*waiter)
 }
 
-// answer takes a handshake off the line. Only its first answer counts. The caller holds the lock.
-func (l *Handshakes) answer(place *list.Element, hasTurn bool) {
-	w := place.Value.(*tlsWaiter)
-	if w.list == nil {
-		return
-	}
-	w.list.Remove(place)
-	if l.byNetwork[w.network]--; l.byNetwork[w.network] == 0 {
-		delete(l.byNetwork, w.network)
-	}
-	w.list = nil
-	w.hasTurn <- hasTurn
-}
-
-// EndTurn gives the turn to the next.
-func (l *Handshakes) EndTurn() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if newest := cmp.Or(l.few.Back(), l.further.Back()); newest != nil {
-		l.answer(newest, true)
-	} else {
-		l.free++
-	}
-}
-
-// Length returns how many wait.
-func (l *Handshakes) Length() int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return int64(l.few.Len() + l.further.Len())
+func (c *Controller) hasWaited(now time.Time, wait time.Duration) bool {
+	oldest := func(l *list.List) bool { return l.Len() > 0 && now.Sub(first(l).since) >= wait }
+	return oldest(&c.waiters[handshake]) || oldest(&c.further)
 }
 
 // ipv6Bits is the prefix that a provider commonly gives to one customer, who may use any address in it.

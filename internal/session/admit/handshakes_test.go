@@ -15,16 +15,16 @@ const patience = 8 * time.Second
 func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 	const dials, signing, dialTimeout = 4000, 10 * time.Millisecond, 3 * time.Second
 	synctest.Test(t, func(t *testing.T) {
-		line := NewHandshakes(1, patience)
+		line := newRig(t)
 		var mu sync.Mutex
 		var crowd sync.WaitGroup
 		inTime, longest := 0, time.Duration(0)
 		for range dials {
 			crowd.Go(func() {
-				dialed, hasTurn := time.Now(), line.TakeTurn(netip.Addr{})
+				dialed, hasTurn := time.Now(), line.Handshake(netip.Addr{})
 				if hasTurn {
 					time.Sleep(signing)
-					defer line.EndTurn()
+					defer line.EndHandshake()
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -35,9 +35,9 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 			time.Sleep(signing / 2)
 		}
 		crowd.Wait()
-		if inTime < dials/2 || longest > patience+signing || line.Length() != 0 || line.free != 1 {
-			t.Errorf("%d were signed for in time, one waited %v, %d still wait, and %d turns are free",
-				inTime, longest, line.Length(), line.free)
+		if inTime < dials/2 || longest > patience+signing || line.Counts().Handshakes != 0 || line.out[handshake] != 0 {
+			t.Errorf("%d were signed for in time, one waited %v, %d still wait, and %d turns are out",
+				inTime, longest, line.Counts().Handshakes, line.out[handshake])
 		}
 	})
 }
@@ -46,11 +46,11 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
 	const signing = 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		line := NewHandshakes(1, patience)
+		line := newRig(t)
 		dial := func(from string) (hasTurn bool) {
-			if hasTurn = line.TakeTurn(NetworkOf(netip.MustParseAddr(from))); hasTurn {
+			if hasTurn = line.Handshake(NetworkOf(netip.MustParseAddr(from))); hasTurn {
 				time.Sleep(signing)
-				line.EndTurn()
+				line.EndHandshake()
 			}
 			return hasTurn
 		}
@@ -74,12 +74,12 @@ func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
 
 func TestTheLineOfHandshakesIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		line := NewHandshakes(1, time.Second)
+		line := newRig(t, func(c *Config) { c.Handshake = time.Second })
 		for range MaxUnauthenticated + 100 {
-			go line.TakeTurn(netip.Addr{})
+			go line.Handshake(netip.Addr{})
 		}
-		if synctest.Wait(); line.Length() != MaxUnauthenticated {
-			t.Errorf("%d wait", line.Length())
+		if synctest.Wait(); line.Counts().Handshakes != MaxUnauthenticated {
+			t.Errorf("%d wait", line.Counts().Handshakes)
 		}
 		time.Sleep(2 * time.Second)
 	})
@@ -88,7 +88,7 @@ func TestTheLineOfHandshakesIsBounded(t *testing.T) {
 // The test of a real listener has this machine's cores, and with an even number it cannot tell how half is rounded.
 func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
 	for cores, want := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 5: 2, 32: 16} {
-		if turns := NewHandshakes(cores, time.Second).free; turns != want {
+		if turns := New(Config{Cores: cores}).quickTurns(); turns != want {
 			t.Errorf("%d cores have %d turns, want %d", cores, turns, want)
 		}
 	}

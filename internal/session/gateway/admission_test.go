@@ -172,18 +172,14 @@ func resumerOf(user int) *protocol.Hello {
 	return hello
 }
 
-func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
+func TestKeysAreLookedForOnlyInTheClientsTurn(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.greet(helloOf(0))
 		loading := receive(t, r.joins)
-		for user := range admit.FrontTurns {
-			r.greet(helloOf(1 + user))
-		}
-		synctest.Wait()
 		last := r.greet(resumerOf(100))
 		expect[*protocol.Welcome](last)
-		if r.Stats()["resumed_by_asking"] > 0 {
-			t.Error("its keys were looked for at the back")
+		if synctest.Wait(); r.Stats()["resumed_by_asking"] > 0 {
+			t.Error("its keys were looked for before its turn")
 		}
 		loading.Loaded()
 		expect[*protocol.NeedContent](last)
@@ -192,7 +188,7 @@ func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
 
 func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
-		for user := range 2 * admit.FrontTurns {
+		for user := range 16 {
 			p := r.greet(resumerOf(user))
 			expect[*protocol.Welcome](p)
 			expect[*protocol.NeedContent](p)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -19,6 +20,7 @@ type arrival struct {
 	reader *reader
 	serial uint64
 
+	place        *admit.Place  // nil unless it waits for a turn, or has had one
 	prepared     *preparation  // nil unless the socket began with a prepare message
 	announced    string        // the id of the welcome's schema
 	verification *verification // nil unless the client has given a brief content
@@ -59,77 +61,88 @@ func (c *arrival) run(h *handshake) (early []message, err error) {
 }
 
 // load welcomes a client and joins it to the engine: in its turn, unless it has had that for a prepare message.
-func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
-	prepared := c.prepared.covers(hello)
-	if !prepared {
-		if err := c.server.admission.Enter(); err != nil {
-			return resumption{}, err
+func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
+	if !c.prepared.covers(hello) {
+		if err := c.enter(); err != nil {
+			return r, err
 		}
-		defer c.server.admission.Leave()
+		defer c.place.Leave()
 	}
 	stay := func() {}
 	if c.prepared == nil { // or the client has just left another node for this one, and counts as connected
 		stay = c.server.waitingList.add(c.socket, hello.Movable)
 	}
 	defer stay()
-	node, err := c.reach(hello.Position)
+	node, err := c.welcome(hello)
 	if err != nil {
-		return resumption{}, err
+		return r, err
 	}
-	if err := c.identify(c.socket.ctx, hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
-		return resumption{}, err
-	}
-	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {
-		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
-			return resumption{}, err
-		}
-	}
-	former, err := c.lastWrites(hello.Former)
-	if err != nil {
-		return resumption{}, err
-	}
-	c.welcome(hello, node, former)
-	if prepared {
-		r, err := c.resume(hello, node, func() {})
-		if err != nil {
+	if c.place == nil {
+		if r, err = c.resume(hello, node, c.fetchRecord(hello, node), func() {}); err != nil {
 			return r, err
 		}
 		return r, c.join(hello, node, r, func() {})
 	}
 	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
 	defer cancel()
-	stepAside, refusal := c.approach(line)
-	if refusal != nil {
-		return resumption{}, refusal
+	if err := c.approach(line); err != nil {
+		return r, err
 	}
-	defer c.reader.meter.user.line.Joined()
-	defer stepAside()
 	defer func() {
+		if c.group != nil {
+			return
+		}
 		// Or a user could have its record read without end, by never getting as far as the engine.
-		if c.group == nil && (hello.Held != nil || len(hello.Content) > 0) {
+		if c.place.Loaded(); hello.Held != nil || len(hello.Content) > 0 {
 			c.server.sessions.countJoin(c.account())
 		}
 	}()
-	r, err := c.resume(hello, node, func() { stepAside(); stay() }) // a slow upload is not to be begun again
+	fetched := c.fetchRecord(hello, node)
+	err = c.takeTurn(line)
+	if stay(); err != nil {
+		return r, err
+	}
+	asked := false
+	r, err = c.resume(hello, node, fetched, func() { asked = true; c.place.StepAside() })
+	if asked && err == nil {
+		err = c.takeTurn(line)
+	}
 	if err != nil {
 		return r, err
 	}
-	stopReadAhead := c.startReadAhead()
-	loaded, refusal := c.server.admission.TakeTurn(line, c.reader.meter.user.line)
-	stay()
-	stopReadAhead()
-	stepAside()
-	if refusal != nil {
-		return r, refusal
-	}
-	return r, c.join(hello, node, r, loaded)
+	return r, c.join(hello, node, r, c.place.Loaded)
 }
 
-// approach takes one of the user's places for joining, and then a place near the front of the admission queue, which
-// stepAside gives back.
-func (c *arrival) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
+// enter takes a place among those who wait.
+func (c *arrival) enter() error {
+	place, refusal := c.server.admission.Enter()
+	if refusal != nil {
+		return c.server.redirect(refusal)
+	}
+	c.place = place
+	return nil
+}
+
+// approach waits until the user has few enough other sockets in line.
+func (c *arrival) approach(line context.Context) error {
 	defer c.startReadAhead()()
-	return c.server.admission.Approach(line, c.reader.meter.user.line)
+	if refusal := c.place.Approach(line, &c.reader.meter.user.line); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// takeTurn waits for a turn to load. It passes over a client that has given up meanwhile.
+func (c *arrival) takeTurn(line context.Context) error {
+	stop := c.startReadAhead()
+	refusal := c.place.Load(line)
+	switch stop(); {
+	case refusal != nil:
+		return refusal
+	case c.socket.isClosed() || c.reader.input.hungUp():
+		return errGone
+	}
+	return nil
 }
 
 const copyReview = 20 * time.Millisecond
@@ -201,7 +214,24 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 	}
 }
 
-func (c *arrival) welcome(hello *protocol.Hello, node *standing, former map[string]uint64) {
+// welcome waits until the node can serve the client, and then tells it so.
+func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
+	node, err := c.reach(hello.Position)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.identify(c.socket.ctx, hello.Client); err != nil { // again, since a copy that it has waited for may be another installation's
+		return nil, err
+	}
+	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {
+		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
+			return nil, err
+		}
+	}
+	former, err := c.lastWrites(hello.Former)
+	if err != nil {
+		return nil, err
+	}
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
@@ -213,6 +243,7 @@ func (c *arrival) welcome(hello *protocol.Hello, node *standing, former map[stri
 	}
 	c.announced = w.SchemaID
 	c.socket.Send(w)
+	return node, nil
 }
 
 // join calls endTurn when the client has been loaded, or will not be.
@@ -227,7 +258,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 			loaded()
 		}
 	}()
-	if c.socket.isClosed() || c.reader.input.hungUp() {
+	if c.socket.isClosed() {
 		return errGone
 	}
 	defer c.startReadAhead()()

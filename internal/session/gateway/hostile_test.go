@@ -220,20 +220,20 @@ func TestAResumeThatIsNeverFinishedCountsAsAJoin(t *testing.T) {
 	}, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
 }
 
-// The only turn is taken, so each has told what it holds, and then gets no further.
+// Another client takes the only turn, so each has told what it holds, and then gets no further.
 func TestAResumeThatEndsBeforeItsTurnCountsAsAJoin(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
-		expect[*protocol.Welcome](r.greet(helloOf(2)))
-		loading := receive(t, r.joins)
-		for range 4 {
+		for others := range 4 {
 			p := r.greet(resuming("", "ab", "", ""))
 			expect[*protocol.Welcome](p)
 			expect[*protocol.NeedContent](p)
+			expect[*protocol.Welcome](r.greet(helloOf(2 + others)))
+			loading := receive(t, r.joins)
 			p.send(&protocol.Have{Content: contentOf("ab")})
 			p.expectError(protocol.Overloaded)
-			r.await("sockets", 1)
+			r.await("sockets", int64(1+others))
+			loading.Loaded()
 		}
-		loading.Loaded()
 		r.greet(helloOf(1)).expectError(protocol.Overloaded)
 	}, func(cfg *Config) {
 		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 3, 1, time.Hour, 200*time.Millisecond

@@ -166,23 +166,26 @@ func (r *reader) nextText(limit int) (text []byte, err error) {
 	return text, err
 }
 
-// decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
-// thousands of hellos at once would leave the engine a thousandth. It passes over one whose client has given up
-// meanwhile, or a node that fell behind would spend all its time on those.
+// decode reads a hello in its turn. It passes over one whose client has given up meanwhile, or a node that fell behind
+// would spend all its time on those. A large one may take half a second, so those go one at a time beside the rest.
 func (s *Server) decode(from *input, text []byte, into any) error {
-	turn := &s.smallHello
-	if len(text) > smallMessageBytes {
-		turn = &s.largeHello
+	err := errGone
+	read := func() {
+		if !from.hungUp() {
+			err = protocol.Decode(text, into)
+		}
 	}
-	turn.Lock()
-	defer turn.Unlock()
-	if from.hungUp() {
-		return errGone
+	if len(text) <= smallMessageBytes {
+		s.admission.Decode(from.socket.ctx, read)
+		return err
 	}
-	return protocol.Decode(text, into)
+	s.largeHello.Lock()
+	defer s.largeHello.Unlock()
+	read()
+	return err
 }
 
-// parse takes large messages one at a time, for the reason that decode does.
+// parse takes large messages one at a time, since Go shares its cores equally among the goroutines that can run.
 func (s *Server) parse(text []byte) (protocol.Message, error) {
 	if len(text) > messageUnit {
 		s.largeMessage.Lock()

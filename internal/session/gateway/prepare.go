@@ -30,10 +30,10 @@ type preparation struct {
 
 // prepare answers a prepare message, once the views of its queries are open.
 func (c *arrival) prepare(m *protocol.Hello) error {
-	if err := c.server.admission.Enter(); err != nil {
+	if err := c.enter(); err != nil {
 		return err
 	}
-	defer c.server.admission.Leave()
+	defer func() { c.place.Leave(); c.place = nil }()
 	state, err := c.reach(m.Position)
 	if err != nil {
 		return err
@@ -45,13 +45,13 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 		p.queries[hashQuery(q)] = true
 	}
 	_, announced := state.schemaFor((*protocol.Hello)(m))
-	placeholder, refusal := c.joinPlaceholder(line, Arrival{
+	placeholder, err := c.joinPlaceholder(line, Arrival{
 		Epoch: state.Epoch.ID, Client: c.placeholderID(), User: c.account(),
 		Claims: c.who.Claims, Queries: m.Queries, Announced: announced,
 		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
-	if refusal != nil {
-		return refusal
+	if err != nil {
+		return err
 	}
 	p.release, c.prepared = sync.OnceFunc(placeholder.Leave), p
 	c.server.sessions.countJoin(c.account())
@@ -68,27 +68,24 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 func (c *arrival) placeholderID() string { return "prepared-" + strconv.FormatUint(c.serial, 10) }
 
 // joinPlaceholder waits for admission like any other arrival.
-func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {
+func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (Group, error) {
 	stay := c.server.waitingList.add(c.socket, false) // its client is being served meanwhile, so others go first
 	defer stay()
-	stepAside, refusal := c.approach(line)
-	if refusal != nil {
-		return nil, refusal
+	if err := c.approach(line); err != nil {
+		return nil, err
 	}
-	defer c.reader.meter.user.line.Joined()
-	a.Loaded, refusal = c.server.admission.TakeTurn(line, c.reader.meter.user.line)
-	stay()
-	stepAside()
-	if refusal != nil {
-		return nil, refusal
+	a.Loaded = c.place.Loaded
+	err := c.takeTurn(line)
+	if stay(); err != nil {
+		a.Loaded()
+		return nil, err
 	}
-	if refusal = unavailable("the client has gone"); !c.socket.isClosed() && !c.reader.input.hungUp() {
-		placeholder, refusal = c.server.cfg.Engine.Join(a)
-	}
+	placeholder, refusal := c.server.cfg.Engine.Join(a)
 	if refusal != nil {
 		a.Loaded()
+		return nil, refusal
 	}
-	return placeholder, refusal
+	return placeholder, nil
 }
 
 // covers reports whether the views of a hello are open already, but for a few. The receiver may be nil.

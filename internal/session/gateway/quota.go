@@ -85,13 +85,13 @@ type userQuota struct {
 
 	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
 	turn   chan struct{}
-	line   *admit.User
+	line   admit.User
 	unsent atomic.Int64 // bytes of patches that wait for its sockets
 	large  budget       // its part of the memory for large messages
 }
 
 func newUserQuota() *userQuota {
-	return &userQuota{turn: make(chan struct{}, 1), line: admit.NewUser()}
+	return &userQuota{turn: make(chan struct{}, 1)}
 }
 
 // meter charges one socket's user. Its methods wait if they have to, and report false if the socket has closed meanwhile.

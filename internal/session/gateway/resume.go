@@ -61,7 +61,7 @@ type message struct {
 
 // resume finds out what the client holds. Its keys come from its record if its version can be trusted. Otherwise it is
 // resumed by content, which it gives in its hello or when asked.
-func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()) (r resumption, err error) {
+func (c *arrival) resume(hello *protocol.Hello, node *standing, fetched *record.Fetched, stepAside func()) (r resumption, err error) {
 	content, counters := hello.Content, &c.server.counters
 	switch {
 	case len(content) > 0:
@@ -69,7 +69,7 @@ func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()
 	case hello.Held == nil:
 		counters.resets.Add(1)
 		return r, nil
-	case node.knowsChangesSince(hello.Position) && c.readRecord(hello, node.Epoch.ID, &r):
+	case fetched != nil && c.readRecord(hello, fetched, node.Epoch.ID, &r):
 		counters.fromRecord.Add(1)
 		return r, nil
 	default:
@@ -89,13 +89,20 @@ func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()
 	return r, nil
 }
 
-// readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
-func (c *arrival) readRecord(hello *protocol.Hello, epoch string, r *resumption) bool {
-	records, held := c.records(), hello.Held
-	if records == nil || hello.Client == "" {
-		return false
+// fetchRecord gets the group's record from its database, so that no turn is spent on that wait. It returns nil if a
+// record would be of no use.
+func (c *arrival) fetchRecord(hello *protocol.Hello, node *standing) *record.Fetched {
+	records := c.records()
+	if records == nil || hello.Client == "" || hello.Held == nil || len(hello.Content) > 0 || !node.knowsChangesSince(hello.Position) {
+		return nil
 	}
-	stored, fence := records.Get(c.socket.ctx, c.client)
+	return records.Fetch(c.socket.ctx, c.client, smallMessageBytes)
+}
+
+// readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
+func (c *arrival) readRecord(hello *protocol.Hello, fetched *record.Fetched, epoch string, r *resumption) bool {
+	held := hello.Held
+	stored, fence := fetched.Record(c.socket.ctx)
 	if r.fence = fence; stored == nil || stored.Position.Epoch != epoch {
 		return false
 	}

@@ -62,12 +62,12 @@ func TestNobodyIsSentOnWhoHasMoreToLoseThanAPlace(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connect(helloOf(1))
 		handedOver, _ := r.prepared(helloOf(2))
-		r.greet(helloOf(3))
-		receive(t, r.joins)
-		handedOver.send(helloWithQueries(2, 0, 30)) // too many to pass the line
 		uploading := r.greet(resumerOf(4))
 		expect[*protocol.Welcome](uploading)
 		expect[*protocol.NeedContent](uploading)
+		r.greet(helloOf(3))
+		receive(t, r.joins)
+		handedOver.send(helloWithQueries(2, 0, 30)) // too many to pass the line
 		time.Sleep(2 * settledWait)
 		if waiting, sent := r.Stats()["clients_waiting"], r.SendOn(10); waiting != 2 || sent != 0 {
 			t.Errorf("%d were waiting, and %d were sent on", waiting, sent)

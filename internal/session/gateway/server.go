@@ -4,7 +4,7 @@
 // A connection passes through it in this order:
 //
 //   - The connection limiter counts it, and may close it while it has shown no token (package admit).
-//   - With TLS, it waits for a turn to have its keys computed (tls.go).
+//   - With TLS, it waits for a turn to have its keys computed (tls.go). One admit.Controller gives all such turns.
 //   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
 //   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, resume.go).
 //     Until its turn, it may be sent on to a node with a shorter queue (sendon.go).
@@ -45,9 +45,8 @@ type Server struct {
 	cfg         Config
 	http        *http.Server
 	connLimiter *admit.Conns
-	tlsLine     *admit.Handshakes
 	sessions    *sessionTable
-	admission   *admit.Line
+	admission   *admit.Controller
 	looking     *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
 	waitingList waitingList
 	epochs      *epochCheck
@@ -67,9 +66,9 @@ type Server struct {
 	unfit          atomic.Pointer[string]
 	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit; nil unless clients are being handed over
 
-	pools                                pools
-	unauthenticatedBytes, clientBytes    budget
-	smallHello, largeHello, largeMessage sync.Mutex
+	pools                             pools
+	unauthenticatedBytes, clientBytes budget
+	largeHello, largeMessage          sync.Mutex
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -90,7 +89,6 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg:         cfg,
 		connLimiter: admit.NewConns(cfg.Limits.Connections, cfg.patience.unauthenticated),
-		tlsLine:     admit.NewHandshakes(cores.Most(), cfg.patience.signature),
 		sessions:    newSessionTable(cfg.Limits),
 		epochs:      newEpochCheck(cfg),
 		looking:     semaphore.NewWeighted(1),
@@ -107,12 +105,9 @@ func New(cfg Config) *Server {
 		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
 		Starved: &s.cpu.starved, MostHeld: cfg.patience.held, ErrStarved: errStarved,
 	})
-	s.admission = admit.NewLine(admit.Config{
-		Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting, Turn: cfg.patience.turn, Backlogged: s.outbox.Backlogged,
-		Engine: func() admit.Engine {
-			state := cfg.Engine.State()
-			return admit.Engine{Behind: state.Behind, Overloaded: state.Overloaded, Opening: state.Opening}
-		},
+	s.admission = admit.New(admit.Config{
+		Cores: cores.Most(), Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting,
+		Handshake: cfg.patience.signature, Line: cfg.patience.line, Turn: cfg.patience.turn, Node: s.connected,
 	})
 	if !cfg.portable {
 		var err error
@@ -159,7 +154,7 @@ func (s *Server) readmit() {
 func (s *Server) Serve(l net.Listener) error {
 	l = admit.Listen(l, s.connLimiter, s.outbox.Link.Spare, s.ctx.Done())
 	if s.cfg.TLS != nil {
-		l = newTLSListener(l, s.cfg.TLS, s.tlsLine, &s.counters)
+		l = newTLSListener(l, s.cfg.TLS, s.admission, &s.counters)
 	}
 	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
 		return err
@@ -177,8 +172,12 @@ func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
 func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
 
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
-func (s *Server) HasCrowd() bool {
-	return s.admission.Competing()+s.tlsLine.Length() > admit.Crowd
+func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() }
+
+// connected returns how the clients that the node has are doing.
+func (s *Server) connected() admit.Node {
+	state := s.cfg.Engine.State()
+	return admit.Node{Late: max(state.Late, s.load.Delay(), s.outbox.Delay()), Overloaded: state.Overloaded, Opening: state.Opening}
 }
 
 // Close ends every socket at once, and returns when each group has left the engine.

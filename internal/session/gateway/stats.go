@@ -18,16 +18,16 @@ type counters struct {
 func (s *Server) Stats() map[string]int64 {
 	c := &s.counters
 	connections, unauthenticated, evicted := s.connLimiter.Counts()
-	waiting, loading := s.admission.Counts()
+	arrivals := s.admission.Counts()
 	stats := map[string]int64{
 		"connections":             connections,
 		"unauthenticated":         unauthenticated,
 		"unauthenticated_evicted": evicted,
 		"sockets":                 int64(s.sessions.size()),
-		"clients_waiting":         waiting,
-		"handshakes_waiting":      s.tlsLine.Length(),
+		"clients_waiting":         int64(arrivals.Waiting),
+		"handshakes_waiting":      int64(arrivals.Handshakes),
 		"handshakes_skipped":      c.handshakesSkipped.Load(),
-		"clients_loading":         loading,
+		"clients_loading":         int64(arrivals.Loading),
 		"clients_steered":         c.steered.Load(),
 		"clients_sent_on":         c.sentOn.Load(),
 		"large_message_bytes":     s.unauthenticatedBytes.used.Load() + s.clientBytes.used.Load(),

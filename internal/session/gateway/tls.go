@@ -14,11 +14,11 @@ import (
 type tlsListener struct {
 	net.Listener
 	config   *tls.Config
-	line     *admit.Handshakes
+	line     *admit.Controller
 	counters *counters
 }
 
-func newTLSListener(l net.Listener, config *tls.Config, line *admit.Handshakes, c *counters) *tlsListener {
+func newTLSListener(l net.Listener, config *tls.Config, line *admit.Controller, c *counters) *tlsListener {
 	secure := &tlsListener{Listener: l, config: config.Clone(), line: line, counters: c}
 	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
 	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
@@ -38,13 +38,13 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 // spent on waiting for a client.
 type handshaking struct {
 	wire.Stream
-	line    *admit.Handshakes
+	line    *admit.Controller
 	hasTurn atomic.Bool
 }
 
 func (c *handshaking) endTurn() {
 	if c.hasTurn.Swap(false) {
-		c.line.EndTurn()
+		c.line.EndHandshake()
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *handshaking) Close() error {
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := wire.Under(hello.Conn).(*handshaking)
 	peer, _ := c.RemoteAddr().(*net.TCPAddr)
-	hasTurn := l.line.TakeTurn(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
+	hasTurn := l.line.Handshake(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
 	if c.hasTurn.Store(hasTurn); !hasTurn || wire.PeerHasClosed(c) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone

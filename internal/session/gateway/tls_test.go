@@ -131,7 +131,9 @@ func TestOnOneCoreTheNewestOfACrowdIsSignedForEarly(t *testing.T) {
 		return nil, errors.New("its turn is all that counts")
 	}}
 	paced := admit.Listen(tcp, admit.NewConns(clients, time.Hour), nil, nil)
-	l := newTLSListener(paced, config, admit.NewHandshakes(1, time.Hour), new(counters))
+	l := newTLSListener(paced, config, admit.New(admit.Config{
+		Cores: 1, Loading: 1, Handshake: time.Hour, Node: func() admit.Node { return admit.Node{} },
+	}), new(counters))
 	for range clients {
 		conn, err := l.Accept()
 		must(t, err)

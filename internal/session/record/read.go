@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,7 +14,7 @@ const (
 	// readPatience is short because the other way, asking the client for its keys, takes one round trip.
 	readPatience    = 500 * time.Millisecond
 	maxWaitingReads = 8192 // beyond which a read finds nothing
-	maxReadBatch    = 512
+	maxReadBatch    = 256
 )
 
 const readSQL = `SELECT client, fence, value FROM levada.record WHERE client = ANY($1)`
@@ -28,25 +29,49 @@ type storedValue struct {
 	value []byte // nil if there is none
 }
 
-// Get returns a client's record, which the caller must not change, or nil if it cannot be had quickly.
-// The fence is set whenever a stored value was seen.
-func (s *Store) Get(ctx context.Context, client string) (*group.Record, Fence) {
-	if e := s.queue.find(client); e != nil {
-		s.found.Add(1)
-		return e.record, e.fence
+// Fetched is a client's record before it has been decoded.
+type Fetched struct {
+	store  *Store
+	client string
+	queued *entry
+	stored storedValue
+	later  bool // the value was too long to keep
+}
+
+// Fetch waits briefly for a client's record. If that is longer than most bytes, it is fetched again when it is needed.
+func (s *Store) Fetch(ctx context.Context, client string, most int) *Fetched {
+	f := &Fetched{store: s, client: client, queued: s.queue.find(client)}
+	if f.queued == nil {
+		f.stored = s.fetch(ctx, client)
 	}
-	stored := s.fetch(ctx, client)
-	if stored.value == nil {
+	if len(f.stored.value) > most {
+		f.stored, f.later = storedValue{}, true
+	}
+	return f
+}
+
+// Record returns the record, which the caller must not change, or nil if it could not be had quickly.
+// The fence is set whenever a stored value was seen.
+func (f *Fetched) Record(ctx context.Context) (*group.Record, Fence) {
+	s := f.store
+	if f.later {
+		f = s.Fetch(ctx, f.client, math.MaxInt)
+	}
+	if f.queued != nil {
+		s.found.Add(1)
+		return f.queued.record, f.queued.fence
+	}
+	if f.stored.value == nil {
 		s.missing.Add(1)
 		return nil, 0
 	}
-	r, err := Decode(client, stored.value)
+	r, err := Decode(f.client, f.stored.value)
 	if err != nil {
 		s.damaged.Add(1)
-		return nil, stored.fence
+		return nil, f.stored.fence
 	}
 	s.found.Add(1)
-	return r, stored.fence
+	return r, f.stored.fence
 }
 
 func (s *Store) fetch(ctx context.Context, client string) storedValue {

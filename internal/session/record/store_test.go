@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ func put(t testing.TB, s *Store, r *group.Record, fence Fence) bool {
 func expect(t *testing.T, s *Store, want *group.Record, wantFence Fence) {
 	t.Helper()
 	until(t, "the record was found", func() bool {
-		got, fence := s.Get(t.Context(), want.Client)
+		got, fence := get(t.Context(), s, want.Client)
 		if got != nil && (!sameRecord(got, want) || fence != wantFence) {
 			t.Fatalf("got %v with fence %d, want %v with %d", got.Position, fence, want.Position, wantFence)
 		}
@@ -115,7 +116,7 @@ func TestRecordsOutlastAnOutageAndAWipe(t *testing.T) {
 		s.Put(typical("during", uint64(step)), 1, func() { stored[step].Store(true) })
 	}
 	until(t, "a write failed", s.failing.Load)
-	if r, _ := s.Get(t.Context(), "before"); r != nil {
+	if r, _ := get(t.Context(), s, "before"); r != nil {
 		t.Error("a record came from a dead database")
 	}
 	expect(t, s, typical("during", 2), 1)
@@ -141,7 +142,7 @@ func TestNobodyWaitsLongForADatabaseThatHangs(t *testing.T) {
 	if _, err := locker.Exec(t.Context(), "BEGIN; LOCK levada.record"); err != nil {
 		t.Fatal(err)
 	}
-	if r, _ := s.Get(t.Context(), "c"); r != nil || s.failures.Load() > 0 {
+	if r, _ := get(t.Context(), s, "c"); r != nil || s.failures.Load() > 0 {
 		t.Errorf("the read waited for its statement to end: %v", s.Stats())
 	}
 	big := &group.Record{Keys: make([]byte, 1<<20), Counts: make([]uint32, 1<<19)}
@@ -177,7 +178,7 @@ func TestOldRecordsAreCollected(t *testing.T) {
 	pgtest.Exec(t, url, "UPDATE levada.record SET touched = now() + interval '1 hour' WHERE client = 'new'")
 	collector := open(t, Config{URL: url, Retention: 10 * time.Millisecond})
 	until(t, "a record was collected", func() bool { return collector.collected.Load() == 1 })
-	if r, _ := s.Get(t.Context(), "old"); r != nil {
+	if r, _ := get(t.Context(), s, "old"); r != nil {
 		t.Error("the old record is still there")
 	}
 	expect(t, s, typical("new", 1), 1)
@@ -255,9 +256,26 @@ func BenchmarkStorm(b *testing.B) {
 	start = time.Now()
 	var reads sync.WaitGroup
 	for i := range storm {
-		reads.Go(func() { s.Get(b.Context(), strconv.Itoa(i)) })
+		reads.Go(func() { get(b.Context(), s, strconv.Itoa(i)) })
 	}
 	reads.Wait()
 	b.ReportMetric(time.Since(start).Seconds()*1000, "ms/storm")
 	b.ReportMetric(float64(s.found.Load()), "found")
+}
+
+func get(ctx context.Context, s *Store, client string) (*group.Record, Fence) {
+	return s.Fetch(ctx, client, math.MaxInt).Record(ctx)
+}
+
+func TestALongRecordIsNotKeptWhileItsClientWaits(t *testing.T) {
+	s := open(t, Config{URL: pgtest.Database(t)})
+	put(t, s, typical("c", 10), 1)
+	until(t, "the record was found", func() bool {
+		f := s.Fetch(t.Context(), "c", 100)
+		if len(f.stored.value) > 0 {
+			t.Fatalf("it keeps %d bytes", len(f.stored.value))
+		}
+		got, _ := f.Record(t.Context())
+		return got != nil && sameRecord(got, typical("c", 10))
+	})
 }

@@ -1,0 +1,256 @@
+// Package admit decides when an arriving client gets the node's files, link and cores.
+//
+// An arrival needs the cores three times: for its TLS handshake, to decode its hello, and to load. One Controller gives a
+// turn for each. No turn is held while the node waits for the client. It keeps to three rules:
+//
+//   - Enough turns are out to keep the cores busy, and so few that connected clients never queue behind many.
+//   - An arrival that has begun is finished before the next is begun, unless the next would give up meanwhile.
+//   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link.
+//
+// The package knows nothing of messages or of the engine's work. Any goroutine may call anything here.
+package admit
+
+import (
+	"container/list"
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// Arrivals have all their turns while connected clients are served less than calm late, and the fewest from strained.
+	calm, strained = 30 * time.Millisecond, 130 * time.Millisecond
+	// leastShare of the turns to load is left even then, so that the few who come at ordinary times need not wait.
+	leastShare = 8
+	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it.
+	trickleGap = 10 * time.Millisecond
+	// hurryAfter is a third of the time that a client gives a dial. Once welcomed, it waits for as long as it has heartbeats.
+	hurryAfter = time.Second
+	// reviewGap is how often those who are held back by the node's load look at that again.
+	reviewGap = 5 * time.Millisecond
+
+	// crowd is far more waiting clients than there are at ordinary times.
+	crowd = 64
+
+	// LeastRetry is the soonest that a client which was turned away comes back.
+	LeastRetry = 250 * time.Millisecond
+	mostRetry  = 15 * time.Second
+)
+
+// ErrOverloaded is what an overloaded node tells an arrival.
+var ErrOverloaded = Overloaded(5*time.Second, "this node is too far behind to take more clients")
+
+// Overloaded returns a refusal after which the client waits so long.
+func Overloaded(retry time.Duration, format string, args ...any) *protocol.Error {
+	err := protocol.Errorf(protocol.Overloaded, format, args...)
+	err.RetryMS = retry.Milliseconds()
+	return err
+}
+
+// Node is how the connected clients are doing.
+type Node struct {
+	Late       time.Duration // the longest that their work now waits: for a core, for the engine or for the link
+	Overloaded bool          // they are seconds behind, so nobody is to load
+	Opening    int           // views that are waiting to be opened
+}
+
+// Config is what a Controller is made of.
+type Config struct {
+	Cores            int
+	Loading, Waiting int // the most clients that may do each
+
+	Handshake time.Duration // how long a handshake may wait for its turn
+	Line      time.Duration // how long a client may wait to load
+	Turn      time.Duration // after which a load's turn goes to the next client, if the engine has little to open
+
+	Node func() Node // must be quick, and not call the Controller
+}
+
+// The stages of an arrival, in the order in which they are given turns.
+type stage uint8
+
+const (
+	load stage = iota
+	hello
+	handshake
+	stages
+)
+
+// Controller gives arrivals their turns.
+//
+// Invariant: whoever waits is held back by a turn that is out, or else the review is set.
+type Controller struct {
+	cfg    Config
+	shaken atomic.Uint32 // counts the handshakes that have had company in the line
+
+	mu      sync.Mutex
+	out     [stages]int       // turns
+	waiters [stages]list.List // of *waiter, oldest first
+	// further has the handshakes of networks that have more than a few waiting (handshakes.go).
+	further   list.List
+	byNetwork map[netip.Addr]int
+	shookAt   time.Time // when the last handshake began
+	review    *time.Timer
+	reviewing bool
+
+	entered   int           // the Places that have not joined
+	behindOwn int           // those of them that wait only for other sockets of their own user
+	loadTime  time.Duration // a running mean of how long a turn to load lasts
+}
+
+type waiter struct {
+	stage   stage
+	since   time.Time
+	network netip.Addr // of a handshake
+	list    *list.List // nil once it has been answered
+	place   *list.Element
+	hasTurn chan bool
+}
+
+// New returns a Controller for which nobody waits.
+func New(cfg Config) *Controller { return &Controller{cfg: cfg, byNetwork: map[netip.Addr]int{}} }
+
+// quickTurns is how many handshakes, and how many hellos, are computed at once. Go shares its cores equally among the
+// goroutines that can run, so thousands at once would keep ticks and heartbeats waiting for seconds.
+func (c *Controller) quickTurns() int { return max(c.cfg.Cores/2, 1) }
+
+// loadTurns returns how many clients may load at once.
+func (c *Controller) loadTurns(node Node) int {
+	if node.Overloaded {
+		return 0
+	}
+	spare := min(max(strained-node.Late, 0), strained-calm)
+	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.cfg.Loading/leastShare, 1)
+}
+
+// dispatch gives out the turns that are free. The caller holds the lock.
+func (c *Controller) dispatch() {
+	for c.out[hello] < c.quickTurns() && c.waiters[hello].Len() > 0 {
+		c.answer(first(&c.waiters[hello]), true)
+	}
+	mayLoad := func(turns int) bool { return c.out[load] < turns && c.waiters[load].Len() > 0 }
+	mayShake := func() bool { return c.out[handshake] < c.quickTurns() && c.handshakes() > 0 }
+	if !mayLoad(c.cfg.Loading) && !mayShake() {
+		return
+	}
+	node, now := c.cfg.Node(), time.Now()
+	for turns := c.loadTurns(node); mayLoad(turns); {
+		c.answer(first(&c.waiters[load]), true)
+	}
+	for mayShake() && c.mayBegin(node, now) {
+		c.shookAt = now
+		c.answer(c.nextHandshake(), true)
+	}
+	if (mayLoad(c.cfg.Loading) || mayShake()) && !c.reviewing {
+		c.setReview()
+	}
+}
+
+// mayBegin reports whether a further arrival is to be begun.
+func (c *Controller) mayBegin(node Node, now time.Time) bool {
+	begun := c.waiters[hello].Len() + c.waiters[load].Len()
+	switch {
+	case now.Sub(c.shookAt) >= trickleGap/time.Duration(c.cfg.Cores):
+		return true
+	case node.Overloaded || node.Late >= strained:
+		return false
+	}
+	return begun < c.cfg.Loading || c.hasWaited(now, hurryAfter)
+}
+
+func (c *Controller) setReview() {
+	if c.reviewing = true; c.review != nil {
+		c.review.Reset(reviewGap)
+		return
+	}
+	c.review = time.AfterFunc(reviewGap, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.reviewing = false
+		c.dispatch()
+	})
+}
+
+func first(l *list.List) *waiter { return l.Front().Value.(*waiter) }
+
+// await takes the lock from its caller, and queues a waiter at one end of a list. It reports whether that had a turn
+// before the context ended.
+func (c *Controller) await(ctx context.Context, w *waiter, in *list.List, atFront bool) bool {
+	w.since, w.list, w.hasTurn = time.Now(), in, make(chan bool, 1)
+	if w.place = in.PushBack(w); atFront {
+		in.MoveToFront(w.place)
+	}
+	c.dispatch()
+	c.mu.Unlock()
+	select {
+	case hasTurn := <-w.hasTurn:
+		return hasTurn
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answer(w, false)
+	return <-w.hasTurn
+}
+
+// answer takes a waiter off its list. Only its first answer counts. The caller holds the lock.
+func (c *Controller) answer(w *waiter, hasTurn bool) {
+	if w.list == nil {
+		return
+	}
+	w.list.Remove(w.place)
+	if w.list = nil; w.stage == handshake {
+		if c.byNetwork[w.network]--; c.byNetwork[w.network] == 0 {
+			delete(c.byNetwork, w.network)
+		}
+	}
+	if hasTurn {
+		c.out[w.stage]++
+	}
+	w.hasTurn <- hasTurn
+}
+
+func (c *Controller) end(s stage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.out[s]--
+	c.dispatch()
+}
+
+// Decode calls f in a turn to decode a hello. It reports false if the context ended first.
+func (c *Controller) Decode(ctx context.Context, f func()) bool {
+	c.mu.Lock()
+	if !c.await(ctx, &waiter{stage: hello}, &c.waiters[hello], false) {
+		return false
+	}
+	defer c.end(hello)
+	f()
+	return true
+}
+
+// Counts is how many arrivals are at each stage.
+type Counts struct {
+	Handshakes       int // that wait for a turn
+	Waiting, Loading int
+}
+
+// Counts returns the present ones.
+func (c *Controller) Counts() Counts {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Counts{Handshakes: c.handshakes(), Waiting: c.entered, Loading: c.out[load]}
+}
+
+// Competing returns how many arrivals wait for the node. A few users with many sockets cannot make that look like a crowd.
+func (c *Controller) Competing() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entered - c.behindOwn + c.handshakes()
+}
+
+// HasCrowd reports whether far more arrivals wait than do at ordinary times.
+func (c *Controller) HasCrowd() bool { return c.Competing() > crowd }

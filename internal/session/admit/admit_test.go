@@ -1,0 +1,203 @@
+package admit
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// rig is a Controller on one core, of a node whose lateness the test sets.
+type rig struct {
+	*Controller
+	t    *testing.T
+	node atomic.Pointer[Node]
+
+	loading chan *Place // each that has been given its turn
+	shaken  atomic.Int64
+}
+
+func newRig(t *testing.T, tune ...func(*Config)) *rig {
+	r := &rig{t: t, loading: make(chan *Place, 1000)}
+	r.node.Store(new(Node))
+	cfg := Config{
+		Cores: 1, Loading: 32, Waiting: 1000, Handshake: patience, Line: 40 * time.Second, Turn: time.Hour,
+		Node: func() Node { return *r.node.Load() },
+	}
+	for _, change := range tune {
+		change(&cfg)
+	}
+	r.Controller = New(cfg)
+	return r
+}
+
+func (r *rig) become(node Node) {
+	r.node.Store(&node)
+	time.Sleep(reviewGap)
+	synctest.Wait()
+}
+
+// arrive has so many users' clients ask for a turn to load, one after another.
+func (r *rig) arrive(clients int) {
+	for range clients {
+		place, refusal := r.Enter()
+		if refusal != nil {
+			r.t.Fatal(refusal)
+		}
+		go func() {
+			defer place.Leave()
+			if place.Approach(r.t.Context(), new(User)) == nil && place.Load(r.t.Context()) == nil {
+				r.loading <- place
+			}
+		}()
+		synctest.Wait()
+	}
+}
+
+// dial begins so many handshakes, which take no time.
+func (r *rig) dial(clients int) {
+	for range clients {
+		go func() {
+			if r.Handshake(netip.Addr{}) {
+				r.shaken.Add(1)
+				r.EndHandshake()
+			}
+		}()
+	}
+	synctest.Wait()
+}
+
+func TestArrivalsHaveFewerTurnsAsConnectedClientsAreServedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.become(Node{Overloaded: true})
+		r.arrive(100)
+		for _, step := range []struct {
+			node  Node
+			turns int
+		}{{Node{Overloaded: true}, 0}, {Node{Late: time.Second}, 4}, {Node{Late: (calm + strained) / 2}, 16}, {Node{Late: calm}, 32}} {
+			if r.become(step.node); len(r.loading) != step.turns {
+				t.Errorf("at %+v, %d are loading, want %d", step.node, len(r.loading), step.turns)
+			}
+		}
+		r.become(Node{Late: strained})
+		for range 30 {
+			(<-r.loading).Loaded()
+		}
+		if synctest.Wait(); r.Counts().Loading != 4 {
+			t.Errorf("a node that is late again has %+v", r.Counts())
+		}
+	})
+}
+
+func TestArrivalsAreFinishedBeforeOthersAreBegunUnlessThoseWouldGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.arrive(64)
+		r.dial(1000)
+		time.Sleep(hurryAfter - trickleGap)
+		if synctest.Wait(); r.shaken.Load() != int64(hurryAfter/trickleGap) {
+			t.Errorf("%d were begun beside a line", r.shaken.Load())
+		}
+		time.Sleep(trickleGap)
+		if synctest.Wait(); r.shaken.Load() != 1000 {
+			t.Errorf("only %d were begun in time", r.shaken.Load())
+		}
+		r.dial(1000)
+		(<-r.loading).Loaded()
+		if synctest.Wait(); r.shaken.Load() != 2000 {
+			t.Errorf("%d still wait, though the line is short", r.Counts().Handshakes)
+		}
+	})
+}
+
+func TestAStrainedNodeSpendsLittleOnHandshakesHoweverLongTheyWait(t *testing.T) {
+	for _, node := range []Node{{Late: strained}, {Overloaded: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.become(node)
+			r.dial(1000)
+			time.Sleep(3 * time.Second)
+			if synctest.Wait(); r.shaken.Load() != int64(1+3*time.Second/trickleGap) {
+				t.Errorf("at %+v, %d were begun", node, r.shaken.Load())
+			}
+			if r.become(Node{}); r.shaken.Load() != 1000 {
+				t.Errorf("afterwards %d still wait", r.Counts().Handshakes)
+			}
+		})
+	}
+}
+
+func TestAClientThatSteppedAsideGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, func(c *Config) { c.Loading = 1 })
+		r.arrive(5)
+		asked := <-r.loading
+		asked.StepAside()
+		second := <-r.loading
+		go func() {
+			if asked.Load(t.Context()) == nil {
+				r.loading <- asked
+			}
+		}()
+		synctest.Wait()
+		if second.Loaded(); <-r.loading != asked {
+			t.Error("it had to wait in line again")
+		}
+	})
+}
+
+func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, user := newRig(t), new(User)
+		var places []*Place
+		results := make(chan bool, 2)
+		for i := range ForUser + 2 {
+			place, _ := r.Enter()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*time.Second)
+			defer cancel()
+			if places = append(places, place); i < ForUser {
+				_ = place.Approach(ctx, user) // the count below shows it
+			} else {
+				go func() { results <- place.Approach(ctx, user) == nil }()
+			}
+		}
+		if synctest.Wait(); r.Competing() != ForUser {
+			t.Errorf("%d compete", r.Competing())
+		}
+		impatient := <-results
+		places[0].Loaded()
+		if patient := <-results; impatient || !patient {
+			t.Errorf("the impatient had a place: %v, and the patient: %v", impatient, patient)
+		}
+		for _, place := range places {
+			place.Loaded()
+		}
+		if user.places != 0 || len(user.waiting) > 0 {
+			t.Errorf("the user is left with %+v", user)
+		}
+	})
+}
+
+func TestAFullLineSaysWhenHalfOfItWillHaveGone(t *testing.T) {
+	r := newRig(t, func(c *Config) { c.Loading, c.Waiting = 2, 3 })
+	r.entered, r.loadTime = 3, 4*time.Second
+	if _, refusal := r.Enter(); refusal == nil || refusal.RetryMS != 3000 {
+		t.Errorf("with a line of 6 s: %+v", refusal)
+	}
+}
+
+func TestALineThatStandsStillForWantOfTimeTakesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, func(c *Config) { c.Loading = 1 })
+		r.arrive(2)
+		time.Sleep(r.cfg.Line/2 + time.Second)
+		r.arrive(1) // the node has time to spare
+		r.become(Node{Late: strained})
+		if _, refusal := r.Enter(); refusal == nil || refusal.RetryMS == 0 {
+			t.Errorf("it was told %+v", refusal)
+		}
+	})
+}

@@ -1,0 +1,163 @@
+package admit
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// ForUser is how many of one user's sockets may be in line or loading. More would fill the line ahead of everyone else.
+const ForUser = 4
+
+// User is one user's share of the line. The Controller's lock guards it, and the zero User has taken no place.
+type User struct {
+	places  int
+	waiting []chan struct{} // its further sockets, oldest first; each is closed when it is handed a place
+}
+
+// Place is one client's way through the line. Its owner calls Approach, then Load, and in any case Leave. From Approach
+// on, somebody must call Loaded.
+type Place struct {
+	c *Controller
+
+	// The Controller's lock guards the rest.
+	user     *User     // while it has one of that user's places
+	began    time.Time // its turn; zero unless it has one
+	overdue  *time.Timer
+	returned bool // it has had a turn, and stepped aside
+}
+
+// Enter counts a client as waiting, or tells it to come back.
+//
+// A client that waits costs far less than one that dials again. So it is turned away only if the line is full, or if
+// the node has no time to spare and the first in line has used up half of its patience.
+func (c *Controller) Enter() (*Place, *protocol.Error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	line := &c.waiters[load]
+	hopeless := line.Len() > 0 && time.Since(first(line).since) > c.cfg.Line/2 && c.cfg.Node().Late > calm
+	if c.entered >= c.cfg.Waiting || hopeless {
+		return nil, c.refusal()
+	}
+	c.entered++
+	return &Place{c: c}, nil
+}
+
+// Leave ends the client's wait. Its turn lasts until Loaded.
+func (p *Place) Leave() {
+	p.c.mu.Lock()
+	defer p.c.mu.Unlock()
+	p.c.entered--
+}
+
+// Refusal tells a client to come back when half of the present line will have gone.
+func (c *Controller) Refusal() *protocol.Error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.refusal()
+}
+
+func (c *Controller) refusal() *protocol.Error {
+	node := c.cfg.Node()
+	if node.Overloaded {
+		return ErrOverloaded
+	}
+	line := time.Duration(c.entered) * c.loadTime / time.Duration(c.loadTurns(node))
+	return Overloaded(min(max(line/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
+}
+
+// Approach waits for one of the user's places.
+func (p *Place) Approach(ctx context.Context, user *User) *protocol.Error {
+	c := p.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if user.places < ForUser {
+		user.places, p.user = user.places+1, user
+		return nil
+	}
+	handed := make(chan struct{})
+	user.waiting, c.behindOwn = append(user.waiting, handed), c.behindOwn+1
+	c.mu.Unlock()
+	select {
+	case <-handed:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	c.behindOwn--
+	if i := slices.Index(user.waiting, handed); i >= 0 {
+		user.waiting = slices.Delete(user.waiting, i, i+1)
+		return c.refusal()
+	}
+	p.user = user
+	return nil
+}
+
+// Load waits for a turn to load, in the order of asking. A client that has stepped aside goes first.
+func (p *Place) Load(ctx context.Context) *protocol.Error {
+	c := p.c
+	c.mu.Lock()
+	if !c.await(ctx, &waiter{stage: load}, &c.waiters[load], p.returned) {
+		return c.Refusal()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.began, p.overdue = time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
+	return nil
+}
+
+// review ends a long turn if the engine has little to open: the group is slow, not the engine, and must not hold up
+// the line.
+func (p *Place) review() {
+	c := p.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case p.began.IsZero():
+	case c.cfg.Node().Opening < c.cfg.Loading:
+		p.finish()
+	default:
+		p.overdue.Reset(c.cfg.Turn)
+	}
+}
+
+// StepAside gives the turn back while the node waits for the client.
+func (p *Place) StepAside() {
+	p.c.mu.Lock()
+	defer p.c.mu.Unlock()
+	p.returned = true
+	p.endTurn()
+}
+
+// Loaded ends the turn, and gives back the user's place. Any goroutine may call it, more than once. It never blocks for long.
+func (p *Place) Loaded() {
+	p.c.mu.Lock()
+	defer p.c.mu.Unlock()
+	p.finish()
+}
+
+func (p *Place) finish() {
+	if !p.began.IsZero() {
+		p.c.loadTime += (time.Since(p.began) - p.c.loadTime) / 16
+	}
+	p.endTurn()
+	switch user := p.user; {
+	case user == nil:
+	case len(user.waiting) == 0:
+		user.places--
+	default:
+		close(user.waiting[0])
+		user.waiting = user.waiting[1:]
+	}
+	p.user = nil
+}
+
+func (p *Place) endTurn() {
+	if !p.began.IsZero() {
+		p.overdue.Stop()
+		p.began = time.Time{}
+		p.c.out[load]--
+		p.c.dispatch()
+	}
+}
