@@ -20,9 +20,9 @@ func (s Items) Append(table uint32, data []byte) Items {
 // All yields each item's table and bytes, up to the first that is malformed.
 func (s Items) All() iter.Seq2[uint32, []byte] {
 	return func(yield func(uint32, []byte) bool) {
-		for r := (reader{rest: s}); len(r.rest) > 0; {
-			table, data := r.item()
-			if r.bad || !yield(table, data) {
+		for at := 0; at < len(s); {
+			table, start, end := s.itemAt(at)
+			if at = end; end < 0 || !yield(table, s[start:end:end]) {
 				return
 			}
 		}
@@ -31,11 +31,26 @@ func (s Items) All() iter.Seq2[uint32, []byte] {
 
 // Count returns the number of items, and whether all are well formed.
 func (s Items) Count() (n int, ok bool) {
-	r := reader{rest: s}
-	for ; len(r.rest) > 0; n++ {
-		r.item()
+	at := 0
+	for ; 0 <= at && at < len(s); n++ {
+		_, _, at = s.itemAt(at)
 	}
-	return n, !r.bad
+	return n, at >= 0
+}
+
+// itemAt returns the table of the item that begins at a place, and where its bytes are. End is -1 if it is malformed.
+func (s Items) itemAt(at int) (table uint32, start, end int) {
+	if start = at + 2; start <= len(s) && s[at]|s[at+1] < 0x80 { // as for most keys and short rows
+		if end = start + int(s[at+1]); end <= len(s) {
+			return uint32(s[at]), start, end
+		}
+	}
+	r := reader{rest: s[at:]}
+	table, data := r.item()
+	if end = len(s) - len(r.rest); r.bad {
+		return 0, 0, -1
+	}
+	return table, end - len(data), end
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -106,20 +106,17 @@ func (c *arrival) readRecord(hello *protocol.Hello, fetched *record.Fetched, epo
 	if r.fence = fence; stored == nil || stored.Position.Epoch != epoch {
 		return false
 	}
-	keys, digest := record.Amend(stored.Keys, held), uint32(0)
-	for table, key := range keys.All() {
-		digest += protocol.Hash(table, key)
-	}
+	keys := resume.Amend(stored.Keys, held.Gained, held.Lost)
 	gained, wellFormed := held.Gained.Count()
-	if !wellFormed || digest != held.Digest {
+	if !wellFormed || keys.Digest() != held.Digest {
 		return false
 	}
 	lost, _ := held.Lost.Count()
 	if r.churn = gained + lost; held.Rows == nil {
-		r.held = resume.ByKeys(keys, hello.Position.Version)
+		r.held = keys.At(hello.Position.Version)
 		return true
 	}
-	verifiable := resume.ByKeysAndDigest(keys, hello.Position.Version, *held.Rows)
+	verifiable := keys.AtWithDigest(hello.Position.Version, *held.Rows)
 	r.held, c.verification = verifiable, newVerification(c.socket, verifiable, c.server.cfg.patience.message)
 	return true
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -129,20 +131,28 @@ func BenchmarkEncode(b *testing.B) {
 	b.ReportMetric(float64(len(r.Keys)+4*len(r.Counts)+12*len(r.Queries)), "B/plain")
 }
 
-// BenchmarkResume reads a record, and amends it by a fifth of its keys.
+// BenchmarkResume is all that a resume by record costs, but for the views. A fifth of the keys have moved since the record.
 func BenchmarkResume(b *testing.B) {
 	r, held := typical("c", 1), new(protocol.Held)
+	var tables []*row.Table
+	var rows []row.Row
 	for table, key := range r.Keys.All() {
 		if table == 0 {
 			held.Lost, held.Gained = held.Lost.Append(table, key), held.Gained.Append(9, key)
 		}
+		tables, rows = append(tables, &row.Table{ID: table, Key: []int{0}}), append(rows, row.Row(key).Append(make([]byte, 40)))
 	}
 	value := Encode(r)
 	b.ReportAllocs()
 	for b.Loop() {
 		stored, _ := Decode("c", value)
-		if n, _ := Amend(stored.Keys, held).Count(); n != len(r.Counts) {
-			b.Fatalf("%d keys", n)
+		keys := resume.Amend(stored.Keys, held.Gained, held.Lost)
+		replica := keys.AtWithDigest(1, keys.Digest())
+		for i := range rows {
+			replica.Has(tables[i], rows[i], 1)
+		}
+		if moved := replica.Finish(new(protocol.Patch)); moved != 2*len(rows)/5 || replica.Verify() == nil {
+			b.Fatalf("%d keys moved", moved)
 		}
 	}
 }

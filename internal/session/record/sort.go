@@ -39,6 +39,7 @@ func (s *sorter) sort(r *group.Record) {
 	s.runs, s.tails = s.runs[:0], s.tails[:0]
 	clear(s.places)
 	counts := r.Counts
+	var run *keyRun
 	for table, key := range r.Keys.All() {
 		k := heldKey{tail: uint32(len(s.tails)), count: counts[0]}
 		counts = counts[1:]
@@ -49,7 +50,9 @@ func (s *sorter) sort(r *group.Record) {
 				k.head = k.head<<8 | uint64(b)
 			}
 		}
-		run := s.runOf(table, uint32(len(key)))
+		if run == nil || run.table != table || run.length != uint32(len(key)) {
+			run = s.runOf(table, uint32(len(key)))
+		}
 		run.keys = append(run.keys, k)
 	}
 	for i := range s.runs {

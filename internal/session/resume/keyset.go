@@ -3,126 +3,135 @@ package resume
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"hash/maphash"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
-	"sort"
 
 	"github.com/levada-sync/levada/protocol"
 )
 
-// KeySet is keys that a client holds. Each needed row claims its key, and the keys that are left are to be deleted. The
-// zero value is empty. A set of more than one key must be sorted before the first claim.
-type KeySet struct {
-	keys  []heldKey // by sum, table and bytes
+// Keys is the keys that a client holds. A dead node's clients need thousands of these at once, so each is one flat hash
+// table, which serves to amend the record, to look up the needed rows, and to find what is left over.
+type Keys struct {
+	keys  []heldKey // in the order in which they were added
+	slots []uint32  // places in keys, from 1; their number is a power of two, and over half are empty
 	bytes []byte
 }
 
 type heldKey struct {
-	sum, table uint32
+	table      uint32
 	start, end uint32
-	claimed    bool
+	state      keyState
 }
 
-// Len returns the number of keys.
-func (s *KeySet) Len() int { return len(s.keys) }
+type keyState uint8
 
-// Reset empties the set, and keeps its memory.
-func (s *KeySet) Reset() { s.keys, s.bytes = s.keys[:0], s.bytes[:0] }
+const (
+	unclaimed keyState = iota // no needed row has it so far
+	replaced                  // its row is needed, but has changed
+	kept                      // its row is needed as it is
+	forgotten                 // the client empties its table
+	lost                      // the client does not have it after all
+)
 
-// Add copies a key into the set.
-func (s *KeySet) Add(table uint32, key []byte) {
-	start := len(s.bytes)
-	s.bytes = append(s.bytes, key...)
-	s.keys = append(s.keys,
-		heldKey{sum: protocol.Hash(table, key), table: table, start: uint32(start), end: uint32(len(s.bytes))})
+// A client can choose keys whose protocol.Hash is the same, so the table has a secret hash of its own.
+var keySeed, tableFactor = maphash.MakeSeed(), rand.Uint64() | 1
+
+// Amend returns the keys of a record with those that the client has gained and lost since. The record may be newer than the
+// client knows, and so may already have some of those changes. What came from a client may be junk, which is only deleted.
+func Amend(recorded, gained, gone protocol.Items) *Keys {
+	n, _ := recorded.Count()
+	more, _ := gained.Count()
+	s := &Keys{
+		keys: make([]heldKey, 0, n+more), slots: make([]uint32, 2<<bits.Len(uint(n+more))),
+		bytes: make([]byte, 0, len(recorded)+len(gained)),
+	}
+	s.add(recorded)
+	for table, key := range gone.All() {
+		if k := s.find(table, key); k != nil {
+			k.state = lost
+		}
+	}
+	s.add(gained)
+	return s
 }
 
-// AddAll adds a list of keys. If they came from a client they may be junk, which is only deleted.
-func (s *KeySet) AddAll(keys protocol.Items) {
-	n, _ := keys.Count()
-	s.keys, s.bytes = slices.Grow(s.keys, n), slices.Grow(s.bytes, len(keys))
+func (s *Keys) add(keys protocol.Items) {
 	for table, key := range keys.All() {
-		s.Add(table, key)
-	}
-}
-
-// KeepTables removes the keys of all other tables.
-func (s *KeySet) KeepTables(kept func(table uint32) bool) {
-	s.keys = slices.DeleteFunc(s.keys, func(k heldKey) bool { return !kept(k.table) })
-}
-
-// Sort also drops repeats. A client can choose keys whose hashes are all equal, so those are put in order too.
-func (s *KeySet) Sort() {
-	compare := func(a, b heldKey) int {
-		if a.sum != b.sum {
-			return cmp.Compare(a.sum, b.sum)
+		slot := s.slotOf(table, key)
+		if *slot != 0 {
+			s.keys[*slot-1].state = unclaimed
+			continue
 		}
-		return s.compare(a, b.table, s.bytes[b.start:b.end])
+		start := len(s.bytes)
+		s.bytes = append(s.bytes, key...)
+		s.keys = append(s.keys, heldKey{table: table, start: uint32(start), end: uint32(len(s.bytes))})
+		*slot = uint32(len(s.keys))
 	}
-	if len(s.keys) < manyKeys {
-		slices.SortFunc(s.keys, compare)
-	} else {
-		s.sortByBuckets(compare)
-	}
-	s.keys = slices.CompactFunc(s.keys, func(a, b heldKey) bool { return compare(a, b) == 0 })
 }
 
-const manyKeys = 128
+func (s *Keys) cells(k *heldKey) []byte { return s.bytes[k.start:k.end] }
 
-// sortByBuckets uses that hashes are spread evenly. It is a resume's keys that are many, and resumes come in storms.
-func (s *KeySet) sortByBuckets(compare func(a, b heldKey) int) {
-	width := bits.Len(uint(len(s.keys)))
-	places, sorted := make([]uint32, 1<<width+1), make([]heldKey, len(s.keys))
-	for _, k := range s.keys {
-		places[k.sum>>(32-width)+1]++
-	}
-	for i := range places[1:] {
-		places[i+1] += places[i]
-	}
-	for _, k := range s.keys {
-		place := &places[k.sum>>(32-width)]
-		sorted[*place] = k
-		*place++
-	}
-	start := uint32(0)
-	for _, end := range places {
-		if end > start+1 {
-			slices.SortFunc(sorted[start:end], compare)
+// slotOf returns the slot that has a key, or the empty one where it would go.
+func (s *Keys) slotOf(table uint32, key []byte) *uint32 {
+	for at := maphash.Bytes(keySeed, key) + uint64(table)*tableFactor>>32; ; at++ {
+		slot := &s.slots[at&uint64(len(s.slots)-1)]
+		if *slot == 0 {
+			return slot
 		}
-		start = end
-	}
-	copy(s.keys, sorted)
-}
-
-func (s *KeySet) compare(k heldKey, table uint32, key []byte) int {
-	return cmp.Or(cmp.Compare(k.table, table), bytes.Compare(s.bytes[k.start:k.end], key))
-}
-
-// alike returns the keys with this hash.
-func (s *KeySet) alike(sum uint32) []heldKey {
-	rest := s.keys[sort.Search(len(s.keys), func(i int) bool { return s.keys[i].sum >= sum }):]
-	if len(rest) < 2 || rest[1].sum != sum { // as nearly always
-		rest = rest[:min(len(rest), 1)]
-	}
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].sum > sum })]
-}
-
-// Claim reports whether the key is in the set, and keeps it from being deleted.
-func (s *KeySet) Claim(table uint32, key []byte) bool {
-	alike := s.alike(protocol.Hash(table, key))
-	i, found := sort.Find(len(alike), func(i int) int { return -s.compare(alike[i], table, key) })
-	if found {
-		alike[i].claimed = true
-	}
-	return found
-}
-
-// AppendUnclaimed adds the keys that no row has claimed to items, and returns how many those were.
-func (s *KeySet) AppendUnclaimed(items protocol.Items) (_ protocol.Items, n int) {
-	for _, k := range s.keys {
-		if !k.claimed {
-			items, n = items.Append(k.table, s.bytes[k.start:k.end]), n+1
+		if k := &s.keys[*slot-1]; k.table == table && bytes.Equal(s.cells(k), key) {
+			return slot
 		}
 	}
-	return items, n
+}
+
+func (s *Keys) find(table uint32, key []byte) *heldKey {
+	if place := *s.slotOf(table, key); place != 0 {
+		return &s.keys[place-1]
+	}
+	return nil
+}
+
+// Digest returns what a hello must give as the digest of these keys.
+func (s *Keys) Digest() (digest uint32) {
+	for i := range s.keys {
+		if k := &s.keys[i]; k.state != lost {
+			digest += protocol.Hash(k.table, s.cells(k))
+		}
+	}
+	return digest
+}
+
+// keptInOrder returns which keys are kept, in the order of their tables and bytes, which the client can work out too.
+func (s *Keys) keptInOrder() protocol.Bitmap {
+	type sortable struct {
+		head         uint64 // the key's first bytes, which nearly always decide
+		table, place uint32
+	}
+	sorted := make([]sortable, 0, len(s.keys))
+	for i := range s.keys {
+		if k := &s.keys[i]; k.state != lost {
+			var head [8]byte
+			copy(head[:], s.cells(k))
+			sorted = append(sorted, sortable{binary.BigEndian.Uint64(head[:]), k.table, uint32(i)})
+		}
+	}
+	slices.SortFunc(sorted, func(a, b sortable) int {
+		switch {
+		case a.table != b.table:
+			return cmp.Compare(a.table, b.table)
+		case a.head != b.head:
+			return cmp.Compare(a.head, b.head)
+		}
+		return bytes.Compare(s.cells(&s.keys[a.place]), s.cells(&s.keys[b.place]))
+	})
+	bitmap := protocol.NewBitmap(len(sorted))
+	for i, k := range sorted {
+		if s.keys[k.place].state == kept {
+			bitmap.Set(i)
+		}
+	}
+	return bitmap
 }

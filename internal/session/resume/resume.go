@@ -14,10 +14,7 @@
 package resume
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -36,37 +33,50 @@ type Held interface {
 	Finish(p *protocol.Patch) (moved int)
 }
 
-// ByKeys describes a replica that holds these keys at a version of the node's own history. Such a replica holds each
-// row as of that version, so it lacks only the rows that have changed since.
-func ByKeys(keys protocol.Items, version uint64) Held { return newByKeys(keys, version) }
+// ByKeys describes a replica that holds these keys at a version of the node's own history.
+func ByKeys(keys protocol.Items, version uint64) Held { return Amend(keys, nil, nil).At(version) }
 
-func newByKeys(keys protocol.Items, version uint64) *byKeys {
-	held := &byKeys{version: version}
-	held.keys.AddAll(keys)
-	held.keys.Sort()
-	return held
-}
+// At describes a replica that holds the keys at a version of the node's own history. Such a replica holds each row as of
+// that version, so it lacks only the rows that have changed since. The keys then belong to the result.
+func (s *Keys) At(version uint64) Held { return &byKeys{keys: s, version: version} }
 
 type byKeys struct {
-	keys    KeySet
+	keys    *Keys
 	version uint64
 	gained  int
 	key     row.Row // a buffer
 }
 
-func (h *byKeys) Forget(kept func(table uint32) bool) { h.keys.KeepTables(kept) }
+func (h *byKeys) Forget(kept func(table uint32) bool) {
+	for i := range h.keys.keys {
+		if k := &h.keys.keys[i]; k.state != lost && !kept(k.table) {
+			k.state = forgotten
+		}
+	}
+}
 
 func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64) bool {
 	h.key = t.AppendKey(h.key[:0], r)
-	if !h.keys.Claim(t.ID, h.key) {
+	k := h.keys.find(t.ID, h.key)
+	if k == nil || k.state == forgotten || k.state == lost {
 		h.gained++
 		return false
 	}
-	return changed <= h.version
+	if changed > h.version {
+		k.state = replaced
+		return false
+	}
+	k.state = kept
+	return true
 }
 
 func (h *byKeys) Finish(p *protocol.Patch) int {
-	p.Deletes, p.DeleteCount = h.keys.AppendUnclaimed(nil)
+	p.Deletes, p.DeleteCount = nil, 0
+	for i := range h.keys.keys {
+		if k := &h.keys.keys[i]; k.state == unclaimed {
+			p.Deletes, p.DeleteCount = p.Deletes.Append(k.table, h.keys.cells(k)), p.DeleteCount+1
+		}
+	}
 	return h.gained + p.DeleteCount
 }
 
@@ -77,23 +87,22 @@ type Verifiable interface {
 	Verify() *protocol.Verify
 }
 
-// ByKeysAndDigest is ByKeys for a replica whose rows have this digest.
-func ByKeysAndDigest(keys protocol.Items, version uint64, digest uint32) Verifiable {
-	return &byDigest{byKeys: newByKeys(keys, version), offered: keys, digest: digest}
+// AtWithDigest is At for a replica whose rows have this digest.
+func (s *Keys) AtWithDigest(version uint64, digest uint32) Verifiable {
+	return &byDigest{byKeys: byKeys{keys: s, version: version}, digest: digest}
 }
 
 type byDigest struct {
-	*byKeys
-	offered protocol.Items
-	digest  uint32
-	kept    KeySet
-	sum     uint32 // the digest of the rows that are kept, as the node has them
+	byKeys
+	digest   uint32
+	keepsAny bool
+	sum      uint32 // the digest of the rows that are kept, as the node has them
 }
 
 func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64) bool {
 	has := h.byKeys.Has(t, r, changed)
 	if has {
-		h.kept.Add(t.ID, h.key)
+		h.keepsAny = true
 		h.sum += protocol.Hash(t.ID, r)
 	}
 	return has
@@ -101,26 +110,10 @@ func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64) bool {
 
 // Verify must ask if any row is replaced or deleted, since only the client knows what that row adds to its digest.
 func (h *byDigest) Verify() *protocol.Verify {
-	if h.sum == h.digest || h.kept.Len() == 0 {
+	if h.sum == h.digest || !h.keepsAny {
 		return nil
 	}
-	type item struct {
-		table uint32
-		key   []byte
-	}
-	var items []item
-	for table, key := range h.offered.All() {
-		items = append(items, item{table, key})
-	}
-	slices.SortFunc(items, func(a, b item) int { return cmp.Or(cmp.Compare(a.table, b.table), bytes.Compare(a.key, b.key)) })
-	v := &protocol.Verify{Kept: protocol.NewBitmap(len(items)), Digest: new(h.sum)}
-	h.kept.Sort()
-	for place, i := range items {
-		if h.kept.Claim(i.table, i.key) {
-			v.Kept.Set(place)
-		}
-	}
-	return v
+	return &protocol.Verify{Kept: h.keys.keptInOrder(), Digest: new(h.sum)}
 }
 
 // ByContent describes a replica by the fingerprints of its rows, and reports whether those are well formed.
