@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
 	"flag"
@@ -27,24 +28,34 @@ import (
 // The crowd is this test binary run again, so that its files and CPU time are not the server's.
 const crowdAddress = "LEVADA_TEST_CROWD"
 
-var crowdSize = flag.Int("sockets", 15_000, "for BenchmarkCrowd")
+var (
+	crowdSize = flag.Int("sockets", 15_000, "for BenchmarkCrowd")
+	crowdTLS  = flag.Bool("tls", false, "likewise")
+)
 
 var crowdQuery = protocol.Query{
 	ID: 1, Params: map[string]json.RawMessage{"project": json.RawMessage("7")},
 	Query: json.RawMessage(`{"from":"issue","where":{"and":[["project_id","=",{"param":"project"}]]},"limit":50}`),
 }
 
-// runCrowd reads a number of sockets to open, then pairs of how many messages to send and how many a second.
+// runCrowd reads a number of sockets to open and whether with TLS, then pairs of how many messages to send and how many a second.
 func runCrowd(address string) {
 	in := bufio.NewReader(os.Stdin)
 	var n, perSecond int
-	_, _ = fmt.Fscan(in, &n)
+	var useTLS bool
+	_, _ = fmt.Fscan(in, &n, &useTLS)
+	var secure *tls.Config
+	if useTLS {
+		var cfg Config
+		withTLS(&cfg)
+		secure = &tls.Config{RootCAs: cfg.TLS.RootCAs}
+	}
 	conns := make([]net.Conn, n)
 	var dialing errgroup.Group
 	dialing.SetLimit(256)
 	for i := range conns {
 		dialing.Go(func() (err error) {
-			if conns[i], err = dialSync(address, nil); err != nil {
+			if conns[i], err = dialSync(address, secure); err != nil {
 				return err
 			}
 			hello := helloOf(i)
@@ -103,7 +114,11 @@ func liveBytes() float64 {
 
 // BenchmarkCrowd measures what sockets cost. Run it with -benchtime 1x -cpu 3.
 func BenchmarkCrowd(b *testing.B) {
-	r, n := newRig(b), *crowdSize
+	n, r := *crowdSize, newRig(b, func(cfg *Config) {
+		if *crowdTLS {
+			withTLS(cfg)
+		}
+	})
 	r.onJoin = func(g *joined) {
 		g.forget, g.Queries = true, nil
 		g.Loaded()
@@ -118,7 +133,7 @@ func BenchmarkCrowd(b *testing.B) {
 
 	empty, sockets := liveBytes(), make([]*socket, n)
 	b.ReportMetric(cpuFor(n, func() {
-		fmt.Fprintln(orders, n)
+		fmt.Fprintln(orders, n, *crowdTLS)
 		for i := range sockets {
 			sockets[i] = receive(b, r.joins).Socket.(*socket)
 		}
