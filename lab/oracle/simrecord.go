@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/group"
 	recordcode "github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -62,5 +63,7 @@ func (s *socket) recordedKeys(held *protocol.Held) keys {
 	if err != nil {
 		return nil
 	}
-	return keys{}.set(recordcode.Amend(stored.Keys, held), true)
+	var emptying protocol.Patch // needs no row, and so deletes every key
+	resume.Amend(stored.Keys, held.Gained, held.Lost).At(0).Finish(&emptying)
+	return keys{}.set(emptying.Deletes, true)
 }

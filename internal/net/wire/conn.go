@@ -54,6 +54,7 @@ func (s *Conn) Init(conn net.Conn, direct bool) {
 	if secure, ok := conn.(*tls.Conn); ok && s.raw != nil {
 		s.conn, s.tls = s.tcp, secure.NetConn().(*tlsTransport)
 		s.tls.detached = true
+		s.tls.forgetHandshake()
 	}
 	s.footprint = footprintOf(s)
 }

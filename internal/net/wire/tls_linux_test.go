@@ -41,7 +41,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
-	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
+	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil || tlsExporter == nil || tlsResumption == nil {
 		t.Fatal("crypto/tls has changed its private fields: see whether it now frees them, or else mend tlsbuffers.go")
 	}
 	s, client := secured(t)

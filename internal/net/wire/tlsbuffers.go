@@ -17,7 +17,18 @@ var (
 	tlsRecords   = raw.Field[tls.Conn, bytes.Buffer]("rawInput") // bytes from the network, which are decrypted in place
 	tlsPlaintext = raw.Field[tls.Conn, bytes.Reader]("input")    // points into the former
 	tlsHandshake = raw.Field[tls.Conn, bytes.Buffer]("hand")
+
+	// What the handshake leaves for exporting keys, and for a further session ticket. A node does neither.
+	tlsExporter   = raw.Field[tls.Conn, func(string, []byte, int) ([]byte, error)]("ekm")
+	tlsResumption = raw.Field[tls.Conn, []byte]("resumptionSecret")
 )
+
+// forgetHandshake lets go of secrets that nothing will use.
+func (c *tlsTransport) forgetHandshake() {
+	if tlsExporter != nil && tlsResumption != nil {
+		*tlsExporter(c.conn), *tlsResumption(c.conn) = nil, nil
+	}
+}
 
 // readBuffers are lent to connections while they have input. Each takes a usual message in one read.
 var readBuffers = sync.Pool{New: func() any { return new([ReadBytes]byte) }}

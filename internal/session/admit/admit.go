@@ -12,7 +12,6 @@ package admit
 
 import (
 	"container/list"
-	"context"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -103,12 +102,13 @@ type Controller struct {
 }
 
 type waiter struct {
-	stage   stage
-	since   time.Time
-	network netip.Addr // of a handshake
-	list    *list.List // nil once it has been answered
-	place   *list.Element
-	hasTurn chan bool
+	stage    stage
+	since    time.Time
+	network  netip.Addr // of a handshake
+	list     *list.List // nil once it has been answered
+	place    *list.Element
+	answered chan struct{}
+	hasTurn  bool
 }
 
 // New returns a Controller for which nobody waits.
@@ -178,23 +178,32 @@ func (c *Controller) setReview() {
 func first(l *list.List) *waiter { return l.Front().Value.(*waiter) }
 
 // await takes the lock from its caller, and queues a waiter at one end of a list. It reports whether that had a turn
-// before the context ended.
-func (c *Controller) await(ctx context.Context, w *waiter, in *list.List, atFront bool) bool {
-	w.since, w.list, w.hasTurn = time.Now(), in, make(chan bool, 1)
+// before its deadline, and before gone was closed.
+func (c *Controller) await(w *waiter, in *list.List, atFront bool, deadline time.Time, gone <-chan struct{}) bool {
+	w.since, w.list, w.answered = time.Now(), in, make(chan struct{})
 	if w.place = in.PushBack(w); atFront {
 		in.MoveToFront(w.place)
 	}
-	c.dispatch()
-	c.mu.Unlock()
-	select {
-	case hasTurn := <-w.hasTurn:
-		return hasTurn
-	case <-ctx.Done():
+	if c.dispatch(); w.list != nil {
+		c.sleep(w.answered, deadline, gone)
+		c.answer(w, false)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.answer(w, false)
-	return <-w.hasTurn
+	c.mu.Unlock()
+	return w.hasTurn
+}
+
+// sleep lets go of the lock until one of three things has happened. It takes no context, since deriving one from a socket's
+// would leave 250 bytes with that socket for life.
+func (c *Controller) sleep(woken <-chan struct{}, deadline time.Time, gone <-chan struct{}) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-woken:
+	case <-timer.C:
+	case <-gone:
+	}
 }
 
 // answer takes a waiter off its list. Only its first answer counts. The caller holds the lock.
@@ -208,10 +217,10 @@ func (c *Controller) answer(w *waiter, hasTurn bool) {
 			delete(c.byNetwork, w.network)
 		}
 	}
-	if hasTurn {
+	if w.hasTurn = hasTurn; hasTurn {
 		c.out[w.stage]++
 	}
-	w.hasTurn <- hasTurn
+	close(w.answered)
 }
 
 func (c *Controller) end(s stage) {
@@ -221,10 +230,10 @@ func (c *Controller) end(s stage) {
 	c.dispatch()
 }
 
-// Decode calls f in a turn to decode a hello. It reports false if the context ended first.
-func (c *Controller) Decode(ctx context.Context, f func()) bool {
+// Decode calls f in a turn to decode a hello. It reports false if none came in time, or before gone was closed.
+func (c *Controller) Decode(gone <-chan struct{}, f func()) bool {
 	c.mu.Lock()
-	if !c.await(ctx, &waiter{stage: hello}, &c.waiters[hello], false) {
+	if !c.await(&waiter{stage: hello}, &c.waiters[hello], false, time.Now().Add(c.cfg.Line), gone) {
 		return false
 	}
 	defer c.end(hello)

@@ -42,13 +42,13 @@ func (r *rig) become(node Node) {
 // arrive has so many users' clients ask for a turn to load, one after another.
 func (r *rig) arrive(clients int) {
 	for range clients {
-		place, refusal := r.Enter()
+		place, refusal := r.Enter(r.t.Context().Done())
 		if refusal != nil {
 			r.t.Fatal(refusal)
 		}
 		go func() {
 			defer place.Leave()
-			if place.Approach(r.t.Context(), new(User)) == nil && place.Load(r.t.Context()) == nil {
+			if place.Approach(new(User)) == nil && place.Load() == nil {
 				r.loading <- place
 			}
 		}()
@@ -138,7 +138,7 @@ func TestAClientThatSteppedAsideGoesFirst(t *testing.T) {
 		asked.StepAside()
 		second := <-r.loading
 		go func() {
-			if asked.Load(t.Context()) == nil {
+			if asked.Load() == nil {
 				r.loading <- asked
 			}
 		}()
@@ -155,13 +155,13 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 		var places []*Place
 		results := make(chan bool, 2)
 		for i := range ForUser + 2 {
-			place, _ := r.Enter()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*time.Second)
 			defer cancel()
+			place, _ := r.Enter(ctx.Done())
 			if places = append(places, place); i < ForUser {
-				_ = place.Approach(ctx, user) // the count below shows it
+				_ = place.Approach(user) // the count below shows it
 			} else {
-				go func() { results <- place.Approach(ctx, user) == nil }()
+				go func() { results <- place.Approach(user) == nil }()
 			}
 		}
 		if synctest.Wait(); r.Competing() != ForUser {
@@ -184,7 +184,7 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 func TestAFullLineSaysWhenHalfOfItWillHaveGone(t *testing.T) {
 	r := newRig(t, func(c *Config) { c.Loading, c.Waiting = 2, 3 })
 	r.entered, r.loadTime = 3, 4*time.Second
-	if _, refusal := r.Enter(); refusal == nil || refusal.RetryMS != 3000 {
+	if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS != 3000 {
 		t.Errorf("with a line of 6 s: %+v", refusal)
 	}
 }
@@ -196,7 +196,7 @@ func TestALineThatStandsStillForWantOfTimeTakesNobody(t *testing.T) {
 		time.Sleep(r.cfg.Line/2 + time.Second)
 		r.arrive(1) // the node has time to spare
 		r.become(Node{Late: strained})
-		if _, refusal := r.Enter(); refusal == nil || refusal.RetryMS == 0 {
+		if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS == 0 {
 			t.Errorf("it was told %+v", refusal)
 		}
 	})

@@ -3,7 +3,6 @@ package admit
 import (
 	"cmp"
 	"container/list"
-	"context"
 	"net/netip"
 	"runtime"
 	"time"
@@ -25,8 +24,6 @@ const (
 // A stranger who dials faster than the node can sign would nearly always be the newest. So what a network has beyond a
 // few waits in a second list. Behind a load balancer that list has the whole crowd, in the same order.
 func (c *Controller) Handshake(network netip.Addr) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.Handshake)
-	defer cancel()
 	c.mu.Lock()
 	if c.handshakes() >= MaxUnauthenticated { // Conns has closed the oldest by now
 		c.answer(cmp.Or(c.further.Front(), c.waiters[handshake].Front()).Value.(*waiter), false)
@@ -36,7 +33,7 @@ func (c *Controller) Handshake(network netip.Addr) bool {
 		in = &c.further
 	}
 	alone := c.handshakes() == 0
-	if !c.await(ctx, &waiter{stage: handshake, network: network}, in, false) {
+	if !c.await(&waiter{stage: handshake, network: network}, in, false, time.Now().Add(c.cfg.Handshake), nil) {
 		return false
 	}
 	// All else that can run goes first, and so the listener too. On one core each handshake would otherwise be over

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -20,7 +19,9 @@ type User struct {
 // Place is one client's way through the line. Its owner calls Approach, then Load, and in any case Leave. From Approach
 // on, somebody must call Loaded.
 type Place struct {
-	c *Controller
+	c        *Controller
+	gone     <-chan struct{} // closed with the socket
+	deadline time.Time       // set by Approach
 
 	// The Controller's lock guards the rest.
 	user     *User     // while it has one of that user's places
@@ -33,7 +34,7 @@ type Place struct {
 //
 // A client that waits costs far less than one that dials again. So it is turned away only if the line is full, or if
 // the node has no time to spare and the first in line has used up half of its patience.
-func (c *Controller) Enter() (*Place, *protocol.Error) {
+func (c *Controller) Enter(gone <-chan struct{}) (*Place, *protocol.Error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	line := &c.waiters[load]
@@ -42,7 +43,7 @@ func (c *Controller) Enter() (*Place, *protocol.Error) {
 		return nil, c.refusal()
 	}
 	c.entered++
-	return &Place{c: c}, nil
+	return &Place{c: c, gone: gone}, nil
 }
 
 // Leave ends the client's wait. Its turn lasts until Loaded.
@@ -68,23 +69,18 @@ func (c *Controller) refusal() *protocol.Error {
 	return Overloaded(min(max(line/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
 }
 
-// Approach waits for one of the user's places.
-func (p *Place) Approach(ctx context.Context, user *User) *protocol.Error {
+// Approach waits for one of the user's places. The client's patience counts from here.
+func (p *Place) Approach(user *User) *protocol.Error {
 	c := p.c
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if user.places < ForUser {
+	if p.deadline = time.Now().Add(c.cfg.Line); user.places < ForUser {
 		user.places, p.user = user.places+1, user
 		return nil
 	}
 	handed := make(chan struct{})
 	user.waiting, c.behindOwn = append(user.waiting, handed), c.behindOwn+1
-	c.mu.Unlock()
-	select {
-	case <-handed:
-	case <-ctx.Done():
-	}
-	c.mu.Lock()
+	c.sleep(handed, p.deadline, p.gone)
 	c.behindOwn--
 	if i := slices.Index(user.waiting, handed); i >= 0 {
 		user.waiting = slices.Delete(user.waiting, i, i+1)
@@ -95,10 +91,10 @@ func (p *Place) Approach(ctx context.Context, user *User) *protocol.Error {
 }
 
 // Load waits for a turn to load, in the order of asking. A client that has stepped aside goes first.
-func (p *Place) Load(ctx context.Context) *protocol.Error {
+func (p *Place) Load() *protocol.Error {
 	c := p.c
 	c.mu.Lock()
-	if !c.await(ctx, &waiter{stage: load}, &c.waiters[load], p.returned) {
+	if !c.await(&waiter{stage: load}, &c.waiters[load], p.returned, p.deadline, p.gone) {
 		return c.Refusal()
 	}
 	c.mu.Lock()

@@ -83,9 +83,7 @@ func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
 		}
 		return r, c.join(hello, node, r, func() {})
 	}
-	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
-	defer cancel()
-	if err := c.approach(line); err != nil {
+	if err := c.approach(); err != nil {
 		return r, err
 	}
 	defer func() {
@@ -98,14 +96,14 @@ func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
 		}
 	}()
 	fetched := c.fetchRecord(hello, node)
-	err = c.takeTurn(line)
+	err = c.takeTurn()
 	if stay(); err != nil {
 		return r, err
 	}
 	asked := false
 	r, err = c.resume(hello, node, fetched, func() { asked = true; c.place.StepAside() })
 	if asked && err == nil {
-		err = c.takeTurn(line)
+		err = c.takeTurn()
 	}
 	if err != nil {
 		return r, err
@@ -115,7 +113,7 @@ func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
 
 // enter takes a place among those who wait.
 func (c *arrival) enter() error {
-	place, refusal := c.server.admission.Enter()
+	place, refusal := c.server.admission.Enter(c.socket.ctx.Done())
 	if refusal != nil {
 		return c.server.redirect(refusal)
 	}
@@ -124,18 +122,18 @@ func (c *arrival) enter() error {
 }
 
 // approach waits until the user has few enough other sockets in line.
-func (c *arrival) approach(line context.Context) error {
+func (c *arrival) approach() error {
 	defer c.startReadAhead()()
-	if refusal := c.place.Approach(line, &c.reader.meter.user.line); refusal != nil {
+	if refusal := c.place.Approach(&c.reader.meter.user.line); refusal != nil {
 		return refusal
 	}
 	return nil
 }
 
 // takeTurn waits for a turn to load. It passes over a client that has given up meanwhile.
-func (c *arrival) takeTurn(line context.Context) error {
+func (c *arrival) takeTurn() error {
 	stop := c.startReadAhead()
-	refusal := c.place.Load(line)
+	refusal := c.place.Load()
 	switch stop(); {
 	case refusal != nil:
 		return refusal

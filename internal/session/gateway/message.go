@@ -176,7 +176,7 @@ func (s *Server) decode(from *input, text []byte, into any) error {
 		}
 	}
 	if len(text) <= smallMessageBytes {
-		s.admission.Decode(from.socket.ctx, read)
+		s.admission.Decode(from.socket.ctx.Done(), read)
 		return err
 	}
 	s.largeHello.Lock()

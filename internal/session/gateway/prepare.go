@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"context"
 	"hash/maphash"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/protocol"
@@ -38,14 +38,13 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	if err != nil {
 		return err
 	}
-	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
-	defer cancel()
+	deadline := time.Now().Add(c.server.cfg.patience.line)
 	p := &preparation{socket: c.socket, queries: map[uint64]bool{}, loaded: make(chan struct{})}
 	for _, q := range m.Queries {
 		p.queries[hashQuery(q)] = true
 	}
 	_, announced := state.schemaFor((*protocol.Hello)(m))
-	placeholder, err := c.joinPlaceholder(line, Arrival{
+	placeholder, err := c.joinPlaceholder(Arrival{
 		Epoch: state.Epoch.ID, Client: c.placeholderID(), User: c.account(),
 		Claims: c.who.Claims, Queries: m.Queries, Announced: announced,
 		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
@@ -57,7 +56,9 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	c.server.sessions.countJoin(c.account())
 	select {
 	case <-p.loaded:
-	case <-line.Done():
+	case <-c.socket.ctx.Done():
+		return errGone
+	case <-time.After(time.Until(deadline)):
 		return c.server.admission.Refusal()
 	}
 	c.server.counters.prepared.Add(1)
@@ -68,14 +69,14 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 func (c *arrival) placeholderID() string { return "prepared-" + strconv.FormatUint(c.serial, 10) }
 
 // joinPlaceholder waits for admission like any other arrival.
-func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (Group, error) {
+func (c *arrival) joinPlaceholder(a Arrival) (Group, error) {
 	stay := c.server.waitingList.add(c.socket, false) // its client is being served meanwhile, so others go first
 	defer stay()
-	if err := c.approach(line); err != nil {
+	if err := c.approach(); err != nil {
 		return nil, err
 	}
 	a.Loaded = c.place.Loaded
-	err := c.takeTurn(line)
+	err := c.takeTurn()
 	if stay(); err != nil {
 		a.Loaded()
 		return nil, err

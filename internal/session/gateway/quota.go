@@ -84,14 +84,10 @@ type userQuota struct {
 	reading, writing sched.Bucket
 
 	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
-	turn   chan struct{}
+	turn   chan struct{} // made under mu, when a socket first needs it
 	line   admit.User
 	unsent atomic.Int64 // bytes of patches that wait for its sockets
 	large  budget       // its part of the memory for large messages
-}
-
-func newUserQuota() *userQuota {
-	return &userQuota{turn: make(chan struct{}, 1)}
 }
 
 // meter charges one socket's user. Its methods wait if they have to, and report false if the socket has closed meanwhile.
@@ -114,6 +110,9 @@ func (m *meter) payToWrite(writes int) bool {
 func (m *meter) pay(own rate, bucket *sched.Bucket, shared *pool, tokens float64) bool {
 	m.user.mu.Lock()
 	paid := own.tryTake(bucket, tokens)
+	if !paid && m.user.turn == nil {
+		m.user.turn = make(chan struct{}, 1)
+	}
 	m.user.mu.Unlock()
 	if paid {
 		return true

@@ -75,7 +75,7 @@ func (t *sessionTable) add(c *session, user string) *protocol.Error {
 		t.signedOut++
 	}
 	if u.quota == nil {
-		u.quota = newUserQuota()
+		u.quota = new(userQuota)
 	}
 	t.sessions, t.users[user] = append(t.sessions, c), u
 	c.index, c.reader.meter.user = len(t.sessions), u.quota
