@@ -8,6 +8,7 @@ package link
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -23,6 +24,10 @@ const (
 	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
 	shunnedDials = 4           // that pass over a silent host; it may be the only one that works, if the client's network was at fault
 	strayFor     = time.Minute // how long the network may hold up a request
+
+	// A dial that is refused has cost no node anything. A balancer refuses some until it has noticed that a node is dead,
+	// and the unluckiest of a crowd meets a dozen in a row. So the back-off doubles only with every fourth.
+	refusedDial = 0.25
 )
 
 // ErrSilent is a reason for a Hangup, besides the node's own *protocol.Error and the socket's.
@@ -80,10 +85,10 @@ type Link struct {
 	spare   spare
 	dialed  uint64 // the sockets so far
 
-	failures   int  // sockets that ended since one was last proven
-	slowDials  int  // dials that timed out since one last got through, up to maxSlowDials
-	directed   bool // a node has named another since the client was last live
-	handedOver bool // the present socket took over from a live one, and has yet to have its first patch
+	failures   float64 // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
+	slowDials  int     // dials that timed out since one last got through, up to maxSlowDials
+	directed   bool    // a node has named another since the client was last live
+	handedOver bool    // the present socket took over from a live one, and has yet to have its first patch
 	liveSince  time.Time
 	dialFailed bool      // since the client was last live
 	outage     bool      // a try to connect has failed since then, or a node has ended an epoch
@@ -339,8 +344,12 @@ func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration
 		}
 	}
 	l.outage = l.outage || l.present.phase != Live
-	backoff := min(firstBackoff<<min(l.failures, 16), maxBackoff)
-	l.failures++
+	backoff := time.Duration(min(float64(firstBackoff)*math.Exp2(l.failures), float64(maxBackoff)))
+	if l.present.phase == Dialing && reason != ErrSilent {
+		l.failures += refusedDial
+	} else {
+		l.failures++
+	}
 	l.present = socket{at: next, deadline: now.Add(after + l.upTo(max(backoff, after/2)))}
 	l.spare, l.handedOver, l.out = spare{}, false, Effects{Hangup: reason}
 }

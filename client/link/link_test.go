@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -254,4 +255,36 @@ func TestASilentHostsOtherNodesArePassedOverForAFewDials(t *testing.T) {
 		}
 	}
 	t.Error("the host is never tried again")
+}
+
+// A balancer sends every other dial to a dead node, until its health check fails after 6 s.
+func TestACrowdGetsPastABalancerThatHasYetToMissItsNode(t *testing.T) {
+	const clients, unnoticed = 3300, 6 * time.Second
+	random, waits := rand.New(rand.NewPCG(3, 4)), []time.Duration(nil)
+	for range clients {
+		r := liveRig(t, "balancer")
+		r.random, r.now = random, r.now.Add(provenAfter)
+		died := r.now
+		for dead := true; dead; dead = r.now.Sub(died) < unnoticed && random.IntN(2) == 0 {
+			r.Disconnected(r.now, r.last.Socket, io.EOF)
+			r.until(func(e Effects) bool { return e.Dial != "" })
+		}
+		waits = append(waits, r.now.Sub(died))
+	}
+	slices.Sort(waits)
+	p99, last := waits[clients*99/100], waits[clients-1]
+	t.Logf("a hundredth waited over %v, and the last %v", p99, last)
+	if p99 > 1500*time.Millisecond || last > 3*time.Second {
+		t.Error("that is too long")
+	}
+}
+
+func TestAClientThatIsRefusedForLongDialsRarely(t *testing.T) {
+	r := liveRig(t, "a")
+	for end := r.now.Add(time.Minute); r.now.Before(end); r.until(func(e Effects) bool { return e.Dial != "" }) {
+		r.Disconnected(r.now, r.last.Socket, io.EOF)
+	}
+	if r.Dialed() > 50 {
+		t.Errorf("it dialed %d times in a minute", r.Dialed())
+	}
 }

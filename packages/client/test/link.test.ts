@@ -95,6 +95,26 @@ test("a first patch that takes longer than that is given twice the time on each 
   }
 });
 
+test("a broken socket and ten dials that a balancer refuses take under three seconds, and after many more the dials are rare", () => {
+  const { link, sockets, answer } = dial(["balancer:1"]);
+  answer();
+  link.markLive();
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  const refuse = (dials: number) => {
+    let ms = 0;
+    for (let left = dials; left > 0; left--) {
+      const socket = sockets.at(-1)!;
+      socket.onclose!();
+      ms += timeUntil(() => sockets.at(-1) !== socket);
+    }
+    return ms;
+  };
+  expect(refuse(1 + 10)).toBeLessThan(3000);
+  refuse(12);
+  expect(refuse(1)).toBeCloseTo(2500, -1);
+  vi.restoreAllMocks();
+});
+
 test("a live socket that breaks is tried again on the same node, and after that on another host", () => {
   const { link, sockets, answer } = dial(["a:1", "a:2", "b:1", "b:2"]);
   answer();

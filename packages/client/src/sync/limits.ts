@@ -14,6 +14,9 @@ export const LEAST_BYTES_PER_MS = 32;
 export const DEFAULT_BEAT_MS = 3000;
 export const FIRST_BACKOFF_MS = 100;
 export const MAX_BACKOFF_MS = 5000;
+// A dial that is refused has cost no node anything, and a balancer refuses some until it has noticed that a node is dead.
+// So it counts as this much of a failure, each of which doubles the back-off.
+export const REFUSED_DIAL = 0.25;
 // A socket that was live for this long starts the back-off anew.
 export const PROVEN_MS = 1000;
 // So many dials pass over a silent host. It may be the only one that works, if the client's network was at fault.

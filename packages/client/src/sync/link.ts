@@ -18,6 +18,7 @@ import {
   MAX_BACKOFF_MS,
   MAX_DIAL_MS,
   PROVEN_MS,
+  REFUSED_DIAL,
   SHUNNED_DIALS,
   SLOW_DIAL_MS,
   SPARE_RETRY_MS,
@@ -367,7 +368,8 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       if (performance.now() - (liveSince ?? Infinity) >= PROVEN_MS) failures = 0;
       if (present && !present.open) dialFailed = true;
       if ((present && !link.live) || reason?.code === "new_epoch") outage = true;
-      const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures++, MAX_BACKOFF_MS);
+      const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS);
+      failures += reason === broken && !present?.open ? REFUSED_DIAL : 1;
       const successor = elsewhere ? spare : undefined;
       if (successor) spare = undefined;
       link.stop();
