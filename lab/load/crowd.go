@@ -268,7 +268,7 @@ func (c *crowd) status(status *part.Status) {
 	}
 	status.Live = int(c.live.Load())
 	status.LastMiss, _ = c.lastMiss.Swap("").(string)
-	status.Recent = c.tally.DeliveredIn(c.clock.Now().Second() - 2)
+	status.Recent = c.tally.TakeRecent()
 	for miss := range measure.Misses {
 		status.Misses += c.tally.Total(func(measure.Second) bool { return true }, miss)
 	}

@@ -103,10 +103,10 @@ func TestTheRunningFigureHasTheLongWaitsThatHaveJustEnded(t *testing.T) {
 	tally.Waited(Commit, 1e6, 30e6)
 	tally.Waited(Commit, 30.1e6, 30.2e6)
 	tally.Waited(Open, 0, 30e6)
-	if h := tally.DeliveredIn(30); h.Count != 2 || h.Max != 29_000 {
+	if h := tally.TakeRecent(); h.Count != 2 || h.Max != 29_000 {
 		t.Errorf("%d deliveries, of which the longest took %v ms", h.Count, h.Max)
 	}
-	if h := tally.DeliveredIn(31); h.Count != 0 || len(tally.recent) > 0 {
-		t.Errorf("the next second has %d, and %d seconds are kept", h.Count, len(tally.recent))
+	if h := tally.TakeRecent(); h.Count != 0 {
+		t.Errorf("%d were counted twice", h.Count)
 	}
 }

@@ -2,7 +2,6 @@ package measure
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 )
 
@@ -90,14 +89,14 @@ type Tally struct {
 	Violations map[string]int64 // how often each promise was seen broken
 
 	mu     sync.Mutex
-	recent map[Second]*Histogram // deliveries to healthy clients, by the second in which they ended
+	recent Histogram // deliveries to healthy clients
 }
 
 // NewTally returns an empty Tally.
 func NewTally() *Tally {
 	return &Tally{
 		Waits: map[Wait]map[Second]*Histogram{}, Counts: map[Count]map[Second]int64{}, Hot: map[uint64]Reach{},
-		Events: map[string]int64{}, Violations: map[string]int64{}, recent: map[Second]*Histogram{},
+		Events: map[string]int64{}, Violations: map[string]int64{},
 	}
 }
 
@@ -119,21 +118,17 @@ func (t *Tally) Waited(wait Wait, from, until Time) {
 	defer t.mu.Unlock()
 	t.histogram(wait, from.Second()).Add(until.MS(from), 1)
 	if wait == Commit || wait == HotCommit || wait == ResumeCommit {
-		if t.recent[until.Second()] == nil {
-			t.recent[until.Second()] = new(Histogram)
-		}
-		t.recent[until.Second()].Add(until.MS(from), 1)
+		t.recent.Add(until.MS(from), 1)
 	}
 }
 
-// DeliveredIn returns the deliveries that ended in a second, however long ago they began, and forgets earlier seconds.
-func (t *Tally) DeliveredIn(second Second) *Histogram {
+// TakeRecent returns the deliveries that were recorded since the last call, however long ago they began.
+func (t *Tally) TakeRecent() *Histogram {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	maps.DeleteFunc(t.recent, func(s Second, _ *Histogram) bool { return s < second })
-	sum := new(Histogram)
-	sum.Merge(t.recent[second])
-	return sum
+	recent := t.recent
+	t.recent = Histogram{}
+	return &recent
 }
 
 // Add counts n things.

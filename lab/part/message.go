@@ -76,7 +76,7 @@ type Status struct {
 	Leaning    map[string]int // those of the healthy that are sure to resume by a record, likewise
 	Misses     int64
 	LastMiss   string             // and why, if there was one since the last Status
-	Recent     *measure.Histogram // commit to client, of the deliveries of one recent second
+	Recent     *measure.Histogram // commit to client, of the deliveries since the last status
 }
 
 // File is a part of a full client's history.
