@@ -629,3 +629,6 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
+- [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
+- [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
+- [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
