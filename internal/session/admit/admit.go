@@ -254,12 +254,12 @@ func (c *Controller) Counts() Counts {
 	return Counts{Handshakes: c.handshakes(), Waiting: c.entered, Loading: c.out[load]}
 }
 
-// Competing returns how many arrivals wait for the node. A few users with many sockets cannot make that look like a crowd.
-func (c *Controller) Competing() int {
+// competing returns how many arrivals wait for the node. A few users with many sockets cannot make that look like a crowd.
+func (c *Controller) competing() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.entered - c.behindOwn + c.handshakes()
 }
 
 // HasCrowd reports whether far more arrivals wait than do at ordinary times.
-func (c *Controller) HasCrowd() bool { return c.Competing() > crowd }
+func (c *Controller) HasCrowd() bool { return c.competing() > crowd }

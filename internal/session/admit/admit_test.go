@@ -164,8 +164,8 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 				go func() { results <- place.Approach(user) == nil }()
 			}
 		}
-		if synctest.Wait(); r.Competing() != ForUser {
-			t.Errorf("%d compete", r.Competing())
+		if synctest.Wait(); r.competing() != ForUser {
+			t.Errorf("%d compete", r.competing())
 		}
 		impatient := <-results
 		places[0].Loaded()
