@@ -706,7 +706,13 @@ BEGIN
   RETURN value::text;
 END $$;
 
--- The same for the constants in a default, and in a trigger's definition.
+-- read_as reads what text_of has printed, as the type of a sample.
+CREATE OR REPLACE FUNCTION levada.read_as(printed text, sample anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN pg_catalog.textout(printed); -- so that no cast of the app's is taken
+END $$;
+
+-- text_of for the constants in a default, and in a trigger's definition.
 CREATE OR REPLACE FUNCTION levada.default_text(expression pg_node_tree, target oid) RETURNS text
 LANGUAGE sql STABLE SET datestyle = ISO SET extra_float_digits = 1 RETURN pg_get_expr(expression, target);
 

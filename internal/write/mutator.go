@@ -298,10 +298,7 @@ func (b *backend) send(ctx context.Context, p pending, body mutatorRequest, pati
 	r.closely = p.earlier.suspect
 	defer register(b.watchdog, b.watchdog.requests, r)()
 	if r.closely {
-		select {
-		case b.watchdog.wake <- struct{}{}:
-		default:
-		}
+		b.watchdog.rouse()
 	}
 	answer, err := b.ask(ctx, r, body)
 	if err != nil {

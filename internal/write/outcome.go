@@ -2,6 +2,7 @@ package write
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -97,12 +98,26 @@ func transient(failure *pgconn.PgError) bool {
 	if failure.Routine == "CheckTableNotInUse" {
 		return false // the write's own session is using a table that its trigger truncates or alters
 	}
+	if unreadable(failure) {
+		return false
+	}
 	switch class(failure) {
 	case "08", "26", "40", "53", "57", "58", "72", "F0", "XX":
 		return failure.Code != "08P01" && failure.Code != "40002" || failure.SeverityUnlocalized != "ERROR"
 	}
 	return slices.Contains([]string{"25006", "42P05", "55006", "55P03"}, failure.Code) || keyless(failure) ||
 		failure.SeverityUnlocalized != "ERROR"
+}
+
+// inArgument matches the context that Postgres gives an error while it reads an argument, in any language.
+var inArgument = regexp.MustCompile(`\$\d+ = '\.\.\.'$`)
+
+// unreadable reports whether a type has refused the text of a value. An extension may give that any code, and most often that
+// of an internal error. The same step can also fail for a lock, a limit, a library that does not load, or a dropped type.
+func unreadable(failure *pgconn.PgError) bool {
+	passing := slices.Contains([]string{"40", "53", "57"}, class(failure)) || failure.Code == "55P03" ||
+		failure.File == "dfmgr.c" || strings.HasPrefix(failure.Message, "cache lookup failed")
+	return failure.SeverityUnlocalized == "ERROR" && inArgument.MatchString(failure.Where) && !passing
 }
 
 // suspicious reports whether a transient error of one of the write's own statements is its fault, if it keeps coming.
@@ -180,6 +195,8 @@ func explain(op int, failure *pgconn.PgError) *protocol.Error {
 		return sqlgen.RejectOp(op, protocol.Forbidden, "Postgres does not let Levada's role do it: see GRANT and row security")
 	case failure.Code == "428C9":
 		return sqlgen.RejectOp(op, protocol.BadWrite, "a generated column cannot be written")
+	case unreadable(failure) && class(failure) != "23" && !raised(failure):
+		return sqlgen.RejectOp(op, protocol.BadWrite, "a value does not fit its column (SQLSTATE %s)", failure.Code)
 	}
 	switch class(failure) {
 	case "22", "54":

@@ -58,6 +58,7 @@ type attempt struct {
 	user       string               // whose it is, if it is a client's
 	history    uint64               // if set, the only run of Postgres in which it means anything
 	silences   int                  // how often it has been cut off as silent
+	lingers    bool                 // it may wait long for a lock
 	wears      bool                 // it may make a temporary trigger, whose compiled function its connection keeps for good
 	admit      func(*attempt) error // if set, may complete it or turn it away when it has its turn
 }
@@ -237,6 +238,9 @@ func (p *pool) fly(c *conn, a attempt) result {
 	deadline := began.Add(p.timeout + f.silence - suspectAfter)
 	_ = c.Conn().SetDeadline(deadline) // on a closed connection, what follows fails too
 	landed := register(p.watchdog, p.watchdog.inFlight, f)
+	if a.lingers {
+		p.watchdog.rouse()
+	}
 	r := p.exec(c, a.statements)
 	landed()
 	if r.took = time.Since(began) + 1; r.err == nil {

@@ -45,32 +45,42 @@ const (
 	standInBytes = 128 << 10
 )
 
-// logQuotas has a token bucket for each user that has lately put much in the log. Any goroutine may use it.
-type logQuotas struct {
+// debts has a token bucket for each user that has lately used something. Any goroutine may use it.
+type debts struct {
 	mu      sync.Mutex
-	buckets map[string]sched.Bucket // by owner
+	buckets map[string]sched.Bucket
+	began   time.Time
 	swept   time.Duration
 }
 
-var processStart = time.Now()
+// add returns how long the user then needs to pay off its debt. Users who owe nothing are forgotten at each sweep.
+func (d *debts) add(user string, debt, sweepEvery time.Duration) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.began.IsZero() {
+		d.began = time.Now()
+	}
+	now, bucket := time.Since(d.began), d.buckets[user]
+	if debt > 0 {
+		if d.buckets == nil {
+			d.buckets = map[string]sched.Bucket{}
+		} else if now-d.swept > sweepEvery {
+			d.swept = now
+			maps.DeleteFunc(d.buckets, func(_ string, b sched.Bucket) bool { return b.Owed(now) == 0 })
+		}
+		bucket.Borrow(now, debt)
+		d.buckets[user] = bucket
+	}
+	return bucket.Owed(now)
+}
+
+// logQuotas is what each owner has lately put in the log.
+type logQuotas struct{ debts }
 
 // charge returns for how long the owner is then over its quota.
 func (q *logQuotas) charge(owner string, bytes int) time.Duration {
 	const burst = logBurstBytes / logBytesPerSecond * time.Second
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now, bucket := time.Since(processStart), q.buckets[owner]
-	if bytes > 0 {
-		if q.buckets == nil {
-			q.buckets = map[string]sched.Bucket{}
-		} else if now-q.swept > burst {
-			q.swept = now
-			maps.DeleteFunc(q.buckets, func(_ string, b sched.Bucket) bool { return b.Owed(now) == 0 })
-		}
-		bucket.Borrow(now, time.Duration(bytes)*time.Second/logBytesPerSecond)
-		q.buckets[owner] = bucket
-	}
-	return bucket.Owed(now) - burst
+	return q.add(owner, time.Duration(bytes)*time.Second/logBytesPerSecond, burst) - burst
 }
 
 // spend charges for so many bytes, and waits for as long as the owner is over its quota.

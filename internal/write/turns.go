@@ -3,31 +3,45 @@ package write
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // writesForUser is how many of one user's writes may run, or wait for a connection, at once. As many patient ones may besides.
 const writesForUser = 4
 
+// A user who has kept places for more than a twentieth of the time, beyond a first second, is heavy.
+const (
+	heavyFactor = 20
+	heavyBurst  = heavyFactor * time.Second
+)
+
 // places bounds the writes that run at once, in Postgres or at the mutator backend. Patient attempts share half of the places,
-// so writes that are stuck cannot keep out those that are not. A user has only a few attempts of either kind running or
-// waiting for a place, however many sockets it has. Any goroutine may use it.
+// and with the attempts of heavy users three quarters. So neither stuck writes nor floods can keep out the others. A user has
+// only a few attempts of either kind running or waiting for a place, however many sockets it has. Any goroutine may use it.
 type places struct {
-	all, patient        semaphore
-	users, patientUsers turns
+	all, demanding, patient semaphore
+	lingering               semaphore // for those of the patient attempts that wait long for a lock
+	users, patientUsers     turns
+	kept                    debts
 }
 
 func newPlaces(size int) *places {
-	return &places{all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}
+	return &places{
+		all: make(semaphore, size), demanding: make(semaphore, max(size*3/4, (size+1)/2)), patient: make(semaphore, (size+1)/2),
+		lingering: make(semaphore, (size+7)/8),
+	}
 }
 
 // take waits for a place while the context lasts, and returns the function that gives it back.
 func (p *places) take(ctx context.Context, user string, patient bool) (leave func(), err error) {
 	users, shared := &p.users, []semaphore{p.all}
 	if patient {
-		users, shared = &p.patientUsers, []semaphore{p.patient, p.all}
+		users, shared = &p.patientUsers, []semaphore{p.patient, p.demanding, p.all}
+	} else if user != sharers && p.kept.add(user, 0, heavyBurst) > heavyBurst {
+		shared = []semaphore{p.demanding, p.all}
 	}
 	needed, held := append([]semaphore{users.enter(user)}, shared...), 0
-	leave = func() {
+	release := func() {
 		for _, s := range needed[:held] {
 			s.release()
 		}
@@ -35,11 +49,17 @@ func (p *places) take(ctx context.Context, user string, patient bool) (leave fun
 	}
 	for ; held < len(needed); held++ {
 		if err := needed[held].acquire(ctx); err != nil {
-			leave()
+			release()
 			return nil, err
 		}
 	}
-	return leave, nil
+	began := time.Now()
+	return func() {
+		release()
+		if !patient && p.kept.add(user, 0, heavyBurst) < 2*heavyBurst { // so a user is light again soon after a flood
+			p.kept.add(user, min(heavyFactor*time.Since(began), heavyBurst), heavyBurst)
+		}
+	}, nil
 }
 
 // turns has a semaphore for each user that has a write under way.

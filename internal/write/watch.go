@@ -39,7 +39,7 @@ type Trouble struct {
 type watchdog struct {
 	pool     *pool
 	longWork time.Duration
-	wake     chan struct{}  // signalled when a request that is watched closely begins
+	wake     chan struct{}  // signalled by rouse
 	conn     *pgconn.PgConn // nil while it has none; only run may use it
 	history  uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
 
@@ -63,6 +63,7 @@ type flight struct {
 	watched
 	conn    *conn
 	pid     string
+	lingers bool
 	silence time.Duration // for which it may wait for its client
 	ended   bool          // as silent; guarded by watchdog.mu
 	doubted bool          // at the last probe; only run may use it
@@ -105,8 +106,16 @@ func newFlight(c *conn, a attempt) *flight {
 		}
 	}
 	return &flight{
-		watched: watched{began: time.Now()}, conn: c, pid: strconv.FormatUint(uint64(c.PID()), 10),
+		watched: watched{began: time.Now()}, conn: c, lingers: a.lingers, pid: strconv.FormatUint(uint64(c.PID()), 10),
 		silence: min(suspectAfter<<min(a.silences, 8), suspectAfter+time.Duration(bytes/slowestLink)*time.Second),
+	}
+}
+
+// rouse says that an attempt has begun which needs more than the usual looks.
+func (d *watchdog) rouse() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -158,7 +167,10 @@ func (d *watchdog) run(ctx context.Context) {
 		case <-d.wake:
 		case <-soon:
 		}
-		if soon = nil; d.lookClosely(ctx) {
+		if soon = nil; d.makeWay(ctx) {
+			soon = time.After(makeWayGap)
+		}
+		if d.lookClosely(ctx) {
 			soon = time.After(closeGap)
 		}
 	}

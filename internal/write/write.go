@@ -168,6 +168,8 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			w.succeeded.note(began)
 		} else if errors.Is(o.retry, errSilent) {
 			p.silences++
+		} else if lockedOut(o.retry) {
+			p.lockouts++
 		}
 		if o.retry != nil && ctx.Err() == nil {
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
@@ -277,6 +279,10 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
 	collisions := map[int]int{} // by operation
+	if p.lockouts >= lockoutsBeforeLingering && w.pool.mayLinger() {
+		defer w.pool.lingering.release()
+		p.manner.LockWait = time.Second << min(p.lockouts-lockoutsBeforeLingering, 3)
+	}
 	for p.manner.Patient = patient; ; {
 		statements, rejection := policy.Compile(claimOf(t), p.manner, p.of(t.Client))
 		if rejection != nil {
@@ -284,7 +290,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		}
 		r := w.runPaced(ctx, t, attempt{
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
-			wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
+			lingers: p.manner.LockWait > 0, wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
 		})
 		o = judge(statements, r)
 		var failed sqlgen.Statement
@@ -293,6 +299,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		}
 		if failed.Table != nil && refusesForm(r) && !slices.Contains(p.manner.Plain, failed.Table) {
 			p.manner.Plain = append(p.manner.Plain, failed.Table)
+			continue
+		}
+		if failed.Table != nil && refusesForm(r) && !slices.Contains(p.manner.Mute, failed.Table) {
+			p.manner.Mute = append(p.manner.Mute, failed.Table)
 			continue
 		}
 		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked && !raisedByApp(r.err) {

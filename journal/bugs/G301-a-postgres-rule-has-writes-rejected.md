@@ -1,4 +1,4 @@
-# G301. A table's Postgres rule has valid writes rejected (narrowed)
+# G301. A table's Postgres rule has valid writes rejected
 
 **Found by.** A tester.
 
@@ -20,3 +20,5 @@ A delete judges the locked row in a statement of its own, and then deletes it wi
 - A rule `INSTEAD` of inserts or updates forbids their `RETURNING`, which is the only sure sight of the written row, so those are still rejected. `TestATableWithARuleInsteadOfUpdatesIsWritten` shows that, and is expected to fail.
 - The rest is from reading the code, and has no test. A mutator's `tx.upsert` still uses `ON CONFLICT`. A plain upsert whose key a trigger changes to that of a stored row is rejected as `constraint`.
 - With the deferrable constraint, an upsert runs again only once its write rule is known to hold, since a further run would tell a stranger that no row has the key. It stays `forbidden` if that needs a default which the client could not give.
+
+**Later.** If Postgres refuses `RETURNING` too, the change runs without it, and is judged by the row that has its key afterwards. The test passes. An insert that leaves its key to Postgres cannot be found again, and is a stated limit, as are the other two cases.

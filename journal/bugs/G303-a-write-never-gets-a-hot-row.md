@@ -1,4 +1,4 @@
-# G303. A write never gets a row for which others always queue (open)
+# G303. A write never gets a row for which others always queue
 
 **Found by.** A tester.
 
@@ -13,3 +13,5 @@ And writes that are stuck behind a long transaction, which is commoner, would ke
 That saved the tester's write in 1.8 s. But it [aborted the app's migrations](W500-a-long-wait-for-a-row-aborted-migrations.md), which is commoner and worse.
 
 **Test.** `TestAWriteGetsARowForWhichOthersAlwaysQueue`, which is expected to fail.
+
+**Later.** A write that has been locked out twice now waits for up to 8 s, and the watchdog cancels it within 100 ms of its being in the way of anybody who does not merely queue for the same row. That is well before the other side looks for a deadlock, which is what the first fix lacked. `internal/write/linger_test.go` tests both.

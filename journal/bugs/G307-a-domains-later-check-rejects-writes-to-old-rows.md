@@ -1,4 +1,4 @@
-# G307. A domain's later check has writes to old rows rejected (narrowed)
+# G307. A domain's later check has writes to old rows rejected
 
 **Found by.** A tester.
 
@@ -14,3 +14,5 @@ A date, a time or a float could be cast, but just after a migration has retyped 
 **Tests.** `TestARowThatFailsADomainsLaterCheckIsUpdated`. `TestARowWhoseTimeFailsADomainsLaterCheckIsUpdated` shows what is left, and is expected to fail.
 
 **Seen with it,** once each, and with no test: some code goes by a type's name alone. An array of an app's enum called `jsonb` stops the first copy, and an enum or a composite type called `bpchar` has every write rejected.
+
+**Later.** `levada.read_as` reads a noted value as the column's base type, which it takes from the table and not from a name. So every type that a rule can compare is covered, and the test passes. The types with built-in names are a stated limit.

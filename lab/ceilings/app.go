@@ -90,9 +90,13 @@ func (s *stack) seed() {
 
 func dial(node *process, user int) *client.Client { return dialObserved(node, user, client.Observer{}) }
 
-func dialObserved(node *process, user int, observer client.Observer) *client.Client {
+func tokenOf(user int) string {
 	claims := jwt.MapClaims{"sub": strconv.Itoa(user), "exp": time.Now().Add(time.Hour).Unix()}
-	token := must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret)))
+	return must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret)))
+}
+
+func dialObserved(node *process, user int, observer client.Observer) *client.Client {
+	token := tokenOf(user)
 	return must(client.New(client.Options{Addrs: []string{addr(node.port)}, Token: client.StaticToken(token), Observer: observer}))
 }
 

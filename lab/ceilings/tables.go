@@ -42,7 +42,8 @@ func manyTables(s *stack) {
 		c := dialObserved(node, 1, client.Observer{Received: func(frame []byte, _ bool) { received.Add(int64(len(frame))) }})
 		load := timed(func() { open(c, "probe", 1) })
 		fmt.Printf("  a first load of one row: %.1f ms, %d bytes\n", load*1000, received.Load())
-		fmt.Printf("  a first write: %.1f ms\n", 1000*timed(func() { check(write(c, 1).Wait(ctx)) }))
+		change := client.Update("item", client.Values{"id": 1, "n": -time.Now().UnixMicro() % 1e9})
+		fmt.Printf("  a first write: %.1f ms\n", 1000*timed(func() { check(must(c.Write(change)).Wait(ctx)) }))
 
 		finish, used, before, turn := probe(node), meter(node), node.cpu(), 0
 		node.profile("load", *seconds-1)

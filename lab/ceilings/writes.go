@@ -3,10 +3,14 @@
 package main
 
 import (
+	"embed"
+	"encoding/json"
 	"flag"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -23,23 +27,17 @@ var (
 	isolation = flag.String("isolation", "repeatable read", "writes: that of the mutator")
 	writers   = flag.Int("writers", 500, "writes: users who write at once")
 	draggers  = flag.Int("draggers", 1, "writes: users who drag at once")
+	kindName  = flag.String("kind", "cell", "writes: cell, subquery, trigger, serial or hot")
+	drizzle   = flag.Bool("drizzle", false, "writes: the mutator uses Drizzle")
+	fromTS    = flag.Bool("typescript", false, "writes: also drag and queue from the TypeScript client")
 	costs     = flag.Bool("costs", false, "writes, tables: list the statements that cost Postgres most")
 	queued    = flag.Int("queue", 10_000, "writes: the length of the offline queue")
 )
 
-const backendSource = `import { createServer } from "node:http";
-import { createMutatorHandler, toNodeHandler } from "@levada/server";
-import pg from "pg";
-import { schema } from "./schema.js";
-const [url, secret, port, isolation] = process.argv.slice(2);
-const mutators = { async move(tx, row) { await tx.update("item", row); } };
-const pool = new pg.Pool({ connectionString: url, max: 16 });
-createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation }))).listen(+port, "127.0.0.1");
-`
-
-// writes updates one cell in each write: in a drag, in an offline queue, and by many users at once.
+// writes times one kind of write: in a drag, in an offline queue, and by many users at once.
 func writes(s *stack) {
 	s.seed()
+	k := s.prepareWrites()
 	url, counts := pgURL(0), new(proxy)
 	if *delay > 0 {
 		url, counts = pgURL(20), startProxy(20, *delay)
@@ -52,6 +50,7 @@ func writes(s *stack) {
 	}
 	node := s.levada("serve", "node", 10, "--upstream", url).awaitReady()
 	watched := []*process{node}
+	s.generate()
 	if *mutators {
 		watched = append(watched, s.backend(url))
 	}
@@ -61,7 +60,7 @@ func writes(s *stack) {
 	var pending sync.WaitGroup
 	stop := repeat(time.Second/60, func() {
 		for i := range *draggers {
-			began, w := time.Now(), write(clients[i], i+1)
+			began, w := time.Now(), k.write(clients[i], i+1)
 			pending.Go(func() { check(w.Wait(ctx)); settled.add(time.Since(began)) })
 		}
 	})
@@ -76,7 +75,7 @@ func writes(s *stack) {
 	took := timed(func() {
 		var last *client.Write
 		for range *queued {
-			last = write(clients[*writers-1], *writers)
+			last = k.write(clients[*writers-1], *writers)
 		}
 		made := time.Since(began)
 		until(func() bool { time.Sleep(50 * time.Millisecond); return savedNow() >= goal })
@@ -86,7 +85,11 @@ func writes(s *stack) {
 	n := float64(*queued)
 	fmt.Printf("a queue of %d took %.1f s (the client's CPU: %.1f s): %.0f a second; %.2f round trips and %.2f statements each\n",
 		*queued, took, cpuOf(os.Getpid())-own, n/took, float64(counts.roundTrips.Load()-trips)/n, float64(counts.statements.Load()-statements)/n)
-	fmt.Printf("pgbench with one connection: %.0f a second\n", s.pgbench(url, 1))
+	if *fromTS {
+		s.writeFromTypeScript(node, k)
+	}
+	s.checkWrites(k)
+	fmt.Println("the crowd begins")
 
 	listCosts := s.trackCosts()
 	postgres := s.backendsCPU()
@@ -97,7 +100,7 @@ func writes(s *stack) {
 	node.profile("writes", *seconds-1)
 	took = parallel(*writers, func(i int) {
 		for began := time.Now(); began.Before(end); began = time.Now() {
-			check(write(clients[i], i+1).Wait(ctx))
+			check(k.write(clients[i], i+1).Wait(ctx))
 			crowd.add(time.Since(began))
 			saved.Add(1)
 		}
@@ -106,26 +109,31 @@ func writes(s *stack) {
 	postgres = s.backendsCPU() - postgres
 	fmt.Printf("Postgres used %.2f cores, or %.0f µs for each write\n", postgres/took, postgres*1e6/float64(saved.Load()))
 	listCosts()
-	rate, floor := float64(saved.Load())/took, s.pgbench(url, 16)
+	s.checkWrites(k)
+	s.checkAnswers(node, clients)
+	fmt.Printf("pgbench with one connection: %.0f a second\n", s.pgbench(url, k, 1))
+	rate, floor := float64(saved.Load())/took, s.pgbench(url, k, 16)
 	fmt.Printf("Levada %.0f writes/s / pgbench %.0f = %.2f\n", rate, floor, rate/floor)
 }
 
-// write changes a user's oldest row, which is in no list if the table has over 50 rows for each tenant.
-func write(c *client.Client, user int) *client.Write {
-	row := client.Values{"id": user, "n": -time.Now().UnixMicro() % 1e9}
-	if *mutators {
-		return must(c.Mutate("move", row))
+// generate makes the folder an app with a schema.
+func (s *stack) generate() {
+	if !*mutators && !*fromTS {
+		return
 	}
-	return must(c.Write(client.Update("item", row)))
+	must(os.Stat("packages/server/dist")) // from npm run build
+	check(os.Symlink(must(filepath.Abs("node_modules")), s.dir+"/node_modules"))
+	check(os.CopyFS(s.dir, must(fs.Sub(writesApp, "writesapp"))))
+	check(pinned("", "bin/levada", "generate", "--config", s.dir+"/levada.json", "--upstream", pgURL(0), "--out", s.dir+"/schema.ts").Run())
+	check(pinned("", "node_modules/.bin/esbuild", s.dir+"/schema.ts", "--outfile="+s.dir+"/schema.mjs").Run())
 }
 
+//go:embed writesapp
+var writesApp embed.FS
+
 func (s *stack) backend(url string) *process {
-	check(os.Symlink(must(filepath.Abs("node_modules")), s.dir+"/node_modules"))
-	check(os.WriteFile(s.dir+"/package.json", []byte(`{"type": "module"}`), 0o644))
-	check(os.WriteFile(s.dir+"/backend.js", []byte(backendSource), 0o644))
-	check(pinned("", "bin/levada", "generate", "--config", s.dir+"/levada.json", "--upstream", pgURL(0), "--out", s.dir+"/schema.ts").Run())
-	check(pinned("", "node_modules/.bin/esbuild", s.dir+"/schema.ts", "--outfile="+s.dir+"/schema.js").Run())
-	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.js", url, "m"+secret, strconv.Itoa(*basePort+22), *isolation)
+	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.mjs", url, "m"+secret, strconv.Itoa(*basePort+22), *isolation,
+		strconv.FormatBool(*drizzle))
 	until(func() bool {
 		conn, err := net.Dial("tcp", addr(22))
 		return err == nil && conn.Close() == nil
@@ -133,8 +141,21 @@ func (s *stack) backend(url string) *process {
 	return p
 }
 
-func (s *stack) pgbench(url string, connections int) float64 {
-	script := fmt.Sprintf("\\set id random(1, %d)\n\\set n random(-1000000000, 0)\nupdate item set n = :n where id = :id and tenant = :id;\n", *writers)
+// writeFromTypeScript has one more user drag, and then send a queue.
+func (s *stack) writeFromTypeScript(node *process, k *writeKind) {
+	user, drags := *writers+1, 60**seconds
+	plan := must(json.Marshal(object{
+		"url": addr(node.port), "user": user, "token": tokenOf(user), "table": k.table, "id": k.rowOf(user),
+		"mutates": *mutators, "drags": drags, "queued": *queued,
+	}))
+	script := exec.Command("node", s.dir+"/client.mjs", string(plan))
+	script.Stdout, script.Stderr = os.Stdout, os.Stderr
+	check(script.Run())
+	k.made[user] = drags + *queued
+}
+
+func (s *stack) pgbench(url string, k *writeKind, connections int) float64 {
+	script := fmt.Sprintf("\\set id random(1, %d)\n\\set n random(-1000000000, 0)\n%s;\n", *writers, k.floor)
 	check(os.WriteFile(s.dir+"/write.sql", []byte(script), 0o644))
 	report := must(pinned(*levadaCPUs, "pgbench", "-n", "-M", "prepared", "-T", "3", "-c", strconv.Itoa(connections), "-f", s.dir+"/write.sql", url).Output())
 	return numberAfter(report, "tps")

@@ -115,7 +115,7 @@ func (l Limits) withDefaults() Limits {
 		SignedOutSockets: l.SignedOutSockets, Proxies: l.Proxies,
 		Loading:         cmp.Or(l.Loading, 32),
 		Waiting:         cmp.Or(l.Waiting, 16384),
-		WritesPerSecond: cmp.Or(l.WritesPerSecond, 800),
+		WritesPerSecond: cmp.Or(l.WritesPerSecond, 20_000),
 	}
 }
 

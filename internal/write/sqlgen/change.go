@@ -35,6 +35,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	case o.changes():
 		steps = append(steps, (*changeBuilder).update)
 	}
+	if len(steps) > 1 && o.mute() && !slices.ContainsFunc(o.table.Key, o.lacks) {
+		steps = append(steps, (*changeBuilder).weighStored)
+	}
 	if len(steps) > 1 && (!o.inert || o.verb == upsert) {
 		steps = append(steps, (*changeBuilder).checkSkipped)
 	}
@@ -55,6 +58,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 }
 
 func (b *changeBuilder) returning(rule *query.Cond) {
+	if b.mute() {
+		return
+	}
 	b.add(" RETURNING ")
 	b.judgeWritten(rule)
 }

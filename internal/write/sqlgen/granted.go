@@ -2,10 +2,10 @@ package sqlgen
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -37,8 +37,10 @@ type Manner struct {
 	// first, since a role that has other grants instead may go on writing.
 	Denied bool
 
-	Failure string       // the SQLSTATE with which DoubtedOp failed, unless that tells of another row
-	Plain   []*row.Table // those on which Postgres has refused the usual form of a statement; see plain.go
+	LockWait time.Duration // for how long it waits for a lock, if not for the usual time
+	Mute     []*row.Table  // those of Plain on which Postgres has refused RETURNING too
+	Failure  string        // the SQLSTATE with which DoubtedOp failed, unless that tells of another row
+	Plain    []*row.Table  // those on which Postgres has refused the usual form of a statement; see plain.go
 }
 
 // grants is what one attempt at a write relies on.
@@ -163,18 +165,19 @@ func textOf(value string) string { return "levada.text_of(" + value + ")" }
 // them stay NULL, even in a domain that forbids it. The regclass has Postgres prepare the statement again once the table is
 // altered, which it does not for a table that is named only as a type.
 //
-// The exact columns need no rounding. Where it can, it reads those as their base types, which runs no domain's check: a
+// The exact columns need no rounding. It reads those as their base types, which runs no domain's check: a
 // stored value may fail one that is NOT VALID.
 func (b *sqlBuilder) fromPacked(t *row.Table, function string, exact ...int) subject {
 	s, record := subject{table: t, alias: "r", values: make([]string, len(t.Columns))}, "p.packed"
 	for i, c := range t.Columns {
 		name := literal([]byte(c.Name))
-		text := "(p.packed" + builtin("->>") + name + ")::"
-		switch base := baseType(&c.Type); {
+		text := "(p.packed" + builtin("->>") + name + ")"
+		null := "(NULL::" + tableName(t) + ")." + quote(c.Name)
+		switch {
 		case c.Type.Kind == row.JSON: // the record would take its text for a string
-			s.values[i] = text + c.Type.Name
-		case base != "" && slices.Contains(exact, i): // the second operand brings the column's collation
-			s.values[i] = "coalesce(" + text + base + ", (NULL::" + tableName(t) + ")." + quote(c.Name) + ")"
+			s.values[i] = text + "::" + c.Type.Name
+		case (c.Type.Kind != row.Other || c.Type.Compares != "") && slices.Contains(exact, i): // which is no composite type
+			s.values[i] = "levada.read_as(" + text + ", coalesce(" + null + ", NULL))" // coalesce sheds the domain
 		default:
 			continue
 		}
@@ -184,15 +187,6 @@ func (b *sqlBuilder) fromPacked(t *row.Table, function string, exact ...int) sub
 	b.add(" FROM (SELECT ", literal([]byte(name)), "::pg_catalog.regclass) watched, ")
 	b.add(function, " p (packed), pg_catalog.jsonb_populate_record(ROW((NULL::", name, ").*)::", name, ", ", record, ") r")
 	return s
-}
-
-// baseType returns the SQL name of a type whose cast from text gives the very value or fails, even if a migration has just
-// retyped the column. For any other it returns "". A char(n) would lack its padding.
-func baseType(t *row.Type) string {
-	if !slices.Contains([]row.Kind{row.Bool, row.Int, row.Numeric, row.Text, row.UUID}, t.Kind) || t.Width > 0 {
-		return ""
-	}
-	return quote(cmp.Or(t.Namespace, "pg_catalog")) + "." + quote(t.Name)
 }
 
 // notExists adds the test that a subquery finds nothing. There is no row to lock, so a firm write looks again at its end.

@@ -1,8 +1,23 @@
 package sqlgen
 
+import "slices"
+
 // On a table that has a RULE, Postgres may refuse an upsert's WITH and ON CONFLICT, and a delete's RETURNING. It also
 // refuses ON CONFLICT if the key's columns have a deferrable constraint. The write then runs again, and that table's
 // upserts and deletes are made of plain statements. Those change no stored row but the one that the check has locked.
+
+// A rule INSTEAD of inserts or updates forbids their RETURNING too. Such a mute change is then judged as one that a trigger has
+// skipped: by the row that has its key afterwards. So an insert must give its key, and one that is mute can make no id.
+func (o *operation) mute() bool {
+	return o.verb != remove && o.generated == nil && slices.Contains(o.relies.Mute, o.table)
+}
+
+func (b *changeBuilder) weighStored() {
+	b.partial = true
+	b.add("SELECT NULL")
+	b.weigh()
+	b.fromRow()
+}
 
 // plainSteps returns the statements that take the place of an upsert's or a delete's change.
 func (o *operation) plainSteps() []func(*changeBuilder) {

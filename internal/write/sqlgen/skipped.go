@@ -81,8 +81,12 @@ func (b *checkBuilder) checkSkipped() {
 		b.add("coalesce((SELECT ", sqlSkipped)
 		b.fromRow()
 		b.add(" AND ", rowPlace, eq, notedRow, "), ", sqlOK, ")")
-	default: // the row was locked, so if it is gone, a trigger has deleted it
-		b.judgeSkipped(b.stored.After, b.changed, sqlOK)
+	default: // the row was locked, so if it is gone, a trigger has deleted it; or a mute change has given it another key
+		gone := sqlOK
+		if b.mute() {
+			gone = sqlSkipped
+		}
+		b.judgeSkipped(b.stored.After, b.changed, gone)
 	}
 	b.add(" END)")
 }
@@ -122,7 +126,9 @@ func (b *checkBuilder) judgeSkipped(rule *query.Cond, columns []int, missing str
 func (b *checkBuilder) unlessHidden(verdict func()) {
 	otherwise := "'" + VerdictUncompared + "'"
 	b.add("CASE WHEN ", rowTouched)
-	if b.grants.Compares {
+	if b.mute() { // the row may have been stored under another key, unjudged
+		otherwise = sqlSkipped
+	} else if b.grants.Compares {
 		otherwise = "CASE WHEN " + noteRow(rowLeftAlone) + ne + "'' THEN " + sqlOK + " END"
 		b.add(" OR ")
 		b.cond(b.read, b.row)

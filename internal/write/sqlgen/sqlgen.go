@@ -125,6 +125,11 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 // claim opens it, and takes their ids in the ledger. Only Manner.Hopeful allows several writes; those of a client are adjacent.
 func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statement, *protocol.Error) {
 	t := transaction{policy: p, grants: grants{Manner: how}, statements: append(make([]Statement, 0, 4+3*len(writes)), claim)}
+	if how.LockWait > 0 {
+		t.statements = append(t.statements, Statement{
+			SQL: "SELECT" + mark + "pg_catalog.set_config('lock_timeout', $1, true)", Args: [][]byte{fmt.Append(nil, how.LockWait.Milliseconds())},
+		})
+	}
 	var results []result
 	for i, w := range writes {
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}

@@ -33,6 +33,7 @@ interface PostgresError extends Error {
   readonly severity: string;
   readonly constraint?: string;
   readonly routine?: string;
+  readonly file?: string;
   /** The trigger or function in which it arose. */
   readonly where?: string;
 }
@@ -118,12 +119,24 @@ export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
 }
 
 /**
+ * A type has refused the text of a parameter. An extension may give that any code. The same step can also fail for a lock, a
+ * limit, a library that does not load, or a dropped type.
+ */
+const isUnreadable = (error: PostgresError) =>
+  /\$\d+ = '\.\.\.'$/.test(error.where ?? "") &&
+  !/^(40|53|57|55P03)/.test(error.code) &&
+  error.severity !== "FATAL" &&
+  error.file !== "dfmgr.c" &&
+  !error.message.startsWith("cache lookup failed");
+
+/**
  * Judges an error of the connection. One that does not come from Postgres may mean that Postgres was not reached, unless it is
  * a `TypeError`, which the driver gives for a value that it cannot send.
  */
 export function isMomentary(error: unknown): boolean {
   if (!isPostgresError(error)) return !(error instanceof TypeError);
   if (error.routine === "CheckTableNotInUse") return false; // the mutator's own session is using that table
+  if (isUnreadable(error)) return false;
   return momentary.test(error.code) || isKeyless(error) || error.severity === "FATAL";
 }
 

@@ -1,5 +1,6 @@
 /** An app's objects may keep their fields in accessors of a class, as Svelte compiles `$state` fields. */
 import { defineQueries } from "@levada/client";
+import { encodeArgs } from "@levada/client";
 import { expect, test } from "vitest";
 import { startWorldWithBackend } from "./world-backend.ts";
 
@@ -61,4 +62,29 @@ test("a field of a class that leads back to an enclosing object is left out, and
     expect(() => client.insert("doc", { id: 3, tree: cyclic })).toThrow("contains itself");
     expect(() => client.mutate.save({ id: 3, tree: cyclic })).toThrow("contains itself");
   }
+});
+
+class Branch {
+  #parent: Branch | undefined;
+  readonly children: Branch[] = [];
+  get parent() {
+    return this.#parent;
+  }
+  set parent(parent) {
+    this.#parent = parent;
+  }
+}
+
+test("a tree with accessors for its parents, in part or twice, can be a mutator's argument", async () => {
+  const { connect } = await startWorldWithBackend("SELECT 1", [], { it() {} });
+  const [root, child] = [new Branch(), new Branch()];
+  child.parent = root;
+  root.children.push(child);
+  for (const value of [child, { draft: root, published: root }])
+    expect.soft(() => connect().mutate.it(value), "the tree was refused for a cycle").not.toThrow();
+  expect(encodeArgs({ child, draft: root, published: root })).toEqual({
+    child: { children: [] },
+    draft: { children: [{ children: [] }] },
+    published: { children: [{ children: [] }] },
+  });
 });

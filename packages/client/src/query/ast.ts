@@ -91,12 +91,16 @@ export function fieldOf(object: object | undefined, name: string): unknown {
     : undefined;
 }
 
+const containsItself = "a value that contains itself is not JSON";
+/** So often may one node of a tree occur in a value. */
+const MOST_CUTS = 100;
+
 /**
  * An object as a plain one, if its class has fields that are a getter and a setter, which JSON would lose. Any other value as it is.
- * Such a field is left out if it leads back to an object `around` this one, as a tree's `parent` does, and this one is then `cut`.
- * If that happens to it twice it is in no tree, and writing out every path through a graph might never end.
+ * Such a field is left out if it leads back to an object `around` this one, or to one that has this one in a plain list, as a
+ * tree's `parent` does. `cuts` counts that, since writing out every path through a graph might never end.
  */
-export function withClassFields(value: unknown, around: Set<unknown>, cut: Set<unknown>): unknown {
+export function withClassFields(value: unknown, around: Set<unknown>, cuts: Map<unknown, number>): unknown {
   const fields: [string, unknown][] = [];
   for (let from = Object(value); (from = Object.getPrototypeOf(from)) && Object.getPrototypeOf(from);) {
     if (from === Array.prototype || typeof value !== "object") break;
@@ -104,14 +108,18 @@ export function withClassFields(value: unknown, around: Set<unknown>, cut: Set<u
       if (get && set) fields.push([name, fieldOf(value!, name)]);
   }
   if (fields.length === 0) return value;
-  const kept = fields.filter(([, field]) => !around.has(field));
-  if (kept.length < fields.length) enter(cut, value);
+  const lists = (part: unknown) => Array.isArray(part) && part.includes(value);
+  const isParent = (field: unknown) =>
+    around.has(field) || (typeof field === "object" && !Array.isArray(field) && Object.values(field ?? {}).some(lists));
+  const kept = fields.filter(([, field]) => !isParent(field));
+  if (kept.length < fields.length) cuts.set(value, (cuts.get(value) ?? 0) + 1);
+  if (cuts.get(value)! > MOST_CUTS) throw new TypeError(containsItself);
   return { ...(value as object), ...Object.fromEntries(kept) };
 }
 
 /** Adds an object to a set, to which only a cycle could bring it twice. */
 export function enter(objects: Set<unknown>, object: unknown): void {
-  if (objects.has(object)) throw new TypeError("a value that contains itself is not JSON");
+  if (objects.has(object)) throw new TypeError(containsItself);
   objects.add(object);
 }
 

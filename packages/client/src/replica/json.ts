@@ -105,7 +105,7 @@ function spell(
   given: unknown,
   tagged: Json | undefined,
   around = new Set<unknown>(),
-  cut = new Set<unknown>(),
+  cut = new Map<unknown, number>(),
 ): string | undefined {
   if (typeof given === "bigint") return String(given);
   checkJson(given);

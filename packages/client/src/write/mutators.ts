@@ -67,7 +67,7 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
 export function encodeArgs(args: unknown): Json {
   /** The objects that enclose the present field, outermost first: each as the app has it, and as it is encoded. */
   const path: [given: unknown, encoded: unknown][] = [];
-  const [around, cut] = [new Set(), new Set()];
+  const [around, cut] = [new Set(), new Map()];
   function encode(this: Record<string, unknown>, field: string, v: unknown) {
     if (this[field] instanceof Uint8Array) return { $bytes: toLiteral(this[field]) };
     [this[field], v].forEach(checkJson); // before its `toJSON`, and after

@@ -1,0 +1,43 @@
+package write
+
+import (
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestATableWithARuleInsteadOfUpdatesIsWritten(t *testing.T) {
+	f := newFixture(t, `INSERT INTO event VALUES (1, 1);
+		CREATE RULE keep AS ON UPDATE TO event WHERE OLD.n < 0 DO INSTEAD NOTHING`)
+	f.settle(f.node(Config{}), "a", time.Now(), ops(1, `{"update": "event", "row": {"id": 1, "n": 2}}`))
+	f.want("SELECT rejected FROM levada.ledger", "[]")
+}
+
+func TestARuleInsteadOfAChangeLetsNoWritePastItsWriteRule(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE archive () INHERITS (notice);
+		CREATE RULE route AS ON INSERT TO notice WHERE NEW.id > 100 DO INSTEAD INSERT INTO archive VALUES (NEW.*);
+		CREATE RULE keep AS ON UPDATE TO notice WHERE OLD.id = 3 DO INSTEAD NOTHING;
+		CREATE FUNCTION give() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.author := 2; RETURN NEW; END';
+		CREATE TRIGGER give BEFORE INSERT ON notice FOR EACH ROW WHEN (NEW.id = 5) EXECUTE FUNCTION give()`)
+	w := f.node(Config{})
+	for i, c := range []struct {
+		op   string
+		want protocol.Code
+	}{
+		{`"insert": "notice", "row": {"id": 3, "author": 1}`, ""},
+		{`"insert": "notice", "row": {"id": 101, "author": 1}`, ""},
+		{`"upsert": "notice", "row": {"id": 4, "author": 1}`, ""},
+		{`"upsert": "notice", "row": {"id": 4, "author": 1}`, ""},
+		{`"insert": "notice", "row": {"id": 102, "author": 2}`, protocol.Forbidden},
+		{`"insert": "notice", "row": {"id": 5, "author": 1}`, protocol.Forbidden},
+		{`"update": "notice", "row": {"id": 4, "author": 2}`, protocol.Forbidden},
+		{`"update": "notice", "row": {"id": 1, "author": 1}`, protocol.Forbidden},
+		{`"upsert": "notice", "row": {"id": 1, "author": 1}`, protocol.Forbidden},
+	} {
+		if got := f.outcomeOf(w, uint64(i+1), "{"+c.op+"}"); got.Code != c.want {
+			t.Errorf("%s: got %v", c.op, got)
+		}
+	}
+	f.want("SELECT string_agg(id || ':' || author, ' ' ORDER BY id) FROM notice", "1:2 3:1 4:1 101:1")
+}
