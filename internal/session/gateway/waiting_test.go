@@ -61,6 +61,7 @@ func TestALongWriteDelaysOtherWritersOnlyBriefly(t *testing.T) {
 			t.Errorf("the next writer who needs the pool would wait %v", wait)
 		}
 	}, func(cfg *Config) {
+		cfg.Limits.WritesPerSecond = 800 // so that the write overdraws the pool by seconds
 		cfg.Writes = func(Writer) WriteQueue { return countedWrites{new(joined)} }
 	})
 }
