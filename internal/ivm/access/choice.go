@@ -15,7 +15,7 @@ type option struct {
 type choice struct {
 	planner    *planner
 	bound      int // on the cost of an option
-	options    []option
+	first      int // of its options, among the planner's
 	best       option
 	matches    int // the fewest rows of any option, and so the most that can be accepted
 	candidates int // the fewest rows of any option without a driver, and so the most that can need judging
@@ -27,7 +27,7 @@ func choose(p *planner, covers []*Cover, bound int) option {
 	if r.Tuning.Whim != 0 {
 		bound = unaffordable
 	}
-	c := choice{planner: p, bound: bound, best: option{cost: bound}, matches: unaffordable, candidates: unaffordable}
+	c := choice{planner: p, first: len(p.options), bound: bound, best: option{cost: bound}, matches: unaffordable, candidates: unaffordable}
 	unread := make([]*driver, 0, 4)
 	for _, cover := range covers[1:] {
 		if cover.Driver == nil {
@@ -47,13 +47,13 @@ func choose(p *planner, covers []*Cover, bound int) option {
 			c.addUnion(cover)
 		}
 	}
-	c.best.rows = c.matches
+	c.best.rows, p.options = c.matches, p.options[:c.first]
 	return c.best
 }
 
 // mayBeat reports whether an option that costs so much to find and to start could be better than the best so far.
 func (c *choice) mayBeat(cost int) bool {
-	return len(c.options) == 0 || cost < c.best.cost || c.planner.reader.Tuning.Whim != 0
+	return len(c.planner.options) == c.first || cost < c.best.cost || c.planner.reader.Tuning.Whim != 0
 }
 
 // addCover adds an option for each usable index of a cover.
@@ -91,7 +91,7 @@ func (c *choice) addLeg(n counted) {
 	if n.driver == nil {
 		c.candidates = min(c.candidates, n.rows)
 	}
-	c.add(option{legs: []leg{n.leg}, ranges: n.ranges, rows: n.rows})
+	c.add(option{legs: c.planner.keep(n.leg), ranges: n.ranges, rows: n.rows})
 }
 
 // addDriven reads a driver and adds the options of its cover, if reading it costs less than the best option so far. Even
@@ -103,7 +103,7 @@ func (c *choice) addDriven(d *driver) {
 	}
 	if p.dry { // the driver is taken to find one row
 		if len(r.scansOf(d.cover).scans) > 0 && !d.cover.allOrNone {
-			c.add(option{legs: []leg{{}}, rows: c.matches, cost: d.estimate(r) + seekWork, priced: true})
+			c.add(option{legs: p.keep(leg{}), rows: c.matches, cost: d.estimate(r) + seekWork, priced: true})
 		}
 		return
 	}
@@ -132,29 +132,30 @@ func (c *choice) addDriven(d *driver) {
 // at every branch even so, since a driver that it reads there makes judging cheaper on any path.
 func (c *choice) addUnion(cover *Cover) {
 	const muchWork = 256
-	sum, whole := option{priced: true}, true
+	sum, legs, whole := option{priced: true}, make([]leg, 0, 8), true
 	for _, covers := range cover.Branches {
 		branch := choose(c.planner, covers, c.best.cost-sum.cost)
 		if branch.legs != nil {
-			sum.legs, sum.rows, sum.cost = append(sum.legs, branch.legs...), sum.rows+branch.rows, sum.cost+branch.cost
+			legs, sum.rows, sum.cost = append(legs, branch.legs...), sum.rows+branch.rows, sum.cost+branch.cost
 		} else if whole, sum.cost = false, 0; c.best.cost < muchWork {
 			return
 		}
 	}
 	if whole {
+		sum.legs = c.planner.keep(legs...)
 		c.add(sum)
 	}
 }
 
 func (c *choice) add(o option) {
-	c.options, c.matches = append(c.options, o), min(c.matches, o.rows)
+	c.planner.options, c.matches = append(c.planner.options, o), min(c.matches, o.rows)
 	c.pick()
 }
 
 // pick prices every option again, since a further one can show that fewer rows match.
 func (c *choice) pick() {
 	c.best = option{cost: c.bound}
-	for _, o := range c.options {
+	for _, o := range c.planner.options[c.first:] {
 		if o.cost = c.price(o); o.cost < c.best.cost {
 			c.best = o
 		}

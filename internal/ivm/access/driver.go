@@ -44,7 +44,8 @@ var (
 func (d *driver) recycle() {
 	const mostKept = 1 << 12
 	clear(d.rows)
-	if *d = (driver{rows: d.rows[:0], byJoin: d.byJoin[:0]}); cap(d.rows) <= mostKept {
+	clear(d.counts)
+	if *d = (driver{rows: d.rows[:0], byJoin: d.byJoin[:0], counts: d.counts[:0]}); cap(d.rows) <= mostKept {
 		spareDrivers.Put(d)
 	}
 }
@@ -116,7 +117,7 @@ func (d *driver) estimate(r *Reader) int {
 	if d.cost == 0 {
 		l := d.begin(r, 0)
 		d.cost = max(l.planner.estimate(), 1)
-		d.counts = slices.Clone(l.planner.counts)
+		d.counts = append(d.counts[:0], l.planner.counts...)
 		l.release()
 	}
 	return d.cost
@@ -134,7 +135,7 @@ func (r *Reader) glance(s *Source) (found bool) {
 		if found = d.read || r.glance(c.Driver); !found && len(c.Driver.Tests) > 0 {
 			l := d.begin(r, 0)
 			found = l.planner.count(leg{scan: r.scansOf(c.Driver.Covers[0]).first(r)}).rows <= fewRows
-			d.counts = slices.Clone(l.planner.counts)
+			d.counts = append(d.counts[:0], l.planner.counts...)
 			l.release()
 		}
 		found = found && d.tryToRead(r, mostWork) && d.narrows()
@@ -170,7 +171,7 @@ func (d *driver) tryToRead(r *Reader, most int) bool {
 	defer l.end()
 	l.Begins = func(bool) { d.rows = d.rows[:0] } // the rows must be those of one path, since its bindings are watched
 	if l.run(func(found store.Stored) bool { d.rows = append(d.rows, found); return true }) == GaveUp {
-		d.rows, d.cost, d.counts = d.rows[:0], max(most, d.cost)+1, slices.Clone(l.planner.counts)
+		d.rows, d.cost, d.counts = d.rows[:0], max(most, d.cost)+1, append(d.counts[:0], l.planner.counts...)
 		return false
 	}
 	for _, leg := range l.path {

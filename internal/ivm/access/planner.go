@@ -21,6 +21,10 @@ type planner struct {
 	// allowance bounds the cost of a driver that is read in this round. postponed is that of the cheapest that was beyond it.
 	allowance, postponed int
 
+	// The memory of a choice: a stack of the options of those under way, and the legs of all since the outermost began.
+	options []option
+	legs    []leg
+
 	forDriver bool // the source is a driver, so each row that is found will cost its caller a seek
 	dry       bool // it only estimates, and reads no further driver
 	reviewed  bool
@@ -60,7 +64,11 @@ func (p *progress) noteJudged(work int) {
 const unaffordable = math.MaxInt32
 
 func (p *planner) reset(r *Reader, s *Source, parent, after row.Row) {
-	clear(p.counts)
+	if clear(p.counts); len(p.legs) > 0 {
+		clear(p.legs[:cap(p.legs)])
+		clear(p.options[:cap(p.options)])
+		p.legs = p.legs[:0]
+	}
 	p.builder.forget()
 	p.reader, p.source, p.counts, p.progress = r, s, p.counts[:0], progress{want: All}
 	p.forDriver, p.dry, p.reviewed, p.allowance = false, false, false, 0
@@ -70,7 +78,19 @@ func (p *planner) reset(r *Reader, s *Source, parent, after row.Row) {
 // estimate returns the cost of reading all of the source, and reads no row.
 func (p *planner) estimate() int {
 	p.dry, p.forDriver = true, false
-	return choose(p, p.source.Covers, unaffordable).cost
+	return p.choose().cost
+}
+
+// choose returns the cheapest path of all. Its legs last until the next call.
+func (p *planner) choose() option {
+	p.options, p.legs = p.options[:0], p.legs[:0]
+	return choose(p, p.source.Covers, unaffordable)
+}
+
+// keep copies legs into the planner's memory.
+func (p *planner) keep(legs ...leg) []leg {
+	p.legs = append(p.legs, legs...)
+	return slices.Clip(p.legs[len(p.legs)-len(legs):])
 }
 
 // review returns the cheapest way on, for a lookup that has brought the planner's progress up to date.
@@ -94,7 +114,7 @@ func (p *planner) review(accepted int) option {
 	// drivers are read in rounds, the cheapest first.
 	for p.allowance = max(p.allowance, firstAllowance); ; p.allowance = max(p.postponed, 2*p.allowance) {
 		p.postponed = unaffordable
-		if best := choose(p, p.source.Covers, unaffordable); p.postponed > budgetBeside(best) {
+		if best := p.choose(); p.postponed > budgetBeside(best) {
 			return best
 		}
 	}
