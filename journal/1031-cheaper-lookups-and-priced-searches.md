@@ -28,7 +28,14 @@ The constant is estimated from Grantham's 1.2 ms for a search, and was not calib
 
 A *sieve* lets a scan by the equalities pass over the rows that a search has ruled out. Making one read every leaf with a candidate, in all tenants, so a small range never got one.
 Now a row's place in the file names its leaf, and a leaf is read only when the scan comes to it. The places are copied to memory when a run is opened (a quarter of a byte a row), since the file's directory has no checksum.
-Tests count both changes, but **we have no timing of either:** our runs of Grantham were too short for the node to build its trigram index.
+
+| `by_caption` at scale 0.5, with its index, for the searchers among 1,500 clients | before | with both |
+|---|--:|--:|
+| views | 106 | 90 |
+| work for each | 3,589 | 2,474 |
+| µs for each, in three runs | 1,323 to 1,990 | 869 to 1,048 |
+
+We had not expected fewer views. Presumably a row that is passed over mentions nobody, so more users share the common view. We did not measure the price and the sieve apart.
 
 - **Not built: an index of trigrams with the tenant in each hash.** It would make a search independent of other tenants. But each scope needs its own index, and common trigrams would lose their bitmaps.
 - **Rejected: testing a pattern's longest literal before the rule.** It would spare the rule's lookups, which are 43% of `by_caption`, and most vain repairs of searches on Quaydesk, Parleyhall and Quillnest.

@@ -40,6 +40,7 @@ type outcome struct {
 	repairs          int // those of the hits that get past the ivm.Filter
 	bestRepairs      int
 	views            []hydrated // its own, and its gates
+	wanted           []row.Row  // that the view must have
 }
 
 type hydrated struct {
@@ -201,14 +202,18 @@ func tryShapes(
 		reached, filter := hitCounter{}, new(ivm.Filter)
 		b.index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, reached)
 		for i := range views {
-			o := &views[i]
+			o, heard := &views[i], map[string]bool{}
 			for change := range reached[o] {
+				heard[string(tick.Changes[change].New.Row)] = true
 				concerns := func(v hydrated) bool { return filter.MayConcern(v.plan, v.args, v.View, &tick.Changes[change]) }
 				if o.hits++; slices.ContainsFunc(o.views, concerns) {
 					o.repairs++
 				}
 			}
-			o.views = nil
+			if slices.ContainsFunc(o.wanted, func(cells row.Row) bool { return !heard[string(cells)] }) {
+				t.Errorf("the view does not hear of one of its own rows: %s", o.name)
+			}
+			o.views, o.wanted = nil, nil
 		}
 		outcomes = append(outcomes, views...)
 	}
@@ -253,6 +258,7 @@ func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.
 	if *outliers > 0 {
 		o.name += fmt.Sprintf("\nwork by path: %v", paths)
 	}
+	o.wanted = wanted
 	for _, cells := range wanted {
 		if key := t.AppendKey(nil, cells); out.Rows.Find(t.ID, key).IsZero() {
 			err = fmt.Errorf("the view lacks the row with the key %x", key)
