@@ -627,6 +627,9 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [985](985-what-the-safety-designs-cost-the-main-job.md) What the seal, the relay and the rest cost the main job
 - [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
+- [1010](1010-what-a-delivery-costs-under-the-lock.md) What a delivery costs under the lock
+- [1011](1011-one-pacer.md) One pacer
+- [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids

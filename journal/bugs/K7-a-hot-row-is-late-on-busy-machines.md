@@ -10,6 +10,9 @@ No answer was wrong, and no change was lost.
 
 **What has been done.** Nodes [pace their frames](../210-a-pace-that-listens-for-the-queue.md), [hold other changes meanwhile](../211-holding-changes-and-three-lanes.md), and [send fewer clients to a slow machine](../341-steering-arrivals.md). The miss was measured with all of that.
 
-**Why it is open.** No fix has been tried since. Only a run at full size on separate machines shows the miss, or could show that it is gone, and none has been made since `1d4d339`.
+**Since then.** Other changes could pass a burst for 600 ms without limit, so on a busy link most of it left only after that. A burst now has [half of the link](../1013-heartbeats-and-bursts.md#a-bursts-share-of-the-link).
+On a simulated link it then takes under 600 ms at any load, against a floor of 333.
+
+**Why it is open.** Only a run at full size on separate machines shows the miss, or could show that it is gone, and none has been made since `1d4d339`.
 
 **Test.** `lab/known/k7.sh` runs 5,000 clients for a core on one machine. It has never shown the bug: the row reached 15,002 clients of four cores in 221 ms. So its passing does not close the bug.

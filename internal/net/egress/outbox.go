@@ -20,6 +20,8 @@ import (
 
 const (
 	sendBatch = 32
+	// burstShare of each batch is a burst's, however many prompt frames wait.
+	burstShare = sendBatch / 2
 	// wakeEvery is how many waiting sockets are worth another sender; waking costs as much as a write.
 	wakeEvery  = 256
 	maxSenders = 4
@@ -64,7 +66,7 @@ const (
 // Outbox holds the sockets that have frames to write, and runs the senders that write them at the node's pace.
 //
 // It has a queue for each priority, and senders take the socket that is due first. A prompt frame is due at once, and
-// so passes the others. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
+// so passes the others, but for a burst's share. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
 // same write. Invariant: a socket is in each queue at most once, which bounds the queues.
 type Outbox struct {
 	cfg         Config
@@ -170,6 +172,9 @@ func (o *Outbox) next(batch []*Socket) (_ []*Socket, left int) {
 	}
 	for batch = batch[:0]; len(batch) < sendBatch && o.waiting() > 0; {
 		u := o.dueFirst()
+		if u == prompt && len(batch) >= sendBatch-burstShare && o.queues[inBurst].length() > 0 {
+			u = inBurst
+		}
 		s := o.queues[u].pop()
 		s.queues &^= 1 << u
 		batch = append(batch, s)
