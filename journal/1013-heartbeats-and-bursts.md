@@ -31,3 +31,5 @@ Prompt frames passed a burst without limit for 600 ms, and then the rest of the 
 | **half** | 516; 0 | 569; 36 | 560; 84 | 556; 110 |
 
 Where the link has room, prompt frames never fill half of a batch, and nothing changes.
+
+The share at first held up heartbeats, which were prompt frames too, and an active socket was silent for 2.02 s in a test. They now have a queue of their own, which also passes a burst that is overdue.

@@ -57,7 +57,7 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 	defer s.mu.Unlock()
 	urgency := idle
 	if s.heartbeat.silence < s.outbox.cfg.Idle {
-		urgency = prompt
+		urgency = vital
 	}
 	if s.queued != nil && behind <= FarBehind {
 		s.priority = min(s.priority, urgency)

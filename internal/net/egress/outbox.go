@@ -57,9 +57,10 @@ type Config struct {
 type priority uint8
 
 const (
-	prompt  priority = iota
-	inBurst          // a patch that thousands of others get at the same time
-	idle             // a frame that no user waits for
+	vital priority = iota // the client is about to take the node for dead
+	prompt
+	inBurst // a patch that thousands of others get at the same time
+	idle    // a frame that no user waits for
 	priorities
 )
 
@@ -119,7 +120,7 @@ func (o *Outbox) push(s *Socket, u priority) {
 		return
 	}
 	due := time.Since(o.started)
-	if u != prompt {
+	if due -= o.headStart(u); u > prompt {
 		due += o.cfg.Passing
 	}
 	s.queues |= 1 << u
@@ -127,6 +128,14 @@ func (o *Outbox) push(s *Socket, u priority) {
 	if o.awake == 0 || o.queues[u].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
+}
+
+// headStart lets a vital frame pass even those that are overdue, but not for ever.
+func (o *Outbox) headStart(u priority) time.Duration {
+	if u == vital {
+		return o.cfg.Passing
+	}
+	return 0
 }
 
 func (o *Outbox) length() int {
@@ -139,7 +148,7 @@ func (o *Outbox) length() int {
 func (o *Outbox) Backlogged() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.queues[prompt].length()+o.queues[inBurst].length() >= burstLength
+	return o.waiting()-o.queues[idle].length() >= burstLength
 }
 
 // Delay returns for how long the socket that is next in any queue has been due.
@@ -148,14 +157,17 @@ func (o *Outbox) Delay() (longest time.Duration) {
 	defer o.mu.Unlock()
 	for u := range o.queues {
 		if l := &o.queues[u]; l.length() > 0 {
-			longest = max(longest, time.Since(o.started)-l.due())
+			longest = max(longest, time.Since(o.started)-l.due()-o.headStart(priority(u)))
 		}
 	}
 	return longest
 }
 
-func (o *Outbox) waiting() int {
-	return o.queues[prompt].length() + o.queues[inBurst].length() + o.queues[idle].length()
+func (o *Outbox) waiting() (sockets int) {
+	for u := range o.queues {
+		sockets += o.queues[u].length()
+	}
+	return sockets
 }
 
 // next waits for work and fills the batch. It returns how many sockets are left, or -1 when the outbox has stopped.
