@@ -623,13 +623,14 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [977](977-reading-a-table-without-a-plan.md) Reading a table without a plan
 - [978](978-twenty-five-connections.md) Fitting a Postgres of 25 connections
 - [979](979-four-small-stalls.md) Four small stalls, and a position that is not trusted
-- [980](980-the-flat-engines-interface.md) The flat engine's interface, which is not built yet
+- [980](980-the-flat-engines-interface.md) The flat engine's interface
 - [985](985-what-the-safety-designs-cost-the-main-job.md) What the seal, the relay and the rest cost the main job
 - [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1010](1010-what-a-delivery-costs-under-the-lock.md) What a delivery costs under the lock
 - [1011](1011-one-pacer.md) One pacer
 - [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
+- [1000](1000-rows-outside-the-heap.md) Rows outside Go's heap
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids

@@ -147,7 +147,7 @@ func (r *run) dispatch() {
 	r.late.Store(int64(queue.Late()))
 	r.behind.Store(int64(queue.Behind()))
 	r.opening.Store(int64(queue.Waiting(sched.Opening, sched.Arriving)))
-	if backlog == 0 {
+	if backlog == 0 && !r.env.Rows.HasGarbage() {
 		return
 	}
 	for wanted := min(r.unsure+1+int(backlog/wakeTime), r.config.Workers); r.awake < wanted; r.awake++ {
@@ -174,7 +174,7 @@ func (r *run) runWorker() {
 		if len(batch) == 0 && r.stopped.Load() {
 			return
 		}
-		if len(batch) == 0 && r.hub.Queue().Idle() {
+		if len(batch) == 0 && r.hub.Queue().Idle() && !r.env.Rows.HasGarbage() {
 			if r.dispatch(); !r.stopped.Load() {
 				r.busy, r.awake = r.busy+r.now()-since, r.awake-1
 				r.work.Wait()
@@ -189,6 +189,7 @@ func (r *run) runWorker() {
 		for _, run := range batch {
 			run.Slice()
 		}
+		r.env.Rows.Sweep()
 		if now := r.now(); now-since > workerTurn(time.Duration(r.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			r.mu.Lock()
@@ -274,4 +275,5 @@ func (r *run) end(reason *protocol.Error) {
 	r.do(func(*hub.Hub) { r.stop(reason) })
 	r.running.Wait()
 	r.guard(r.hub.Close)
+	r.env.Rows.Close()
 }

@@ -47,7 +47,6 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 		s.fillWork = int32(min(s.Work-began, access.All))
 	}
 	clear(s.rejudge)
-	clear(s.unsettled)
 }
 
 // totalOf returns the total that a row belongs in, and notes that it may change. It is nil if the row has no parent.
@@ -142,7 +141,7 @@ func (s *stage) settleTotal(place int) {
 	s.showTotal(w, t)
 	s.totals.resize(t)
 	if w.parents == 0 {
-		s.totals.bytes -= t.bytes
+		s.totals.bytes, s.totals.groups = s.totals.bytes-t.bytes, s.totals.groups-t.counted
 		delete(s.totals.byWindow, w.id)
 		s.windows = closeGap(s.windows, place, place+1)
 	}
@@ -205,8 +204,7 @@ func (s *stage) showTotal(w *window, t *total) {
 			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: -1})
 		}
 		if g.shown = (rows.Row{}); cells != nil {
-			g.shown = s.env.Rows.Intern(row.Aggregates, cells, unknownVersion)
-			s.copied += len(cells) + rowOverhead
+			g.shown = s.holds.take(s.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
 			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: 1})
 		}
 	}

@@ -43,6 +43,22 @@ func (r *run) check() {
 	if len(counts) != r.result.Rows.Len() || len(mentions) != r.result.Mentions.Len() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
 	}
+	r.checkHolds()
+}
+
+func (v *View) checkHolds() {
+	held, bytes := make(map[rows.Row]bool, len(v.holds.rows)), 0
+	for _, r := range v.holds.rows {
+		held[r], bytes = true, bytes+len(r.Cells())+rowOverhead
+	}
+	v.eachRow(func(r *rows.Row) {
+		if v.result.Rows.Version(*r) != *r && !held[*r] {
+			panic("ivm: an operator has a row that its view does not hold")
+		}
+	})
+	if bytes != v.holds.bytes {
+		panic("ivm: a view has miscounted the rows that it holds")
+	}
 }
 
 func (r *run) checkTotals(l *list, shows func(rows.Row)) {
@@ -102,7 +118,8 @@ func (r *run) checkList(n *Node, shows func(rows.Row)) {
 
 // checkFrozen panics unless thawing gives the view back, so that a field which Freeze does not know of is noticed.
 func (v *View) checkFrozen(f *Frozen) {
-	thawed := f.Thaw(v.plan, v.args, v.result)
+	thawed := &View{plan: v.plan, args: v.args}
+	f.read(thawed, v.result)
 	sameList := func(a, b list) bool {
 		same := slices.Equal(a.windows, b.windows) && slices.Equal(a.entries, b.entries) &&
 			slices.EqualFunc(a.evidence, b.evidence, slices.Equal)
@@ -110,8 +127,9 @@ func (v *View) checkFrozen(f *Frozen) {
 		return same && reflect.DeepEqual(a, b)
 	}
 	same := slices.EqualFunc(v.lists, thawed.lists, sameList) && slices.Equal(v.routes.keys, thawed.routes.keys) &&
-		(v.lists == nil) == (thawed.lists == nil)
-	if thawed.lists, thawed.routes.keys, thawed.block = v.lists, v.routes.keys, v.block; !same || !reflect.DeepEqual(v, thawed) {
+		slices.Equal(v.holds.rows, thawed.holds.rows) && slices.Equal(v.feeds, thawed.feeds)
+	thawed.lists, thawed.routes.keys, thawed.holds.rows, thawed.feeds = v.lists, v.routes.keys, v.holds.rows, v.feeds
+	if !same || !reflect.DeepEqual(v, thawed) {
 		panic("ivm: a view is not the same after it has been frozen and thawed")
 	}
 }

@@ -26,7 +26,7 @@ func (r *run) checkMentions(count int) {
 func (r *run) mention(n *Node, c *query.Cond, cells row.Row) {
 	if value := cells.Cell(c.Column); value != nil {
 		r.key = n.Query.Table.Type(c.Column).AppendJoinKey(r.key[:0], value)
-		r.mentions = append(r.mentions, r.env.Rows.Tuple(nil, r.key))
+		r.mentions = append(r.mentions, r.tuple(nil))
 		r.checkMentions(len(r.mentions))
 	}
 }

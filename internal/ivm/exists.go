@@ -58,7 +58,6 @@ func (r *run) judge(n *Node, cells row.Row) verdict {
 		}
 		v.evidence = append(v.evidence, r.mentions...)
 		clear(r.evidence)
-		clear(r.mentions)
 		r.evidence, r.mentions = r.evidence[:0], r.mentions[:0]
 	}
 	return v

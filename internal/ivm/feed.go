@@ -79,6 +79,6 @@ func (s *stage) countExport(number int, columns []int, cells row.Row, count int3
 		}
 		values, s.key = values.Append(value), s.node.Query.Table.Type(column).AppendJoinKey(s.key, value)
 	}
-	member := rows.Member{Count: count, Row: s.env.Rows.Tuple(values, s.key)}
+	member := rows.Member{Count: count, Row: s.tuple(values)}
 	s.exports[number] = append(s.exports[number], member)
 }

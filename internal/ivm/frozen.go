@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -13,97 +12,119 @@ import (
 )
 
 // Frozen is the state of a small View that has nothing to do, serialized. Most of a node's views wait minutes for a
-// change. Frozen, the windows and entries of one take a quarter of the memory, and hold hardly any pointer for the garbage
-// collector to follow. Thawing one takes a microsecond or two, and gives back exactly the View that was frozen.
+// change. Frozen, the windows and entries of one take a tenth of the memory, outside Go's heap. Thawing one takes about a
+// microsecond, and gives back exactly the View that was frozen. It has the view's holds, until it is thawed or released.
 type Frozen struct {
-	block rows.Block // the rows that the view was hydrated with
-	state string     // its routes and lists; a row in them is an offset in block, or a place in rest.rows
-	rest  *unserialized
+	// The bundle's sets are the result's and then the feeds. Its data is the routes and the lists, in which a row is a place
+	// among the result's rows and then the bundle's. It is zero for a view that has given up.
+	bundle rows.Bundle
+	rest   *unserialized
 }
 
-// unserialized is what a Frozen keeps as it is. Many have none of it.
+// unserialized is what a Frozen keeps as it is. Most have none of it.
 type unserialized struct {
-	rows   []rows.Row
-	feeds  []rows.Set
 	own    *ownJoins
 	driven []drivenSite
 	totals []*totals // for each list, if any has them
 }
 
-// mostFrozen is the most entries, windows and routes in a view that is frozen. A larger one would take long to thaw, and
-// is hit more often.
+// mostFrozen is the most entries, windows, groups and routes in a view that is frozen. A larger one would take long to
+// thaw, and is hit more often.
 const mostFrozen = 1024
+
+// freezer writes a view's state as varints, and thawer reads it back. Their methods come in pairs.
+type freezer struct {
+	out    []byte
+	sets   []rows.Set
+	sent   []rows.Row // the result's
+	unsent int        // how many of the view's holds have been named
+}
+
+type thawer struct {
+	in   []byte
+	rows []rows.Row // the result's, and then the bundle's
+	unserialized
+}
 
 var freezers = sync.Pool{New: func() any { return new(freezer) }}
 
-// Freeze returns the view's state, unless that is large. If it does, the View may be Reset for another form, and then uses
-// its memory again. The view's last run must have succeeded.
+// Freeze returns the view's state, unless that is large. If it does, the View is closed. The view's last
+// run must have succeeded.
 func (v *View) Freeze() (Frozen, bool) {
-	count := len(v.routes.keys)
-	for i := range v.lists {
-		count += len(v.lists[i].entries) + len(v.lists[i].windows)
-	}
-	if count > mostFrozen {
+	if v.lists == nil {
+		return Frozen{}, true
+	} else if len(v.routes.keys)+v.places() > mostFrozen || v.result.Rows.Len() > 4*mostFrozen {
 		return Frozen{}, false
+	}
+	if !v.holds.exact {
+		v.shedNow()
 	}
 	f := freezers.Get().(*freezer)
 	defer freezers.Put(f)
-	f.out, f.block, f.usesBlock = f.out[:0], v.block, false
+	f.out, f.sent, f.unsent = f.out[:0], v.result.Rows.AppendRows(f.sent[:0]), 0
+	f.sets = append(append(append(f.sets[:0], v.result.Rows, v.result.Mentions), v.result.Exports...), v.feeds...)
 	f.routes(&v.routes)
-	f.numbers(len(v.lists))
-	rest := unserialized{feeds: v.feeds, driven: v.routes.driven}
+	f.numbers(v.holds.bytes)
+	rest := unserialized{own: v.own, driven: v.routes.driven}
 	for i := range v.lists {
 		if f.list(&v.lists[i], v.plan.Lists[i]); v.lists[i].totals != nil {
 			rest.totals = append(rest.totals, make([]*totals, i-len(rest.totals))...)
 			rest.totals = append(rest.totals, v.lists[i].totals)
 		}
 	}
-	frozen := Frozen{state: string(f.out)}
-	if f.usesBlock {
-		frozen.block = v.block
+	frozen := Frozen{bundle: v.holds.table.NewBundle(f.sets, v.holds.rows, f.out)}
+	if len(rest.driven)+len(rest.totals) > 0 || v.own != nil {
+		frozen.rest = new(rest)
 	}
-	if len(f.others)+len(rest.feeds)+len(rest.driven)+len(rest.totals) > 0 || v.own != nil {
-		frozen.rest = &unserialized{slices.Clone(f.others), rest.feeds, v.own, rest.driven, rest.totals}
-	}
-	clear(f.others)
-	f.others, f.block = f.others[:0], nil
 	if invariants.Enabled {
 		v.checkFrozen(&frozen)
 	}
+	v.recycle()
 	return frozen, true
 }
 
-// Thaw returns the View that was frozen, given the plan, the args and the last Result that it had.
+// Release lets go of the view's rows, in constant time. It does nothing to the zero Frozen.
+func (f *Frozen) Release() {
+	f.bundle.Release()
+	*f = Frozen{}
+}
+
+// Thaw returns the View that was frozen, given the plan, the args and the last Result that it had. It leaves the Frozen zero.
 func (f *Frozen) Thaw(plan *Plan, args row.Row, last Result) *View {
-	t := thawer{in: unsafe.Slice(unsafe.StringData(f.state), len(f.state)), block: f.block}
-	if f.rest != nil {
-		t.unserialized = *f.rest
+	v := plan.Open(args)
+	if f.bundle == (rows.Bundle{}) {
+		v.GiveUp()
+		return v
 	}
-	v := &View{plan: plan, args: args, result: last, block: f.block, feeds: t.feeds, own: t.own}
-	t.routes(&v.routes)
-	if n := t.number(); n > 0 { // a view that has given up has none
-		v.lists = make([]list, n)
-	}
-	for i := range v.lists {
-		if t.list(&v.lists[i], plan.Lists[i]); i < len(t.totals) {
-			v.lists[i].totals = t.totals[i]
-		}
-	}
+	f.read(v, last)
+	f.bundle.Unwrap()
+	*f = Frozen{}
 	return v
 }
 
-// freezer writes a view's state as varints, and thawer reads it back. Their methods come in pairs.
-type freezer struct {
-	out       []byte
-	block     rows.Block
-	usesBlock bool
-	others    []rows.Row
-}
-
-type thawer struct {
-	in    []byte
-	block rows.Block
-	unserialized
+func (f *Frozen) read(v *View, last Result) {
+	sets, unsent, data := f.bundle.Contents()
+	exports, feeds := sets[2:][:v.plan.exports], sets[2+v.plan.exports:]
+	if v.result = last; sets[0] != last.Rows || sets[1] != last.Mentions || !slices.Equal(exports, last.Exports) {
+		panic("ivm: a view is thawed with another result than its last")
+	}
+	scratch := freezers.Get().(*freezer)
+	defer freezers.Put(scratch)
+	scratch.sent = append(last.Rows.AppendRows(scratch.sent[:0]), unsent...)
+	t := thawer{in: data, rows: scratch.sent}
+	if f.rest != nil {
+		t.unserialized = *f.rest
+	}
+	t.routes(&v.routes)
+	v.feeds, v.own = slices.Concat(feeds), t.own
+	bytes := t.number()
+	v.holds = holds{f.bundle.Table(), append(v.holds.rows, unsent...), bytes, bytes, true}
+	v.lists = slices.Grow(v.lists, len(v.plan.Lists))[:len(v.plan.Lists)]
+	for i := range v.lists {
+		if t.list(&v.lists[i], v.plan.Lists[i]); i < len(t.totals) {
+			v.lists[i].totals = t.totals[i]
+		}
+	}
 }
 
 func (f *freezer) numbers(numbers ...int) {
@@ -136,25 +157,22 @@ func withFlag(n int, set bool) int {
 
 func flagOf(n int) (int, bool) { return n >> 1, n&1 != 0 }
 
-// name returns a number for a row, which is 0 for nil.
+// name returns a number for a row, which is 0 for none. It must be given the rows in the order of eachRow.
 func (f *freezer) name(r rows.Row) int {
-	if offset, ok := f.block.Offset(r); ok {
-		f.usesBlock = true
-		return withFlag(offset, true)
-	} else if r.IsZero() {
+	if r.IsZero() {
 		return 0
+	} else if i := rows.Search(f.sent, r.Key); i < len(f.sent) && f.sent[i] == r {
+		return 1 + i
 	}
-	f.others = append(f.others, r)
-	return withFlag(len(f.others), false)
+	f.unsent++
+	return len(f.sent) + f.unsent
 }
 
 func (t *thawer) named(name int) rows.Row {
-	if n, inBlock := flagOf(name); inBlock {
-		return t.block.Row(n)
-	} else if n > 0 {
-		return t.rows[n-1]
+	if name == 0 {
+		return rows.Row{}
 	}
-	return rows.Row{}
+	return t.rows[name-1]
 }
 
 func (f *freezer) routes(s *routeState) {
@@ -172,7 +190,7 @@ func (t *thawer) routes(s *routeState) {
 	flags := t.number()
 	flags, s.drivers = flagOf(flags)
 	s.narrowedAt = int32(flags)
-	s.keys, s.driven = make([]route.Key, t.number()), t.driven
+	s.keys, s.driven = openGap(s.keys, 0, t.number()), t.driven
 	s.bounds = route.Range{Low: uint64(t.number()), High: ^uint64(t.number())}
 	for i := range s.keys {
 		s.keys[i] = route.Key(t.word())
@@ -199,10 +217,11 @@ func (f *freezer) list(l *list, n *Node) {
 
 func (t *thawer) list(l *list, n *Node) {
 	l.nextID, l.fillWork = uint32(t.number()), int32(t.number())
-	l.windows = make([]window, t.number())
-	l.entries = make([]entry, t.number())
+	l.windows = openGap(l.windows, 0, t.number())
+	l.entries = openGap(l.entries, 0, t.number())
 	for i := range l.windows {
 		w := &l.windows[i]
+		w.dirty = false
 		w.hash, t.in = binary.LittleEndian.Uint32(t.in), t.in[4:]
 		w.parent, w.id = t.named(t.number()), uint32(t.number())
 		parents, complete := flagOf(t.number())

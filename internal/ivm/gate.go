@@ -21,6 +21,7 @@ var errTooBroad = errors.New("the view is too broad to be of use")
 // GiveUp makes a ValueSet or a common view stop for good. The queries that have it then run without it, which is always
 // right, and it needs no further changes.
 func (v *View) GiveUp() Output {
+	v.release()
 	*v = View{plan: v.plan, args: v.args, result: Result{Fact: query.Holds, Exports: make([]rows.Set, v.plan.exports)}}
 	return Output{Result: v.result, ExportsChanged: true, Routes: Routes{Replace: true}}
 }

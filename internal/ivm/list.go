@@ -32,9 +32,10 @@ type stage struct {
 
 	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
 	read        []candidate
-	tally       access.Tally // of the lookups that have filled its windows
-	failing     int          // rows that this run has read for the list, and keeps only for their evidence
-	rows, bytes int          // that this run has read for the list and will show
+	unkept      []store.Stored // the rows of the last of those, which have yet to be copied
+	tally       access.Tally   // of the lookups that have filled its windows
+	failing     int            // rows that this run has read for the list, and keeps only for their evidence
+	rows, bytes int            // that this run has read for the list and will show
 }
 
 // demand tells the list of a relation that a parent row has been shown (+1) or hidden (-1).
@@ -52,7 +53,7 @@ type candidate struct {
 
 func (r *run) beginStage(n *Node) *stage {
 	s := &r.stage
-	*s = stage{run: r, list: &r.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read}
+	*s = stage{run: r, list: &r.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read, unkept: s.unkept}
 	return s
 }
 
@@ -89,7 +90,6 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 		l.fillWork = int32(min(s.Work-began, access.All))
 	}
 	clear(s.rejudge)
-	clear(s.unsettled)
 }
 
 // start gives a root the windows that it has from the start.
@@ -311,7 +311,6 @@ func (s *stage) followParents() {
 		}
 	}
 	s.Spend(len(demands) / 4)
-	clear(demands)
 	s.demands[s.node.number] = demands[:0]
 }
 
@@ -325,6 +324,9 @@ func countHashes(sorted []demand) (n int) {
 }
 
 func (s *stage) addWindow(i int, hash uint32, parent rows.Row) *window {
+	if s.node.Parent == nil && !parent.IsZero() { // it is of a feed, which the window may outlast
+		s.holds.take(parent.Hold())
+	}
 	s.windows = openGap(s.windows, i, 1)
 	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}
 	s.nextID++
@@ -394,70 +396,4 @@ func (s *stage) spare() int {
 		return s.env.Tuning.Spare - 1
 	}
 	return min(s.node.Query.Limit/12, 16)
-}
-
-// refill reads the rows after a window's last entry, until it has its limit and its spare rows. It returns how many
-// entries it has added.
-func (s *stage) refill(w *window, from, to, passing int) int {
-	n, limit := s.node, s.limit()
-	q := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: limit, Tally: &s.tally}
-	if limit != access.All {
-		q.Want = limit + s.spare() - passing
-	}
-	if from < to {
-		q.After = s.entries[to-1].row.Cells()
-	}
-	// A source without an order can give a row twice, so its rows are counted only once they have been sorted.
-	unordered, sortAt := n.Source.Order == nil, 1024
-	if s.plan.Kind == query.ValueSet { // which is to give up as soon as it has too many
-		sortAt = mostGathered + 1
-	}
-	outcome := s.Each(q, func(found store.Stored) bool {
-		v, size := s.judge(n, found.Row), 0
-		if v.matters() {
-			kept := s.entryOf(found)
-			s.read, size = append(s.read, candidate{kept, v}), len(kept.Cells())
-		}
-		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
-			s.failing++
-			s.checkMentions(s.failing - s.rows)
-		}
-		if v.passes && !unordered && passing < limit {
-			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+size
-			s.checkBudget(s.rows, s.bytes)
-		} else if unordered && len(s.read) >= sortAt {
-			s.sortRead()
-			sortAt = len(s.read) + len(s.read)/2 + 64
-		}
-		return v.passes
-	})
-	if unordered {
-		s.rows, s.bytes = s.sortRead()
-	}
-	w.complete = outcome == access.Exhausted
-	added := len(s.read)
-	s.insert(n, to, added)
-	for i, c := range s.read {
-		s.set(w, to+i, c)
-	}
-	clear(s.read)
-	s.read = s.read[:0]
-	return added
-}
-
-// sortRead puts the rows that refill has read in order, each once. It checks the budget, and returns how many rows and
-// bytes the list has read with them.
-func (s *stage) sortRead() (count, bytes int) {
-	if n := s.node; len(s.read) > 1 {
-		slices.SortFunc(s.read, func(a, b candidate) int { return n.Query.Table.Compare(n.order, a.row.Cells(), b.row.Cells()) })
-		s.read = slices.CompactFunc(s.read, func(a, b candidate) bool { return a.row.SameKey(b.row) })
-	}
-	count, bytes = s.rows, s.bytes
-	for _, c := range s.read {
-		if c.passes {
-			count, bytes = count+1, bytes+len(c.row.Cells())
-		}
-	}
-	s.checkBudget(count, bytes)
-	return count, bytes
 }

@@ -27,7 +27,8 @@ import "github.com/levada-sync/levada/internal/store"
 // with run.fresh set, and then only the list acts: it reads its windows, and asks run.judge about each row. So a new kind
 // of subquery needs a case in run.decide, and must be able to name the list's rows that one of its changes affects.
 //
-// A stage is the scratch state of one list during one run. Whatever must outlast the run belongs in the View. The Plan and
+// A stage is the scratch state of one list during one run. Whatever must outlast the run belongs in the View, and
+// View.eachRow must reach every row in it. The Plan and
 // its Nodes are shared between views that run at the same time, and must not be written to.
 //
 // Views are repaired on the query that package query has simplified, so a new operator must first survive that: see the

@@ -124,6 +124,6 @@ func (v *View) SkipTo(c *FeedChange) bool {
 			return false
 		}
 	}
-	v.feeds = c.after
+	v.setFeeds(c.after)
 	return true
 }

@@ -15,6 +15,7 @@ package ivm
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
@@ -41,6 +42,7 @@ type Plan struct {
 	secret     func(*row.Index) bool
 
 	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
+	spare                     sync.Pool    // of views that hold nothing
 }
 
 // Node is one operator's place in a plan: a query, a relation or an exists subquery.

@@ -423,7 +423,7 @@ func (r *run) publishRoutes() {
 		return had
 	})
 	if len(added) > 0 {
-		state.keys = slices.Concat(state.keys, added)
+		state.keys = append(state.keys, added...)
 		slices.Sort(state.keys)
 	}
 	if r.fresh {

@@ -13,14 +13,28 @@ import (
 
 // totals is the state of one aggregate operator in one view.
 type totals struct {
-	byWindow map[uint32]*total // by window.id
-	bytes    int               // the sum of their sizes
+	byWindow      map[uint32]*total // by window.id
+	bytes, groups int               // the sums of their sizes, and of their groups
 }
 
 // resize brings the sum up to date with one of the totals.
 func (ts *totals) resize(t *total) {
 	size := t.size()
 	ts.bytes, t.bytes = ts.bytes+size-t.bytes, size
+	ts.groups, t.counted = ts.groups+len(t.groups)-t.counted, len(t.groups)
+}
+
+// eachRow visits the rows that the groups show, in any order.
+func (ts *totals) eachRow(visit func(*rows.Row)) {
+	if ts == nil {
+		return
+	}
+	for _, t := range ts.byWindow {
+		visit(&t.whole.shown)
+		for _, g := range t.groups {
+			visit(&g.shown)
+		}
+	}
 }
 
 // total is what an aggregate keeps for one window.
@@ -39,7 +53,7 @@ type total struct {
 	touched  []*group // by this run
 	// The groups that this run has begun for the aggregate, and the bytes of their keys. They count towards the budget.
 	filling, fillingBytes int
-	bytes                 int // its size, as totals.bytes has it
+	bytes, counted        int // its size and its groups, as the totals have them
 	groupBytes            int // the sum of its groups' sizes
 }
 

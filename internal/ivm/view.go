@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // Env is what all the views of a node have in common.
@@ -45,11 +46,14 @@ var ErrOverBudget = errors.New("over budget")
 // ErrTooManyRows is the ErrOverBudget of a query that is too large by itself.
 var ErrTooManyRows = fmt.Errorf("%w", ErrOverBudget)
 
+// ErrFull is the error of a view that is not hydrated because the process has nearly all the rows that it can number.
+var ErrFull = errors.New("this node has no room for more rows")
+
 // ErrAbandoned is the error of a run whose Pause asked for that.
 var ErrAbandoned = errors.New("the run was abandoned")
 
 // View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
-// After a run that ends in an error, it can only be hydrated again.
+// After a run that ends in an error, it can only be hydrated again. It holds rows until it is closed or frozen.
 type View struct {
 	plan   *Plan
 	args   row.Row
@@ -58,11 +62,12 @@ type View struct {
 	feeds  []rows.Set // of a personal part: the exports of its shared part, as of its last run
 	own    *ownJoins  // of a personal part whose parents have changed
 	routes routeState
-	block  rows.Block // has the rows of its hydration that no other view had asked for
-	active *run       // the run that is under way, if any
+	holds  holds
+	active *run // the run that is under way, if any
 }
 
-// Result is what a view has found at one tick. Nothing in it ever changes.
+// Result is what a view has found at one tick. Nothing in it ever changes. The view holds its sets only until
+// its next run, so whoever keeps a Result must Hold it.
 type Result struct {
 	Rows     rows.Set   // that a client needs; none for a gate
 	Exports  []rows.Set // the join values that personal parts need, by query.Query.Feed
@@ -92,12 +97,39 @@ type Output struct {
 // NewView returns a view that has yet to be hydrated.
 func NewView(plan *Plan, args row.Row) View { return View{plan: plan, args: args} }
 
-// Reset is NewView for a View that has been frozen. It keeps the memory of the lists for the next hydration.
-func (v *View) Reset(plan *Plan, args row.Row) {
+// Open is NewView, in the memory that another view of the plan has left, which is likely to be of the right size.
+func (p *Plan) Open(args row.Row) *View {
+	v, _ := p.spare.Get().(*View)
+	if v == nil {
+		v = &View{plan: p}
+	}
+	v.args = args
+	return v
+}
+
+// Close lets go of the view's rows, and leaves its memory to Open. It frees nothing itself, so it is quick.
+func (v *View) Close() {
+	v.release()
+	v.recycle()
+}
+
+func (v *View) recycle() {
+	if v.places() <= mostFrozen {
+		v.empty()
+		v.args = nil
+		v.plan.spare.Put(v)
+	}
+}
+
+// empty keeps the memory of the view's lists. Its holds must have ended, or passed to another.
+func (v *View) empty() {
 	for i := range v.lists {
 		v.lists[i].empty()
 	}
-	*v = View{plan: plan, args: args, lists: v.lists[:0]}
+	*v = View{
+		plan: v.plan, args: v.args, lists: v.lists[:0], routes: routeState{keys: v.routes.keys[:0]},
+		holds: holds{table: v.holds.table, rows: v.holds.rows[:0]},
+	}
 }
 
 // Size estimates the memory that the view holds, in bytes, as if it shared no row with another view. It may be
@@ -106,7 +138,7 @@ func (v *View) Reset(plan *Plan, args row.Row) {
 func (v *View) Size() int {
 	const perRoute = 12
 	size := len(v.args) + v.active.size() + v.own.size() + perRoute*int(v.routes.registered) +
-		max(v.result.Rows.Bytes()+rowOverhead*v.result.Rows.Len(), len(v.block))
+		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.holds.bytes, v.holds.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
 		size += int(unsafe.Sizeof(*l)) + len(l.entries)*int(unsafe.Sizeof(entry{})) +
@@ -133,8 +165,6 @@ type run struct {
 	split               row.Split // of the view's args
 	fresh               bool      // the view is being hydrated
 	stage               stage
-	packer              rows.Packer
-	copied              int // the bytes of the rows that it has made for the view
 	out                 Output
 	newKeys, windowKeys []route.Key
 
@@ -162,7 +192,7 @@ func (r *run) size() int {
 	if r == nil {
 		return 0
 	}
-	size := r.copied + r.Reader.Held() + r.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
+	size := r.Reader.Held() + r.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
 		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.evidence) + bytesOf(r.mentions) +
 		bytesOf(r.newKeys) + bytesOf(r.windowKeys)
 	for _, exported := range r.exports {
@@ -195,7 +225,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
-	v.active, r.copied, r.remembered = r, 0, 0
+	v.active, v.holds.table, v.holds.exact, r.remembered = r, env.Rows, false, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {
@@ -229,7 +259,6 @@ func (r *run) pause() {
 
 func (r *run) recycle() {
 	const largest = 1 << 15
-	clear(r.deltas)
 	if r.deltas = r.deltas[:0]; len(r.findings) > 64 {
 		r.findings = nil
 	}
@@ -242,53 +271,36 @@ func (r *run) recycle() {
 }
 
 func (r *run) hydrate() {
+	if slab.Full() {
+		panic(abort{ErrFull})
+	}
 	feeds := r.feeds
 	if r.in.Feeds != nil {
 		feeds = r.in.Feeds
 	}
-	routes := routeState{wasted: r.routes.wasted, narrowedAt: r.routes.narrowedAt}
-	r.View.Reset(r.plan, r.args)
+	routes := routeState{keys: r.routes.keys[:0], wasted: r.routes.wasted, narrowedAt: r.routes.narrowedAt}
+	HoldAll(feeds)
+	r.release()
+	r.empty()
 	r.lists, r.feeds, r.routes = slices.Grow(r.lists, len(r.plan.Lists))[:len(r.plan.Lists)], feeds, routes
 	r.active, r.fresh, r.in.Feeds, r.in.Changes = r, true, nil, nil
 	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true
 	r.runLists()
-	r.block = r.packer.Finish(r.eachRow)
 }
 
 // copyOf returns a copy of a stored row that the view can keep.
 func (r *run) copyOf(of *row.Table, found store.Stored) rows.Row {
-	r.Work, r.copied = r.Work+len(found.Row)/bytesPerWork, r.copied+len(found.Row)+rowOverhead
-	if r.fresh {
-		return r.env.Rows.PackedRow(&r.packer, of, found.Row, found.Version)
-	}
-	return r.env.Rows.Intern(of, found.Row, found.Version)
+	r.Work += len(found.Row) / bytesPerWork
+	return r.holds.take(r.env.Rows.Intern(of, found.Row, found.Version))
 }
 
-// rowOverhead is about what a row takes besides its cells.
-const rowOverhead = 44
+// tuple returns a row that has r.key as its key, and that the view can keep.
+func (r *run) tuple(cells row.Row) rows.Row {
+	return r.holds.take(r.env.Rows.Tuple(cells, r.key))
+}
 
 // bytesPerWork is how many bytes are copied in the time that reading a small row takes.
 const bytesPerWork = 512
-
-// eachRow visits every pointer to a row that outlasts runLists.
-func (r *run) eachRow(visit func(*rows.Row)) {
-	for i := range r.deltas {
-		visit(&r.deltas[i].Row)
-	}
-	for _, l := range r.lists {
-		for i := range l.windows {
-			visit(&l.windows[i].parent)
-		}
-		for i := range l.entries {
-			visit(&l.entries[i].row)
-		}
-		for _, evidence := range l.evidence {
-			for i := range evidence {
-				visit(&evidence[i])
-			}
-		}
-	}
-}
 
 func (r *run) repair() {
 	if r.in.Earlier > 0 && r.lists != nil {
@@ -336,16 +348,14 @@ func (r *run) runLists() {
 		}
 	}
 	if r.in.Feeds != nil {
-		r.feeds = r.in.Feeds
+		r.setFeeds(r.in.Feeds)
 		r.learnOwnJoins()
 	}
 }
 
 // publish makes the run's result.
 func (r *run) publish() {
-	var changed bool
-	r.result.Rows, changed = r.env.Rows.Apply(r.result.Rows, r.deltas)
-	r.out.RowsChanged = r.out.RowsChanged || changed
+	r.out.RowsChanged = r.apply(&r.result.Rows, r.deltas) || r.out.RowsChanged
 	r.Work += len(r.deltas) / 2
 	r.checkBudget(r.result.Rows.Len(), r.result.Rows.Bytes())
 
@@ -353,16 +363,15 @@ func (r *run) publish() {
 		r.result.Exports = make([]rows.Set, r.plan.exports)
 	}
 	for i, deltas := range r.exports[:min(r.plan.exports, len(r.exports))] {
-		if next, changed := r.env.Rows.Apply(r.result.Exports[i], deltas); next != r.result.Exports[i] {
+		next := r.result.Exports[i]
+		if changed := r.apply(&next, deltas); next != r.result.Exports[i] {
 			r.result.Exports = slices.Clone(r.result.Exports)
 			r.result.Exports[i], r.out.ExportsChanged = next, r.out.ExportsChanged || changed
 		}
-		clear(deltas)
 		r.exports[i] = deltas[:0]
 	}
-	r.result.Mentions, _ = r.env.Rows.Apply(r.result.Mentions, r.mentionDeltas)
+	r.apply(&r.result.Mentions, r.mentionDeltas)
 	r.checkMentions(r.result.Mentions.Len())
-	clear(r.mentionDeltas)
 	r.mentionDeltas = r.mentionDeltas[:0]
 	if r.plan.isGate() && r.lists != nil {
 		r.result.Fact = r.fact()
@@ -371,6 +380,7 @@ func (r *run) publish() {
 		r.routes.waste(repairWork + r.Work)
 	}
 	r.publishRoutes()
+	r.shed()
 	r.out.Result, r.out.Work = r.result, r.Work
 }
 

@@ -47,10 +47,8 @@ type entry struct {
 	shown  bool // the row, its evidence and its relations are counted in the view's result
 }
 
-// empty lets go of all rows, and keeps the memory that they were listed in.
+// empty keeps the memory that the rows were listed in.
 func (l *list) empty() {
-	clear(l.windows)
-	clear(l.entries)
 	*l = list{windows: l.windows[:0], entries: l.entries[:0]}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -23,6 +24,7 @@ type simNode struct {
 	number int
 	dir    string
 	store  *store.Store
+	rows   *rows.Table
 	hub    *hub.Hub
 
 	advisor access.Advisor // it asks for indexes only in a greedy case, since no table is large enough
@@ -99,12 +101,15 @@ func (n *simNode) stop() {
 	}
 	n.stalled = stalled
 	n.hub.Close()
+	n.rows.Close()
 }
 
 // close stops the hub only if it is sound: after a failure it may be half way through anything.
 func (n *simNode) close(sound bool) {
 	if sound {
 		n.stop()
+	} else {
+		n.rows.Close()
 	}
 	_ = n.store.Close() // which complains of snapshots that a failure left open
 	_ = os.RemoveAll(n.dir)
@@ -195,6 +200,7 @@ func (n *simNode) runSlice() bool {
 			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
 			delete(n.starved, run)
 			run.Slice()
+			n.rows.Sweep()
 			n.sliced = append(n.sliced, run)
 			return true
 		}

@@ -27,8 +27,9 @@ func (n *simNode) newCompiler(schema *row.Schema) *query.Compiler {
 func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	k := &n.Knobs
 	hasher := rows.Hasher{Seed: n.Seed + uint64(n.number), Distinct: k.Hashes}
+	n.rows = rows.NewTable(hasher)
 	views := registry.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
-		Hasher: hasher, Rows: rows.NewTable(hasher),
+		Hasher: hasher, Rows: n.rows,
 		MaxRows: cmp.Or(k.Rows, plenty), MaxBytes: cmp.Or(k.Bytes, plenty), Tuning: k.Tuning, Trace: n.notePath,
 		Advisor: &n.advisor,
 	}}

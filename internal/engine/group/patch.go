@@ -125,7 +125,7 @@ func (m *Maker) lookFor(sets *Sets, side side) {
 // takeLooks goes over the looks twice. A node has far more sets than its caches hold, and so the waits for memory overlap.
 func (m *Maker) takeLooks(side side) {
 	for _, l := range m.looks {
-		l.set.Prefetch(rows.Key(l.change.hash))
+		l.set.Prefetch()
 	}
 	for _, l := range m.looks {
 		if c := l.change; c.on(side).IsZero() {

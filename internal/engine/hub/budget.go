@@ -100,6 +100,7 @@ func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 func (a *audit) sizeOf(s *subscription, sets [2]rows.Set) (count, bytes int) {
 	count, bytes = sets[0].Len()+sets[1].Len(), sets[0].Bytes()+sets[1].Bytes()
 	if sets[0].Tables()&sets[1].Tables() == 0 {
+		s.overlap.Release()
 		s.overlap = nil
 		return count, bytes
 	}

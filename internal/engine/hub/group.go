@@ -156,6 +156,7 @@ func (g *Group) Refresh(claims query.Values) {
 	if g.state == left {
 		return
 	}
+	g.patcher.last.put(registry.Stamp{}, nil)
 	g.claims, g.patcher.news.claims, g.patcher.last = claims, true, nil
 	g.generation++
 	for _, s := range g.queries.all {
@@ -185,6 +186,10 @@ func (g *Group) Leave() {
 	h.queue.Cancel(&g.task)
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)
+	g.patcher.last.put(registry.Stamp{}, nil)
+	if g.patcher.left = g.patcher.slots.sent; !g.patcher.reading {
+		g.patcher.endReading()
+	}
 	g.patcher.slots, g.patcher.news, g.patcher.last, g.arrival = slots{}, news{}, nil, nil
 	h.migrator.leave(g.schema.Version)
 	if was != rehearsing {

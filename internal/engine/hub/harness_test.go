@@ -101,7 +101,7 @@ func newNodeOf(t testing.TB, rules string, tables []*row.Table, tune ...func(*Co
 			return query.NewCompiler(schema, rules)
 		},
 		Views: registry.Config{Buckets: 1 << 14, Env: ivm.Env{
-			Hasher: rows.Hasher{Seed: 1}, Rows: rows.NewTable(rows.Hasher{}), MaxRows: 1000, MaxBytes: 64 << 20,
+			Hasher: rows.Hasher{Seed: 1}, MaxRows: 1000, MaxBytes: 64 << 20,
 		}},
 		Limits: Limits{Queries: 1000, Closed: 1000, UserBytes: 128 << 20, NodeBytes: 1 << 30, Wait: time.Minute},
 		Grace:  30 * time.Second,
@@ -130,6 +130,7 @@ func slowReads(times int) func(*Config) {
 }
 
 func (n *node) start(config Config, snapshot store.Snapshot, now time.Duration) {
+	config.Views.Env.Rows = rows.NewTable(config.Views.Env.Hasher)
 	n.Hub = New(config, store.Tick{Version: n.version, Snapshot: watchedCopy{snapshot, n}})
 	n.SetTime(now)
 	n.stats = &n.Views().Stats
@@ -145,6 +146,7 @@ func (n *node) stop() {
 	n.expect("views, rows, queries, bytes and tasks after a shutdown",
 		[]any{n.stats.Views, n.stats.Rows, n.Stats.Queries, n.Memory(), n.Queue().Waiting()}, []int{0, 0, 0, 0, 0})
 	n.Hub.Close()
+	n.Hub.config.Views.Env.Rows.Close()
 }
 
 // restart replaces the hub, as if the clients had moved to another node.
@@ -247,6 +249,7 @@ func (n *node) unstick() {
 
 func (n *node) finish(run *sched.Run) {
 	run.Slice()
+	n.Hub.config.Views.Env.Rows.Sweep()
 	n.End(run)
 }
 

@@ -339,28 +339,28 @@ func TestAHugeCommitToAnUnreadTableMakesNoWork(t *testing.T) {
 	atMost(t, "work before the patch of its last piece", n.slowest(d), 2*sched.FramePrice)
 }
 
-// This measures the heap itself, since the hub's own accounts would miss whatever a group keeps unawares.
+// This measures the heap and the slabs themselves, since the hub's own accounts would miss whatever a group keeps unawares.
 func TestAClientsMemoryDoesNotGrowWithTheRowsOfAViewThatItShares(t *testing.T) {
 	const clients = 200
-	heap := func() int {
+	heap := func(n *node) int {
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.GC() // the first only moves what pools hold aside
 		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
+		return int(stats.HeapAlloc) + n.config.Views.Env.Rows.Heap().Usage().Bytes
 	}
 	each := func(text string, tasks int) (counted, real int) {
 		n := newNode(t, roomForLongLists)
 		n.insert("member", 1+clients, func(i int) []int { return []int{1, i} })
 		n.insert("task", tasks, func(i int) []int { return []int{i, 1, i} })
 		n.watch(clients, text, 1, 1)
-		counted, real = n.Memory(), heap()
+		counted, real = n.Memory(), heap(n)
 		for person := range clients {
 			n.watch(person, text, 1, 1)
 		}
 		n.commit(n.op(row.Update, "task", 1, 1, -1))
 		n.expect("rows sent", n.Stats.Puts, (1+clients)*(tasks+1))
-		return (n.Memory() - counted) / clients, (heap() - real) / clients
+		return (n.Memory() - counted) / clients, (heap(n) - real) / clients
 	}
 	for _, text := range []string{preload, withMyMarks} {
 		shortCounted, shortReal := each(text, 10)

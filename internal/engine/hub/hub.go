@@ -154,11 +154,13 @@ func (h *Hub) Abandon(reason *protocol.Error, try func(func())) {
 	}
 }
 
-// Close releases every snapshot.
+// Close releases every snapshot and every row.
 func (h *Hub) Close() {
 	h.views.Close()
 	h.schemas.Close()
-	h.queue.Close()
+	if h.queue.Close(); invariants.Enabled && h.Err() == nil {
+		h.config.Views.Env.Rows.CheckEmpty()
+	}
 }
 
 // Err returns the first failed read of the copy. After one, no further patch is made, and the hub must be shut down.

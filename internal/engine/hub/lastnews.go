@@ -46,7 +46,7 @@ func (p *patcher) noteMigration() {
 		return
 	}
 	if sets, growth := p.setsAt(at); !g.user.exceeds(g.hub, growth) {
-		p.last.at, p.last.sets = at, sets
+		p.last.put(at, sets)
 	}
 }
 
@@ -63,8 +63,8 @@ func (p *patcher) finishOldSchema() bool {
 		return false
 	}
 	if at, ok := (audit{group: g}).passes(p.lastCut); ok {
-		p.last.at = at
-		p.last.sets, _ = p.setsAt(at)
+		sets, _ := p.setsAt(at)
+		p.last.put(at, sets)
 	}
 	p.last.before, p.last.until = registry.Stamp{}, 0
 	return true
@@ -112,5 +112,19 @@ func (n *lastNews) take(ss *slots, sets *group.Sets) {
 			ss.replace(s.place, s.rows, sets)
 		}
 	}
-	n.at, n.sets = registry.Stamp{}, nil
+	n.put(registry.Stamp{}, nil)
+}
+
+// put holds some sets, in place of any that were put aside before. It does nothing to nil.
+func (n *lastNews) put(at registry.Stamp, sets []lastSet) {
+	if n == nil {
+		return
+	}
+	for _, s := range sets {
+		s.rows.Hold()
+	}
+	for _, s := range n.sets {
+		s.rows.Release()
+	}
+	n.at, n.sets = at, sets
 }

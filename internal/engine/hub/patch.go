@@ -87,7 +87,10 @@ type patchStep struct {
 func (p *patchStep) recycle() {
 	const mostSpare = 128
 	h := p.group.hub
-	clear(p.sets.Replaced)
+	for _, r := range p.sets.Replaced {
+		r.Old.Release()
+	}
+	p.group.patcher.endReading()
 	*p = patchStep{sets: group.Sets{Replaced: p.sets.Replaced[:0]}}
 	if len(h.patchSteps) < mostSpare {
 		h.patchSteps = append(h.patchSteps, p)

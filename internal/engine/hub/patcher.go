@@ -8,6 +8,8 @@ import (
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -32,6 +34,15 @@ type patcher struct {
 	// It has asked the registry to wake it when this view has moved on, or at the next whole tick.
 	awaited    *registry.View
 	awaitsTick bool
+
+	// While a step is reading the sent sets, those of a group that has left are kept for it.
+	reading bool
+	left    []rows.Set
+}
+
+func (p *patcher) endReading() {
+	ivm.ReleaseAll(p.left)
+	p.reading, p.left = false, nil
 }
 
 // busyRetry is how soon a group is looked at again when its socket could not take a patch.
@@ -244,6 +255,7 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 		}
 	}
 	more := p.slots.takeAt(p.hub.views, at.Tick, &step.sets)
+	p.last.put(registry.Stamp{}, nil)
 	step.ledger, p.last = p.news.takeLedger(at.Tick), nil
 	p.timer.taken(at.Tick > p.since || !more)
 	p.timer.burst = step.burst && more
@@ -322,6 +334,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 		step = new(patchStep)
 	}
 	from := p.replica.position
+	p.reading = true
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
 	step.tables = p.replica.tables
 	step.patch = protocol.Patch{

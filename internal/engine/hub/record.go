@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -62,7 +61,7 @@ func (r *recorder) start(g *Group) sched.Step {
 	}
 	r.due, r.paid = 0, max(r.paid, now)+recordEvery
 	step := &recordStep{group: g, record: group.Record{Client: g.client, Position: g.patcher.replica.position}}
-	step.sets = slices.Clone(g.patcher.slots.sent)
+	step.sets, g.patcher.reading = g.patcher.slots.sent, true
 	for _, s := range g.queries.all {
 		if s.complete {
 			step.record.Queries, step.views = append(step.record.Queries, group.RecordedQuery{ID: s.id}), append(step.views, s.parts[0].View)
@@ -89,4 +88,4 @@ func (step *recordStep) Run(run *sched.Run) {
 }
 
 // Finish implements sched.Step. A record that fails only makes a later resume larger.
-func (step *recordStep) Finish(error) {}
+func (step *recordStep) Finish(error) { step.group.patcher.endReading() }

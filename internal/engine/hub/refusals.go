@@ -56,7 +56,7 @@ func (g *Group) refuse(id uint32, err error) {
 	state := protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.BadQuery, Message: err.Error()}
 	var crash *sched.Panic
 	switch {
-	case errors.Is(err, errOverloaded):
+	case errors.Is(err, errOverloaded), errors.Is(err, ivm.ErrFull):
 		state.Code = protocol.Overloaded
 	case errors.Is(err, ivm.ErrOverBudget), errors.Is(err, query.ErrShape):
 		state.Code = protocol.OverBudget

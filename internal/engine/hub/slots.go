@@ -20,7 +20,7 @@ import (
 type slots struct {
 	changed idFilter
 	ids     []registry.ID // of the views; 0 for a slot without one
-	sent    []rows.Set
+	sent    []rows.Set    // each with a hold
 	owners  []owner
 	size    int // the sum of countsFor over the sent sets
 }
@@ -173,7 +173,7 @@ func (ss *slots) takeInPlace(sets *group.Sets) {
 func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 	if old := ss.sent[i]; old != set {
 		ss.size += countsFor(set) - countsFor(old)
-		ss.sent[i], sets.Replaced = set, append(sets.Replaced, group.Replaced{Place: i, Old: old})
+		ss.sent[i], sets.Replaced = set.Hold(), append(sets.Replaced, group.Replaced{Place: i, Old: old})
 	}
 }
 

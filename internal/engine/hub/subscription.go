@@ -361,6 +361,7 @@ func (s *subscription) release() {
 	for i := range s.gates {
 		views.Release(&s.gates[i])
 	}
+	s.overlap.Release()
 	s.gates, s.overlap, s.bound = nil, nil, false
 }
 

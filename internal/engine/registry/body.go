@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"sync"
-
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -14,39 +12,33 @@ type body struct {
 	frozen  ivm.Frozen
 }
 
-// spareBodies has the memory of views that have been frozen, for the next hydrations.
-var spareBodies = sync.Pool{New: func() any { return new(ivm.View) }}
-
 // reset returns a view that has yet to be hydrated.
 func (b *body) reset(plan *ivm.Plan, args row.Row) *ivm.View {
-	*b = body{running: spareBodies.Get().(*ivm.View)}
-	b.running.Reset(plan, args)
+	b.release()
+	b.running = plan.Open(args)
 	return b.running
+}
+
+// release lets go of the body's rows.
+func (b *body) release() {
+	if b.frozen.Release(); b.running != nil {
+		b.running.Close()
+		b.running = nil
+	}
 }
 
 // thaw returns the view as its last step left it.
 func (b *body) thaw(plan *ivm.Plan, args row.Row, last ivm.Result) *ivm.View {
 	if b.running == nil {
-		*b = body{running: b.frozen.Thaw(plan, args, last)}
+		b.running = b.frozen.Thaw(plan, args, last)
 	}
 	return b.running
 }
 
-// freeze reports whether the view was small enough.
-func (b *body) freeze() bool {
-	frozen, ok := b.running.Freeze()
-	if ok {
+// freeze does nothing to a view that is too large.
+func (b *body) freeze() {
+	if frozen, ok := b.running.Freeze(); ok {
 		*b = body{frozen: frozen}
-	}
-	return ok
-}
-
-// freezeNew follows a view's first hydration. Only then is the memory kept for reuse: the pool would otherwise be given
-// more than is taken from it, and hold that through the next garbage collection.
-func (b *body) freezeNew() {
-	if spare := b.running; b.freeze() {
-		spare.Reset(nil, nil)
-		spareBodies.Put(spare)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // history is the recent results of one view.
 //
-// Invariant: the results are in the order of their ticks, and the oldest is from since or before.
+// Invariant: the results are in the order of their ticks, and the oldest is from since or before. It has a hold on each.
 type history struct {
 	since  int64 // the first tick at which a result may be used, or never
 	newest result
@@ -47,28 +47,50 @@ func (h *history) resultAt(tick int64) *result {
 }
 
 // begin drops all results for one.
-func (h *history) begin(first result) { *h = history{since: first.from, newest: first} }
+func (h *history) begin(first result) {
+	first.Hold()
+	h.clear()
+	h.since, h.newest = first.from, first
+}
 
 // add takes a result of a later tick.
 func (h *history) add(next result, before gap) {
+	next.Hold()
 	h.older, h.newest = append(h.older, pastResult{h.newest, before}), next
 }
 
 // outdate leaves no result that may be used. The newest is kept, to be compared with the next.
-func (h *history) outdate() { h.since, h.older = never, nil }
+func (h *history) outdate() {
+	h.dropOlder(len(h.older))
+	h.since = never
+}
+
+func (h *history) dropOlder(n int) {
+	for i := range n {
+		h.older[i].Release()
+	}
+	if h.older = slices.Delete(h.older, 0, n); len(h.older) == 0 {
+		h.older = nil
+	}
+}
 
 // clear drops all results.
-func (h *history) clear() { *h = history{since: never} }
+func (h *history) clear() {
+	h.outdate()
+	h.newest.Release()
+	h.newest = result{}
+}
 
 // forgetBefore drops the results that had been replaced by a tick.
 func (h *history) forgetBefore(tick int64) {
 	switch {
 	case len(h.older) == 0:
 	case h.newest.from <= tick:
-		h.since, h.older = h.newest.from, nil
+		h.dropOlder(len(h.older))
+		h.since = h.newest.from
 	default:
 		for len(h.older) > 1 && h.older[1].from <= tick {
-			h.older = slices.Delete(h.older, 0, 1)
+			h.dropOlder(1)
 		}
 		h.since = h.older[0].from
 	}

@@ -49,7 +49,7 @@ func feedDependents(v *View, at *tick, earlier []rows.Set, class sched.Class) {
 	if len(v.extra().dependents) == 0 {
 		return
 	}
-	feeds, change, woken := new(v.newest.Result), ivm.DiffFeeds(v.registry.config.Env.Hasher, earlier, v.newest.Exports), 0
+	feeds, change, woken := at.keepFeeds(&v.newest.Result), ivm.DiffFeeds(v.registry.config.Env.Hasher, earlier, v.newest.Exports), 0
 	for _, d := range v.extras.dependents {
 		switch {
 		case d.state == current && !d.task.Begun() && d.body.running != nil && d.body.running.SkipTo(change):
@@ -67,7 +67,8 @@ func feedAfter(v *View, at *tick) {
 	base := v.key.base
 	for _, later := range append(slices.Clip(base.older), pastResult{result: base.newest}) {
 		if later.from > at.number {
-			v.addHit(hit{v.registry.ticks.at(later.from), newFeeds, new(later.Result)})
+			t := v.registry.ticks.at(later.from)
+			v.addHit(hit{t, newFeeds, t.keepFeeds(&later.Result)})
 		}
 	}
 }

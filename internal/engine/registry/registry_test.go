@@ -48,6 +48,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(func() {
 		f.Close()
 		f.queue.Close()
+		f.config.Env.Rows.CheckEmpty()
 		f.expect("views, rows, bytes, routes and snapshots in the end",
 			[]any{f.Stats.Views, f.Stats.Rows, f.Stats.Memory, f.index.Owners(), f.held}, []int{0, 0, 0, 0, 0})
 	})

@@ -47,6 +47,11 @@ func (s *step) takeHits() {
 		}
 	}
 	s.hits = v.take(s.hits, stop)
+	for i := len(s.hits) - 1; v.key.base != nil && i >= 0 && s.in.Feeds == nil; i-- {
+		if s.hits[i].change == newFeeds {
+			s.in.Feeds = s.hits[i].feeds.Exports
+		}
+	}
 	s.tick, s.most, s.turnedAway = s.hits[len(s.hits)-1].tick.end, v.mostChanges(), int(v.turnedAway/2)
 	if s.polls = v.way == polled; s.class == sched.Bulk && haveOrdinaryWork(s.hits, v.way) {
 		s.class = sched.Upkeep
@@ -67,9 +72,6 @@ func (s *step) takeIn(body *ivm.View) {
 	}
 	s.from = hits[0].tick
 	for _, h := range hits {
-		if h.change == newFeeds {
-			s.in.Feeds = h.feeds.Exports
-		}
 		s.hydrates = s.hydrates || !s.listChanges(h)
 	}
 	if s.hydrates {

@@ -65,6 +65,7 @@ func (v *View) Start() sched.Step {
 		feedAfter(v, at)
 	}
 	s.pinned = v.pinned
+	ivm.HoldAll(s.in.Feeds)
 	s.tick.Snapshot.Retain()
 	return s
 }
@@ -122,7 +123,7 @@ func (s *step) Run(run *sched.Run) {
 		s.takeIn(v.body.thaw(plan, args, s.last))
 	}
 	if s.size = v.body.running.Size(); s.first && s.out.Err == nil {
-		v.body.freezeNew()
+		v.body.freeze()
 	}
 	run.Spent(s.price(s.out.Work))
 }
@@ -142,13 +143,14 @@ func (s *step) Finish(err error) {
 	v, r := s.view, s.view.registry
 	defer s.recycle(r)
 	s.tick.Snapshot.Release()
+	ivm.ReleaseAll(s.in.Feeds)
 	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
 		s.damage = fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause)
 	}
 	r.damage = cmp.Or(r.damage, s.damage)
 	switch failure := cmp.Or(s.damage, err, s.out.Err); {
 	case v.state == ended:
-		v.body = body{}
+		v.body.release()
 	case v.pinned != s.pinned: // it was restarted meanwhile
 		v.hits = nil
 		v.schedule()

@@ -29,8 +29,20 @@ type tick struct {
 	truncated []*row.Table
 	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
-	bytes     int // of the old and new rows of its changes
-	pins      int // views for which this is the first tick that they have yet to finish
+	feeds     []rows.Set // held for the hits that it has given personal parts
+	bytes     int        // of the old and new rows of its changes
+	pins      int        // views for which this is the first tick that they have yet to finish
+}
+
+// keepFeeds returns the exports of a result, which are valid for as long as the tick is kept.
+func (t *tick) keepFeeds(of *ivm.Result) *ivm.Result {
+	t.feeds = append(t.feeds, ivm.HoldAll(of.Exports)...)
+	return &ivm.Result{Exports: of.Exports}
+}
+
+func (t *tick) release() {
+	t.Snapshot.Release()
+	ivm.ReleaseAll(t.feeds)
 }
 
 // ticks is the recent ticks, without a gap.
@@ -115,7 +127,7 @@ func (ts *ticks) oldestPinned() *tick {
 
 func (ts *ticks) trim(recycle func(*route.Batch)) {
 	for len(ts.kept) > 1 && ts.kept[0].pins == 0 && ts.kept[1].pins == 0 {
-		ts.kept[0].Snapshot.Release()
+		ts.kept[0].release()
 		recycle(&ts.kept[0].Batch)
 		ts.before, ts.changes, ts.bytes = ts.kept[0].whole, ts.changes-len(ts.kept[0].Changes), ts.bytes-ts.kept[0].bytes
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
@@ -124,7 +136,7 @@ func (ts *ticks) trim(recycle func(*route.Batch)) {
 
 func (ts *ticks) close() {
 	for _, t := range ts.kept {
-		t.Snapshot.Release()
+		t.release()
 	}
 	ts.kept = nil
 }

@@ -294,7 +294,7 @@ func (v *View) end(reason error) {
 	r.router.unroute(v)
 	v.setSize(0)
 	if r.queue.Cancel(&v.task); !v.task.Begun() {
-		v.body = body{}
+		v.body.release()
 	}
 	r.views.removeKey(v)
 	if v.key.base != nil {

@@ -14,7 +14,7 @@ type Overlap struct {
 func (o *Overlap) Update(first, second Set) (looked int) {
 	count := func(r Row, n int) {
 		if !r.IsZero() {
-			o.Len, o.Bytes = o.Len+n, o.Bytes+n*int(r.size)
+			o.Len, o.Bytes = o.Len+n, o.Bytes+n*len(r.Cells())
 		}
 	}
 	if o.second != (Set{}) {
@@ -33,6 +33,16 @@ func (o *Overlap) Update(first, second Set) (looked int) {
 			count(new, 1)
 		}
 	})
+	first, second = first.Hold(), second.Hold()
+	o.Release()
 	o.first, o.second = first, second
 	return looked
+}
+
+// Release lets go of the sets that the overlap was last given, and does nothing if it is nil.
+func (o *Overlap) Release() {
+	if o != nil {
+		o.first.Release()
+		o.second.Release()
+	}
 }

@@ -1,155 +1,169 @@
 // Package rows holds the rows that views need, and the immutable sets in which views publish them.
 //
-// Nothing here changes once it is made, so any goroutine may read it without a lock. That is what lets one core repair a
-// view while another makes a patch from the view's earlier result. Memory is left to Go's garbage collector.
+// A node keeps each version of a row once, outside Go's heap, for as long as anything holds it. A Row or a Set is only a
+// number, so it may be used only while the caller knows of a hold on it; a hold on a set covers the set's rows. Their
+// contents never change, so one core can repair a view while another makes a patch from the view's earlier result.
+//
+// Any goroutine may call anything here. Reading, Hold and the Release of a Set take constant time and wait for nobody, so
+// they may be called under the engine's lock. The freeing is left to Table.Sweep.
+//
+// No price, size or refusal may depend on whether a row was in the Table already, since that would tell of other users.
 package rows
 
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
-	"math/bits"
-	"unsafe"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/slab"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Key is the same for all versions of one row.
+// Key is the same for all live versions of one row, and no other live row has it. Keys are spread evenly, and none is 0.
 type Key uint32
 
 // Row names one version of one row, copied out of the node's store. The zero Row is none.
+//
+// Rows that differ can still have the same cells and version, since a Table finds only the newest version of each.
 type Row struct {
-	Key Key
-	*stored
+	Key   Key
+	block slab.Block
+}
+
+// A row's block has these parts, in which each number but the first is a varint:
+//
+//	holds     4 bytes
+//	item      the table, the length of the cells, and the cells, just as a patch has them
+//	sum       4 bytes, only if the cells have at least summed bytes
+//	key       twice its length, plus one if its bytes follow because the cells do not start with them
+//	version
+const holdsSize, summed = 4, 128
+
+// content is a row that is not yet in a block.
+type content struct {
+	table      uint32
+	cells, key []byte
+	version    uint64
+}
+
+func (c *content) write(heap *slab.Heap) slab.Block {
+	var headRoom, tailRoom [32]byte
+	head := binary.AppendUvarint(binary.AppendUvarint(headRoom[:holdsSize], uint64(c.table)), uint64(len(c.cells)))
+	tail, apart := tailRoom[:0], c.key
+	if len(c.cells) >= summed {
+		tail = tail[:4]
+	}
+	if bytes.HasPrefix(c.cells, c.key) {
+		tail, apart = binary.AppendUvarint(tail, uint64(2*len(c.key))), nil
+	} else {
+		tail = binary.AppendUvarint(tail, uint64(2*len(c.key)+1))
+	}
+	var versionRoom [binary.MaxVarintLen64]byte
+	version := binary.AppendUvarint(versionRoom[:0], c.version+1) // so an aggregate's, which is all ones, takes one byte
+	b := heap.Alloc(len(head) + len(c.cells) + len(tail) + len(apart) + len(version))
+	to := b.Bytes()
+	for _, part := range [...][]byte{head, c.cells, tail, apart, version} {
+		to = to[copy(to, part):]
+	}
+	if cells := b.Bytes()[len(head):]; len(c.cells) >= summed { // of the copy, or the caller's buffers would have to be in the heap
+		binary.LittleEndian.PutUint32(cells[len(c.cells):], protocol.Hash(c.table, cells[:len(c.cells)]))
+	}
+	Row{block: b}.holds().Store(1)
+	return b
+}
+
+func (r Row) holds() *atomic.Int32 { return slab.At[atomic.Int32](r.block) }
+
+func uvarint(b []byte, at int) (value uint64, end int) {
+	if b[at] < 0x80 {
+		return uint64(b[at]), at + 1
+	}
+	value, size := binary.Uvarint(b[at:])
+	return value, at + size
+}
+
+// item returns the row's block, its table, and where its cells are.
+func (r Row) item() (b []byte, table uint32, start, end int) {
+	b = r.block.Bytes()
+	id, at := uvarint(b, holdsSize)
+	size, start := uvarint(b, at)
+	return b, uint32(id), start, start + int(size)
+}
+
+func (r Row) content() content {
+	b, table, start, at := r.item()
+	c := content{table: table, cells: b[start:at:at]}
+	if len(c.cells) >= summed {
+		at += 4
+	}
+	key, at := uvarint(b, at)
+	if size := int(key / 2); key%2 == 0 {
+		c.key = c.cells[:size:size]
+	} else {
+		c.key, at = b[at:at+size:at+size], at+size
+	}
+	version, _ := uvarint(b, at)
+	c.version = version - 1
+	return c
 }
 
 // IsZero reports whether there is no row.
-func (r Row) IsZero() bool { return r.stored == nil }
+func (r Row) IsZero() bool { return r.block == 0 }
 
-// AppendPut adds the row to the puts of a patch.
-func (r Row) AppendPut(to protocol.Items) protocol.Items { return to.Append(r.Table(), r.Cells()) }
-
-// AppendDelete adds the row to the deletes of a patch.
-func (r Row) AppendDelete(to protocol.Items) protocol.Items {
-	return to.Append(r.Table(), r.KeyCells())
-}
-
-// stored is a Row's memory. A node holds millions, so each is one run of bytes with
-// no pointer in it: this header, then the cells, and then the key if the cells do not start with it.
-type stored struct {
-	key     Key
-	size    uint32    // of the cells
-	sum     uint32    // the row's term in a replica's digest
-	version [2]uint32 // two words, so that the header needs no padding
-	table   uint16
-	keySize uint16 // if 0, the cells are followed by four bytes of length and a copy of the key
-}
-
-const headerSize = int(unsafe.Sizeof(stored{}))
-
-func keyIsInline(cells, key row.Row) bool {
-	return len(key) > 0 && len(key) <= math.MaxUint16 && bytes.HasPrefix(cells, key)
-}
-
-// sizeOf returns the bytes that a Row takes.
-func sizeOf(cells, key row.Row) int {
-	if keyIsInline(cells, key) {
-		return headerSize + len(cells)
-	}
-	return headerSize + len(cells) + 4 + len(key)
-}
-
-// newRow makes a Row in some memory, whose length is sizeOf the row.
-func (t *Table) newRow(memory []byte, table uint32, cells, key row.Row, version uint64, sum uint32) *stored {
-	r := (*stored)(unsafe.Pointer(unsafe.SliceData(memory)))
-	*r = stored{Key(t.hasher.Key(table, key)), uint32(len(cells)), sum, [2]uint32{uint32(version), uint32(version >> 32)}, uint16(table), 0}
-	if rest := memory[headerSize+copy(memory[headerSize:], cells):]; len(rest) == 0 {
-		r.keySize = uint16(len(key))
-	} else {
-		binary.LittleEndian.PutUint32(rest, uint32(len(key)))
-		copy(rest[4:], key)
-	}
-	return r
-}
-
-// Tuple returns a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
-func (t *Table) Tuple(cells row.Row, key []byte) Row {
-	return t.newRow(make([]byte, sizeOf(cells, key)), 0, cells, key, 0, 0).row()
-}
-
-func (r *stored) row() Row { return Row{r.key, r} }
-
-func (r *stored) bytes(offset, size int) []byte {
-	if size == 0 {
-		return []byte{}
-	}
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(r), headerSize+offset)), size)
-}
-
-// Cells returns the row in the encoding that clients get. The zero Row has none.
-func (r *stored) Cells() row.Row {
-	if r == nil {
+// Cells returns the row in the encoding that clients get, valid while it is held. The zero Row has none.
+func (r Row) Cells() row.Row {
+	if r.block == 0 {
 		return nil
 	}
-	return r.bytes(0, int(r.size))
+	b, _, start, end := r.item()
+	return b[start:end:end]
 }
 
 // KeyCells returns the row's key cells.
-func (r *stored) KeyCells() row.Row {
-	if r.keySize > 0 {
-		return r.bytes(0, int(r.keySize))
-	}
-	return r.bytes(int(r.size)+4, int(binary.LittleEndian.Uint32(r.bytes(int(r.size), 4))))
-}
+func (r Row) KeyCells() row.Row { return r.content().key }
 
 // Table returns the id of the row's table.
-func (r *stored) Table() uint32 { return uint32(r.table) }
+func (r Row) Table() uint32 {
+	id, _ := uvarint(r.block.Bytes(), holdsSize)
+	return uint32(id)
+}
 
 // Sum returns the row's term in a replica's digest.
-func (r *stored) Sum() uint32 { return r.sum }
+func (r Row) Sum() uint32 {
+	b, table, start, end := r.item()
+	if end-start >= summed {
+		return binary.LittleEndian.Uint32(b[end:])
+	}
+	return protocol.Hash(table, b[start:end])
+}
 
 // Version returns the version that last changed the row, as store.Stored describes it.
-func (r *stored) Version() uint64 { return uint64(r.version[0]) | uint64(r.version[1])<<32 }
+func (r Row) Version() uint64 { return r.content().version }
 
 // SameKey reports whether two rows are versions of the same row.
-func (r Row) SameKey(other Row) bool {
-	return r == other || r.table == other.table && bytes.Equal(r.KeyCells(), other.KeyCells())
-}
+func (r Row) SameKey(other Row) bool { return r.Key == other.Key }
 
 // SameCells reports whether a client that has one version of a row need not be sent the other.
-func (r Row) SameCells(other Row) bool {
-	return r == other || r.sum == other.sum && bytes.Equal(r.Cells(), other.Cells())
+func (r Row) SameCells(other Row) bool { return r == other || bytes.Equal(r.Cells(), other.Cells()) }
+
+// AppendPut adds the row to the puts of a patch.
+func (r Row) AppendPut(to protocol.Items) protocol.Items {
+	b, _, _, end := r.item()
+	return append(to, b[holdsSize:end]...)
 }
 
-// Hasher hashes keys and join values. All the sets of one node must use the same one. Its seed is secret, so that no
-// client can write rows that collide. A collision costs time, and never changes an answer.
-type Hasher struct {
-	Seed uint64
-	// Distinct, if it is not 0, is the number of different hashes. Tests use it to make collisions common.
-	Distinct uint64
+// AppendDelete adds the row to the deletes of a patch.
+func (r Row) AppendDelete(to protocol.Items) protocol.Items {
+	c := r.content()
+	return to.Append(c.table, c.key)
 }
 
-// Bytes hashes b. Different salts give unrelated hashes.
-func (h Hasher) Bytes(salt uint64, b []byte) uint64 {
-	const odd1, odd2 = 0x9e3779b97f4a7c15, 0xd6e8feb86659fd93
-	fold := func(x, y uint64) uint64 { high, low := bits.Mul64(x, y); return high ^ low }
-	state := fold(h.Seed^salt^odd2, odd1) + uint64(len(b))
-	for ; len(b) >= 8; b = b[8:] {
-		state = fold(state^binary.LittleEndian.Uint64(b), odd2) + state
-	}
-	var tail uint64
-	for i, c := range b {
-		tail |= uint64(c) << (8 * i)
-	}
-	state = fold(fold(state^tail, odd2)+state, odd1)
-	if h.Distinct > 0 {
-		return (state%h.Distinct + 1) * odd1
-	}
-	return state
+// Hold keeps the row until Table.Release, and returns it. The caller must know of another hold.
+func (r Row) Hold() Row {
+	r.holds().Add(1)
+	return r
 }
 
-// Key returns the hash under which a Set keeps the row with this table and key.
-func (h Hasher) Key(table uint32, key []byte) uint32 {
-	return uint32(h.Bytes(uint64(table), key) >> 32)
-}
+// Prefetch starts to fetch the row's memory.
+func (r Row) Prefetch() { r.block.Prefetch(1) }

@@ -3,6 +3,8 @@ package rows
 import (
 	"maps"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -19,20 +21,19 @@ func keyOf(r Row) modelKey { return modelKey{r.Table(), string(r.KeyCells())} }
 // A set grows to thousands of rows and shrinks to none, so that it is divided again both ways. Every earlier version must
 // stay as it was, since patches are made from those.
 func TestASetIsLikeAMap(t *testing.T) {
-	tables := row.NewSchema([]*row.Table{
-		row.Ledger(), storetest.IntTable("a", 1, []string{"id", "value"}), storetest.IntTable("b", 1, []string{"id", "value"}),
-	}).Tables[1:]
 	for distinct, ids := range map[uint64]int{0: 3000, 1: 40, 7: 200, 300: 1000} {
-		random, cache := rand.New(rand.NewPCG(distinct, 1)), NewTable(Hasher{Seed: 1, Distinct: distinct})
+		random, interner := rand.New(rand.NewPCG(distinct, 1)), newTable(t, Hasher{Seed: 1, Distinct: distinct})
 		sets, models := []Set{{}}, []map[modelKey]Member{{}}
 		const steps = 300
 		for step := 1; step <= steps; step++ {
 			before := models[step-1]
 			model, touched := maps.Clone(before), map[modelKey]bool{}
 			var changes []Member
+			var made []Row
 			change := func(table *row.Table, id int, count int32) {
-				r := cache.Intern(table, storetest.IntRow(id, 1<<(8*random.IntN(3))), uint64(step))
+				r := interner.Intern(table, storetest.IntRow(id, 1<<(8*random.IntN(3))), uint64(step))
 				key := keyOf(r)
+				made = append(made, r)
 				if touched[key] {
 					return
 				}
@@ -56,17 +57,18 @@ func TestASetIsLikeAMap(t *testing.T) {
 				if step > steps/2 || random.IntN(4) == 0 {
 					count = 0
 				}
-				change(tables[random.IntN(2)], random.IntN(ids), count)
+				change(pairs[random.IntN(2)], random.IntN(ids), count)
 			}
 			for id := 0; step == steps && id < 2*ids; id++ {
-				change(tables[id%2], id/2, 0)
+				change(pairs[id%2], id/2, 0)
 			}
 			random.Shuffle(len(changes), func(i, j int) { changes[i], changes[j] = changes[j], changes[i] })
 
-			set, visible := cache.Apply(sets[step-1], changes)
+			set, visible := interner.Apply(sets[step-1], changes)
 			if same := maps.EqualFunc(before, model, func(a, b Member) bool { return a.Row.SameCells(b.Row) }); visible == same {
 				t.Fatalf("step %d: the change is said to be visible: %v", step, visible)
 			}
+			interner.Release(made...)
 			sets, models = append(sets, set), append(models, model)
 			for _, earlier := range []int{step - 1, random.IntN(step)} {
 				checkSet(t, sets[earlier], models[earlier], model)
@@ -88,6 +90,26 @@ func TestASetIsLikeAMap(t *testing.T) {
 		}
 		if sets[steps] != (Set{}) || sets[steps/2].Len() < ids {
 			t.Errorf("it grew to %d rows, and ended with %d", sets[steps/2].Len(), sets[steps].Len())
+		}
+		overlap.Release()
+
+		// Versions end in any order, and the last of those that are left may be given another future.
+		for _, i := range random.Perm(len(sets)) {
+			var changes []Member
+			for m := range sets[i].All() {
+				changes = append(changes, Member{m.Row, -m.Count * random.Int32N(2)})
+			}
+			fork, _ := interner.Apply(sets[i], changes)
+			checkSet(t, sets[i], models[i], nil)
+			sets[i].Release()
+			for interner.Sweep() {
+			}
+			for _, c := range changes {
+				if r, has := fork.Has(c.Key); has && models[i][keyOf(r)].Row != r {
+					t.Fatal("a fork has a row that its origin lacked")
+				}
+			}
+			fork.Release()
 		}
 	}
 }
@@ -133,38 +155,110 @@ func checkDiff(t *testing.T, from, to Set, before, after map[modelKey]Member) {
 	}
 }
 
-func TestASmallChangeOfALargeSetCopiesOneBucket(t *testing.T) {
-	table, cache := storetest.IntTable("a", 1, []string{"id"}), NewTable(Hasher{})
-	member := func(id int) Member {
-		r := cache.Intern(table, storetest.IntRow(id), 1)
-		return Member{r, 1}
-	}
+func setOf(table *Table, size int) Set {
 	var members []Member
-	for id := range 50_000 {
-		members = append(members, member(id))
+	for id := range size {
+		members = append(members, Member{table.Intern(pairs[0], storetest.IntRow(id, 0), 0), 1})
 	}
-	large, _ := cache.Apply(Set{}, members)
-	next, _ := cache.Apply(large, []Member{member(-1)})
+	set, _ := table.Apply(Set{}, slices.Clone(members))
+	for _, m := range members {
+		table.Release(m.Row)
+	}
+	return set
+}
+
+// rewrite gives one of a setOf's rows another version.
+func rewrite(table *Table, set Set, id, version int) Set {
+	r := table.Intern(pairs[0], storetest.IntRow(id, version), uint64(version))
+	defer table.Release(r)
+	next, _ := table.Apply(set, []Member{{set.Version(r), -1}, {r, 1}})
+	return next
+}
+
+func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
+	table := newTable(t, Hasher{})
+	large := setOf(table, 50_000)
+	next := rewrite(table, large, 7, 1)
+	defer large.Release()
+	defer next.Release()
 	copied := 0
-	for i, bucket := range next.buckets {
-		if len(bucket) > 0 && (len(large.buckets[i]) == 0 || &bucket[0] != &large.buckets[i][0]) {
-			copied += len(bucket)
+	for i := range next.pages() {
+		if next.page(i) != large.page(i) {
+			copied += len(next.page(i).rows())
 		}
 	}
-	if copied == 0 || copied > 3*bucketSize {
+	if copied == 0 || copied > pageRows {
 		t.Errorf("%d members were copied", copied)
+	}
+	for m := range next.All() {
+		if holds := m.holds().Load(); holds != 1 {
+			t.Fatalf("a row has %d holds", holds)
+		}
 	}
 }
 
-func TestARowKeepsItsKeyWhereverThatIsAmongItsCells(t *testing.T) {
-	for column := range 2 {
-		table := storetest.IntTable("a", 0, []string{"x", "y"})
-		table.Key = []int{column}
-		cells := storetest.IntRow(10, 11)
-		r := NewTable(Hasher{}).Intern(table, cells, 1<<40+7)
-		if clear(cells); string(r.Cells()) != string(storetest.IntRow(10, 11)) ||
-			string(r.KeyCells()) != string(storetest.IntRow(10+column)) || r.Version() != 1<<40+7 {
-			t.Errorf("the cells are %v, the key %v and the version %d", r.Cells(), r.KeyCells(), r.Version())
+func TestAStuckReaderKeepsItsOwnSetAndNoLaterOne(t *testing.T) {
+	for _, size := range []int{50, 1000} {
+		table := newTable(t, Hasher{})
+		stuck := setOf(table, size)
+		set, alone := stuck.Hold(), table.heap.Usage().Blocks
+		for version := 1; version <= 5*size; version++ {
+			next := rewrite(table, set, version%size, version)
+			set.Release()
+			table.Sweep()
+			set = next
 		}
+		if blocks := table.heap.Usage().Blocks; blocks > 2*alone {
+			t.Errorf("two sets take %d blocks, and one took %d", blocks, alone)
+		}
+		set.Release()
+		table.Sweep()
+		for m := range stuck.All() {
+			if m.Version() != 0 {
+				t.Fatalf("the first set has version %d of a row", m.Version())
+			}
+		}
+		stuck.Release()
+	}
+}
+
+func TestARowCanBeNeededInVeryManyPlaces(t *testing.T) {
+	table := newTable(t, Hasher{})
+	set := setOf(table, 3)
+	r, want := set.AppendRows(nil)[1], int32(1)
+	for _, more := range []int32{254, 1, 100_000, -100_200} {
+		next, visible := table.Apply(set, []Member{{r, more}})
+		set.Release()
+		set, want = next, want+more
+		if got := slices.Collect(set.All()); visible || got[0].Count != 1 || got[1] != (Member{r, want}) || got[2].Count != 1 {
+			t.Errorf("the members are %v, and the second should count %d", got, want)
+		}
+	}
+	set.Release()
+}
+
+func TestADeltaHasWhatAClientMustBeSent(t *testing.T) {
+	table := newTable(t, Hasher{})
+	from := setOf(table, 4)
+	old := func(id int) Row { return from.Find(pairs[0].ID, storetest.IntRow(id)) }
+	changed, silent, entered := table.Intern(pairs[0], storetest.IntRow(0, 5), 1), table.Intern(pairs[0], storetest.IntRow(1, 0), 1),
+		table.Intern(pairs[0], storetest.IntRow(9, 0), 1)
+	to, _ := table.Apply(from, []Member{{old(0), -1}, {changed, 1}, {old(1), -1}, {silent, 1}, {old(2), -1}, {entered, 1}})
+	table.Release(changed, silent, entered)
+	defer from.Release()
+	defer to.Release()
+
+	var d Delta
+	if d.Between(from, to, 2, 1<<20) || d.Between(from, to, 100, 2) || !d.Between(from, to, 4, 1<<20) {
+		t.Fatal("it does not give up exactly when it is too large")
+	}
+	want := [][]Term{
+		{{changed.Key, old(0), changed, old(0).Sum(), changed.Sum(), changed.AppendPut(nil)}},
+		{{Key: entered.Key, New: entered, NewSum: entered.Sum(), Item: entered.AppendPut(nil)}},
+		{{Key: old(2).Key, Old: old(2), OldSum: old(2).Sum(), Item: old(2).AppendDelete(nil)}},
+	}
+	if !reflect.DeepEqual([][]Term{d.Changed, d.Entered, d.Left}, want) || string(d.ChangedPuts) != string(want[0][0].Item) ||
+		d.ChangedSum != changed.Sum()-old(0).Sum() {
+		t.Errorf("got %+v, want %+v", d, want)
 	}
 }

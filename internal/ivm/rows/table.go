@@ -2,80 +2,125 @@ package rows
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/protocol"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
-// Table makes Rows, and lets views that read the same row share one copy of it. It forgets freely, so it needs no lock and
-// no reference counts. Any goroutine may use it.
+// Table has the rows and sets of one engine. It finds a row by its content, so that views which read the same row share it.
 type Table struct {
+	heap   *slab.Heap
 	hasher Hasher
-	slots  []cacheSlot
+	// A Key is a hash, but for these low bits, which tell apart the live rows whose hashes are otherwise the same.
+	ownBits Key
+
+	shards   [1 << shardBits]shard
+	lineages [1 << 8]sync.Mutex // by header.lineage
+	begun    atomic.Uint32      // counts lineages
+	garbage  garbage
 }
 
-// cacheSlot has two places. A new row takes the first, and moves to the second when another view asks for it. So rows that
-// many views need are not pushed out by those that only one does.
-type cacheSlot struct {
-	rows [2]atomic.Pointer[stored]
-	sums [2]atomic.Uint32 // of those rows, so that a miss does not have to read them
-	// packed is the sum of the last row that went into a Block instead.
-	packed atomic.Uint32
+// NewTable returns a table without rows. Its memory is given back only by Close.
+func NewTable(h Hasher) *Table {
+	t := &Table{hasher: h, ownBits: 1<<4 - 1}
+	if t.heap = slab.New(t); h.Distinct > 0 {
+		t.ownBits = 1<<16 - 1
+	}
+	for i := range t.shards {
+		t.shards[i].heap, t.shards[i].ownBits = t.heap, t.ownBits
+	}
+	return t
 }
 
-const once, again = 0, 1
+func tableOf(b slab.Block) *Table { return b.Owner().(*Table) }
 
-// bytesPerSlot bounds what a Table keeps alive: a larger row empties as many more places as it takes their room.
-const bytesPerSlot = 256
+// Heap returns the table's memory, in which other parts of the engine may keep blocks of their own.
+func (t *Table) Heap() *slab.Heap { return t.heap }
 
-// NewTable returns a table without rows.
-func NewTable(h Hasher) *Table { return &Table{h, make([]cacheSlot, 1<<16)} }
+// Close frees everything, whether or not it is held.
+func (t *Table) Close() { t.heap.Close() }
 
-// Intern returns a copy of a stored row that stays valid after its reader has closed.
-func (c *Table) Intern(t *row.Table, cells row.Row, version uint64) Row {
-	return c.PackedRow(nil, t, cells, version)
+// CheckEmpty panics unless every hold has been released, and every block of the Heap freed.
+func (t *Table) CheckEmpty() {
+	for t.Sweep() {
+	}
+	if left := t.heap.Usage(); left.Blocks > 0 {
+		panic(fmt.Sprintf("rows: %d blocks of %d bytes were never released", left.Blocks, left.Bytes))
+	}
 }
 
-// PackedRow is Intern, but puts a small row that no other view has lately asked for in a Packer, if one is given.
-func (c *Table) PackedRow(p *Packer, t *row.Table, cells row.Row, version uint64) Row {
-	sum := protocol.Hash(t.ID, cells)
-	slot := &c.slots[int(sum)&(len(c.slots)-1)]
-	find := func(place int) *stored {
-		if slot.sums[place].Load() != sum {
-			return nil
-		}
-		if r := slot.rows[place].Load(); r != nil && r.Table() == t.ID && r.Version() == version && bytes.Equal(r.Cells(), cells) {
-			return r
-		}
-		return nil
-	}
-	if r := find(again); r != nil {
-		return r.row()
-	}
-	if r := find(once); r != nil {
-		slot.sums[once].Store(slot.sums[again].Load())
-		slot.rows[once].Store(slot.rows[again].Load())
-		c.put(again, r)
-		return r.row()
-	}
+// Intern returns a stored row as one that stays valid after its reader has closed, with a hold for the caller.
+func (t *Table) Intern(of *row.Table, cells row.Row, version uint64) Row {
 	var room [64]byte
-	key := t.AppendKey(room[:0], cells)
-	size := sizeOf(cells, key)
-	if p.fits(size) && slot.packed.Swap(sum) != sum {
-		return c.newRow(p.take(size), t.ID, cells, key, version, sum).row()
-	}
-	r := c.newRow(make([]byte, size), t.ID, cells, key, version, sum)
-	c.put(once, r)
-	return r.row()
+	return t.intern(&content{of.ID, cells, of.AppendKey(room[:0], cells), version})
 }
 
-func (c *Table) put(place int, r *stored) {
-	mask := len(c.slots) - 1
-	for i := min(int(r.size)/bytesPerSlot, mask); i > 0; i-- {
-		c.slots[(int(r.sum)+i)&mask].rows[place].Store(nil)
+// Expect starts to fetch the memory that Intern will read for a row.
+func (t *Table) Expect(of *row.Table, cells row.Row) {
+	var room [64]byte
+	class := t.class(of.ID, of.AppendKey(room[:0], cells))
+	t.shardOf(class).prefetch(class)
+}
+
+// Tuple is Intern for a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
+func (t *Table) Tuple(cells row.Row, key []byte) Row {
+	return t.intern(&content{cells: cells, key: key})
+}
+
+// class returns what the Key of a row is without its own bits.
+func (t *Table) class(table uint32, key []byte) Key {
+	return Key(t.hasher.Key(table, key)) &^ t.ownBits
+}
+
+func (t *Table) shardOf(k Key) *shard { return &t.shards[k>>(32-shardBits)] }
+
+func (t *Table) intern(c *content) Row {
+	class := t.class(c.table, c.key)
+	s := t.shardOf(class)
+	s.Lock()
+	defer s.Unlock() // the cells may lie in a file that was cut short
+	slots, unused := s.slots(), class+1
+	for i := s.seek(slots, class); slots[i].block != 0 && slots[i].Key <= class|t.ownBits; i++ {
+		if has := slots[i].content(); has.table == c.table && bytes.Equal(has.key, c.key) {
+			if has.version == c.version && bytes.Equal(has.cells, c.cells) {
+				return slots[i].Hold()
+			}
+			return s.addVersion(&slots[i], c.write(t.heap), c.version >= has.version)
+		}
+		if slots[i].Key == unused {
+			unused++
+		}
 	}
-	slot := &c.slots[int(r.sum)&mask]
-	slot.rows[place].Store(r)
-	slot.sums[place].Store(r.sum)
+	if unused&t.ownBits == 0 {
+		panic("rows: too many live rows have the same hash")
+	}
+	r := Row{unused, c.write(t.heap)}
+	s.insert(r)
+	return r
+}
+
+// Release ends a hold on each of some rows, and frees those that had no other. It may wait for another goroutine.
+func (t *Table) Release(rows ...Row) {
+	// Rows and slots lie far apart, so they are taken a few at a time, and the waits for memory overlap.
+	var room [16]Row
+	for some := range slices.Chunk(rows, len(room)) {
+		for _, r := range some {
+			r.block.Prefetch(1)
+		}
+		last := room[:0] // such a hold ends under the shard's lock, since intern may be about to take another
+		for _, r := range some {
+			holds := r.holds()
+			if n := holds.Load(); n <= 1 || !holds.CompareAndSwap(n, n-1) {
+				last = append(last, r)
+				t.shardOf(r.Key).prefetch(r.Key)
+			}
+		}
+		for _, r := range last {
+			t.shardOf(r.Key).release(r)
+		}
+	}
 }

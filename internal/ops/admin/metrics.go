@@ -90,6 +90,7 @@ var metrics = []metric{
 	one("rehydrations_total", "rehydrations", "Those of them that were for a view that had fallen behind."),
 	one("hydration_work_total", "hydration_work", "Rows read from the copy for those."),
 	one("rows_held", "rows_held", "Rows that views hold. One that two views need counts twice."),
+	one("slab_bytes", "slab_bytes", "Memory of the rows and views that lie outside Go's heap."),
 	one("view_memory_bytes", "view_bytes", "Memory of views and queries, as it counts against budget.node_mib."),
 
 	one("patches_total", "patches", "Patches made."),

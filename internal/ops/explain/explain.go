@@ -84,7 +84,8 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 	}
 	reader := snapshot.Reader()
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	env.Advisor = nil // asking must not build anything
+	env.Advisor, env.Rows = nil, rows.NewTable(env.Hasher) // asking must not build anything, nor leave any row
+	defer env.Rows.Close()
 	r, began := new(Report), time.Now()
 	defer func() { r.Took = time.Since(began) }()
 

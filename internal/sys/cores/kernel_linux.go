@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // timerSlack is how late the kernel may end any thread's sleep. After each pause in the work, the runtime's monitor
@@ -25,7 +26,7 @@ func slacken() {
 
 const gatherRest = 4
 
-// gatherHeap has the kernel put Go's heap in huge pages. Each group, view and socket that a commit reaches lies in a
+// gatherHeap has the kernel put Go's heap and the slabs in huge pages. Each row, view and socket that a commit reaches lies in a
 // page of its own, and in a virtual machine finding a small page takes longer than reading from it.
 //
 // It leaves alone the parts that are not nearly full, so memory that the runtime has given back stays so. It does
@@ -35,7 +36,13 @@ func gatherHeap() {
 	if !bytes.Contains(setting, []byte("[madvise]")) {
 		return // with "always" there is nothing to do
 	}
-	start, end := heapMapping()
+	gather(heapMapping())
+	for _, start := range slab.Arenas() {
+		gather(start, start+slab.ArenaSize)
+	}
+}
+
+func gather(start, end uintptr) {
 	resident := make([]byte, mapped.HugePage/os.Getpagesize())
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))

@@ -1,0 +1,151 @@
+package rows
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/slab"
+)
+
+const shardBits = 8
+
+// shard is the live rows whose keys have the same top bits. It is a hash table with linear probing, kept in the order of
+// the keys, so a search for a row that is absent stops early. Each shard grows by itself, which takes little time.
+//
+// Invariant: each live Key has one slot, at its home or after it with no gap between. The last slot is empty. A slot has
+// the newest version of its row. That stays, even without a hold, while older versions live, since it reserves their Key.
+type shard struct {
+	sync.Mutex
+	block        slab.Block
+	homes, count int32
+	ownBits      Key // as in the Table
+	heap         *slab.Heap
+	older        map[Key]int32 // how many live versions are not in a slot; no entry is 0
+	// Where the slots are and how many are homes, for those who only prefetch, and take no lock.
+	start atomic.Uintptr
+	width atomic.Int32
+	_     [8]byte // fills a cache line
+}
+
+// A shard is laid out with usualLoad, and again when it is outside the other two. They are percentages.
+const leastLoad, usualLoad, mostLoad = 30, 64, 86
+
+var noSlots = make([]Row, 1)
+
+func (s *shard) slots() []Row {
+	if s.block == 0 {
+		return noSlots
+	}
+	return slab.Slice[Row](s.block)
+}
+
+func (s *shard) home(key Key) int {
+	return int(uint64(key&^s.ownBits<<shardBits) * uint64(s.homes) >> 32)
+}
+
+// prefetch starts to fetch the slots in which a key is sought. A node has far more than its caches hold.
+func (s *shard) prefetch(key Key) {
+	offset := slab.SizeOf[Row](int(uint64(key<<shardBits) * uint64(s.width.Load()) >> 32))
+	mapped.Fetch(mapped.Span(s.start.Load()) + mapped.Span(offset&^(mapped.Line-1)))
+}
+
+// seek returns the place that a key has, or would have.
+func (s *shard) seek(slots []Row, key Key) int {
+	i := s.home(key)
+	for slots[i].block != 0 && slots[i].Key < key {
+		i++
+	}
+	return i
+}
+
+func (s *shard) insert(r Row) {
+	slots := s.slots()
+	if 100*int(s.count) >= mostLoad*int(s.homes) || slots[len(slots)-2].block != 0 {
+		slots = s.layOut()
+	}
+	for i := s.seek(slots, r.Key); r.block != 0; i++ {
+		r, slots[i] = slots[i], r
+	}
+	s.count++
+}
+
+// layOut moves the rows to a block of the right size, which has room for another.
+func (s *shard) layOut() []Row {
+	const fewestHomes, tail = 8, 8
+	old, oldBlock := s.slots(), s.block
+	if len(s.older) == 0 {
+		s.older = nil // a map never shrinks
+	}
+	s.homes = int32(max(100*int(s.count)/usualLoad, fewestHomes))
+	end := 0
+	for _, r := range old {
+		if r.block != 0 {
+			end = max(end, s.home(r.Key)) + 1
+		}
+	}
+	s.block = s.heap.Alloc(slab.SizeOf[Row](max(end, int(s.homes)) + tail + int(s.homes)/64))
+	slots := s.slots()
+	s.start.Store(uintptr(mapped.SpanOf(&slots[0], 2)))
+	s.width.Store(s.homes)
+	end = 0
+	for _, r := range old {
+		if r.block != 0 {
+			end = max(end, s.home(r.Key)) + 1
+			slots[end-1] = r
+		}
+	}
+	s.heap.Free(oldBlock)
+	return slots
+}
+
+// addVersion takes another version of a slot's row.
+func (s *shard) addVersion(slot *Row, b slab.Block, newest bool) Row {
+	added := Row{slot.Key, b}
+	if slot.holds().Load() == 0 {
+		s.heap.Free(slot.block)
+		*slot = added
+		return added
+	}
+	if s.older == nil {
+		s.older = map[Key]int32{}
+	}
+	if s.older[slot.Key]++; newest {
+		*slot = added
+	}
+	return added
+}
+
+func (s *shard) release(r Row) {
+	s.Lock()
+	defer s.Unlock()
+	if holds := r.holds().Add(-1); holds > 0 {
+		return
+	} else if holds < 0 {
+		panic("rows: a row is released more often than it was held")
+	}
+	slots := s.slots()
+	i, older := s.seek(slots, r.Key), s.older[r.Key]
+	if slots[i] != r {
+		s.heap.Free(r.block)
+		if older--; older > 0 {
+			s.older[r.Key] = older
+		} else {
+			delete(s.older, r.Key)
+		}
+	}
+	if older > 0 || slots[i].holds().Load() > 0 {
+		return
+	}
+	s.heap.Free(slots[i].block)
+	for ; slots[i+1].block != 0 && s.home(slots[i+1].Key) <= i; i++ {
+		slots[i] = slots[i+1]
+	}
+	slots[i] = Row{}
+	if s.count--; s.count == 0 {
+		s.heap.Free(s.block)
+		s.block, s.homes, s.older = 0, 0, nil
+	} else if 100*int(s.count+8) < leastLoad*int(s.homes) {
+		s.layOut()
+	}
+}
