@@ -14,12 +14,8 @@ const (
 	idSlots     = IDsPerBlock / MaxGeneratedIDs
 )
 
-var (
-	temporaryID = regexp.MustCompile(`^[5-8]\d{15}$`)
-	longNumber  = regexp.MustCompile(`\d{16}`)
-	// JSONToken matches an escape, a quote, or a run of digits.
-	JSONToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
-)
+// JSONToken matches an escape, a quote, or a run of digits.
+var JSONToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
 
 // Unresolved is the body of a write that has temporary ids of earlier writes, whose real ids its client lacks.
 type Unresolved struct {
@@ -34,13 +30,29 @@ type Unresolved struct {
 }
 
 // IsTemporaryID reports whether some digits have the form of a temporary id.
-func IsTemporaryID(digits []byte) bool { return temporaryID.Match(digits) }
+func IsTemporaryID(digits []byte) bool {
+	return len(digits) == idDigits && '5' <= digits[0] && digits[0] <= '8' && hasLongNumber(digits)
+}
+
+func hasLongNumber(text []byte) bool {
+	run := 0
+	for _, b := range text {
+		if run++; b < '0' || b > '9' {
+			run = 0
+		} else if run == idDigits {
+			return true
+		}
+	}
+	return false
+}
 
 // ReplaceIDs passes through replace all that could be a temporary id in some JSON: a whole number, or any 16 digits of a
 // string. The digits of an escape do not count.
 func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
-	if !longNumber.Match(text) {
+	if !hasLongNumber(text) {
 		return text
+	} else if IsTemporaryID(text) {
+		return replace(text)
 	}
 	var replaced []byte
 	done, quoted := 0, false

@@ -114,6 +114,7 @@ func New(config Config, now time.Time) *Core {
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
+	c.showWrites()
 	if c.welcome != nil {
 		c.sendToken()
 	}

@@ -117,7 +117,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if p.Ledger != nil {
 		c.settle(p.Ledger)
 	}
-	c.replayWrites()
+	c.writes.unshown = true
 	c.out.Save, c.out.Applied = true, append(c.out.Applied, Applied{p, c.position})
 	return nil
 }

@@ -48,6 +48,7 @@ type writes struct {
 	takenRef uint64 // lastRef at the last Take, so later writes have yet to be stored
 	sentEver int    // so many of pending may have reached a node
 	restored int    // so many of pending came from storage, which may be a backup from before they were sent
+	unshown  bool   // a patch has taken their guesses off the replica
 	sentHere int    // so many were sent on the present socket
 
 	lastID  int64             // the last temporary id that a guess was given
@@ -133,6 +134,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
+	c.showWrites()
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
 	if c.config.Stored {
@@ -163,7 +165,15 @@ func (c *Core) show(w *pendingWrite) {
 	})
 }
 
+// showWrites replays the pending writes once for all the patches that have come since it last did.
+func (c *Core) showWrites() {
+	if c.writes.unshown {
+		c.replayWrites()
+	}
+}
+
 func (c *Core) replayWrites() {
+	c.writes.unshown = false
 	if c.replica != nil {
 		c.replica.Rewind()
 	}

@@ -935,12 +935,15 @@ END $$;
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  parts CONSTANT text[] := regexp_match(split_part(ticket, '~', 1), E'^(?:[\\d.]+@)?(\\d+):(\\d+):(-?\\d+):(?:(\\d+)/(\\w*)(?:/(\\w+\\.\\d+))?:)?(.+)$');
+  plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
+  parts CONSTANT text[] := string_to_array(plain, ':');
+  whose CONSTANT text[] := CASE WHEN parts[4] ~ '^[0-9]+/' THEN string_to_array(parts[4], '/') END;
 BEGIN
-  IF parts IS NULL THEN
+  IF plain !~ '^[0-9]+:[0-9]+:-?[0-9]+:.' THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
   END IF;
-  RETURN parts;
+  RETURN ARRAY[parts[1], parts[2], parts[3], whose[1], whose[2], whose[3],
+    array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':')];
 END $$;
 
 -- limit_time has Postgres end a backend's transaction once the node has stopped waiting for it. The transaction holds its
@@ -963,20 +966,21 @@ CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
+  place CONSTANT text := CASE WHEN strpos(ticket, '@') > 0 THEN split_part(ticket, '@', 1) END;
+  unused text;
 BEGIN
   -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
-  IF substring(ticket FROM E'^(\\d+)[.@]')::bigint <> {{history}}
-    OR substring(ticket FROM E'^\\d+\\.(\\d+)@')::bigint NOT IN (0, {{ledger}})
+  IF split_part(place, '.', 1)::bigint <> {{history}} OR nullif(split_part(place, '.', 2), '')::bigint NOT IN (0, {{ledger}})
   THEN
     RETURN false;
   END IF;
-  PERFORM set_config('levada.mutating', 'on', true); -- for the ledger's trigger
+  unused := set_config('levada.mutating', 'on', true); -- for the ledger's trigger
   IF 'ok' <> levada.advance_from(
     parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
   THEN
     RETURN false;
   END IF;
-  PERFORM levada.limit_time();
+  unused := levada.limit_time()::text;
   RETURN true;
 END $$;
 

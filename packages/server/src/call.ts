@@ -31,7 +31,7 @@ export function readCall(text: string): Call | undefined {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || typeof call.ticket !== "string") return undefined;
     const exact = call.exact ?? text;
-    if (!/\d[\d.]{15}/.test(exact)) return call;
+    if (!/\d[\d.]{15}(?![\d.]*@)/.test(exact)) return call; // a ticket's digits end in "@"
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;

@@ -13,6 +13,9 @@ export type Verb = "insert" | "update" | "upsert" | "delete";
 /** Postgres has no name this long, and a node reads only so much of an answer. */
 const longestName = 200;
 
+/** Tells the place that one update has noted from that of an earlier one. */
+let updates = 0;
+
 type Run = (statement: Statement) => Promise<QueryResult>;
 
 /** The statement that makes the change, if no trigger is in the way and no stored value has to be kept. */
@@ -157,7 +160,23 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     throw new Error(`a trigger skipped the row of ${table}`);
   }
 
+  /** Does without `find`. A trigger runs once the new values have been computed, and one of those notes the row's place. */
+  async function updateAtOnce(run: Run) {
+    const mark = `${++updates} `;
+    const noting = (column: string) =>
+      `CASE WHEN set_config('levada.place', ${parameters.add(mark)} || ctid::text, true) IS NULL
+       THEN ${target.column(column)} ELSE ${value(column)} END`;
+    const changes = list(others, (column) => assign(column, column === others[0] ? noting(column) : value(column)));
+    if ((await run(statement(`UPDATE ${target} SET ${changes} ${where()}`))).rowCount !== 0) return undefined;
+    const noted = String(
+      (await run(statement("SELECT current_setting('levada.place', true) AS noted"))).rows[0]!.noted,
+    );
+    await judgeUnwritten(run, noted.startsWith(mark) ? noted.slice(mark.length) : await find(run));
+    return undefined;
+  }
+
   async function make(run: Run) {
+    if (verb === "update" && findable && others.length > 0 && json.length === 0) return updateAtOnce(run);
     const place = verb !== "insert" && findable ? await find(run) : undefined;
     if (verb === "upsert" && !place && ifNew) throw ifNew;
     if (verb === "upsert" && place && others.length === 0) return undefined;

@@ -13,6 +13,7 @@ import {
 } from "./failure.ts";
 import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
 import type { BackendMutators } from "./mutators.ts";
+import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { catalogueReads, Rewrites, type Snapshot } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
@@ -87,7 +88,7 @@ export function createMutatorHandler<S extends Schema>(
   const budget = new LockBudget();
 
   /** Runs one write, and gives its answer or the response for a failure. */
-  async function serve(call: Call, deadline: number): Promise<Answer | Response> {
+  async function serve(call: Call, deadline: number): Promise<Answer | Reply> {
     const write = { mutator: call.mutator, client: call.client, id: call.id };
     let verdict: Verdict;
     let used: Session | undefined;
@@ -106,7 +107,7 @@ export function createMutatorHandler<S extends Schema>(
       const status = used?.claimed ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
       const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
-      return new Response("try again", { status, headers });
+      return { status, headers, text: "try again" };
     }
     if (verdict.outcome === "done") {
       if (verdict.leftRunning) report(new TypeError(leftRunningAdvice), write);
@@ -118,28 +119,28 @@ export function createMutatorHandler<S extends Schema>(
     return { outcome: "rejected", message, unknown, refused: verdict.refused || undefined, committed: 0 };
   }
 
-  return async (request) => {
+  const respond: Responder = async (authorization, read) => {
     const began = Date.now();
-    if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
-      return new Response("the secret is not the one in this backend's options", { status: 401 });
+    if (!sameText(authorization, `Bearer ${options.secret}`)) {
+      return { status: 401, text: "the secret is not the one in this backend's options" };
     }
-    const call = readCall(await request.text().catch(() => ""));
-    if (!call) {
-      return new Response("post a write, as a Levada node does", { status: 400 });
-    }
+    const call = readCall(await read().catch(() => ""));
+    if (!call) return { status: 400, text: "post a write, as a Levada node does" };
     const deadline = began + timeoutOf(options);
     const first = await serve(call, deadline);
-    if (first instanceof Response) return first;
+    if ("status" in first) return first;
     let answer = first;
     // The node sends again whatever is not answered here.
     for (const [before, text] of (call.more ?? []).entries()) {
       const next = answer.committed > before && Date.now() - began < longestSeriesMs && readCall(text);
       const served = next && (await serve(next, deadline));
-      if (!served || served instanceof Response) break;
+      if (!served || "status" in served) break;
       answer = { ...served, committed: answer.committed + served.committed };
     }
-    return Response.json({ ...answer, committed: call.more ? answer.committed : undefined });
+    const text = JSON.stringify({ ...answer, committed: call.more ? answer.committed : undefined });
+    return { status: 200, headers: { "content-type": "application/json" }, text };
   };
+  return handlerOf(respond);
 }
 
 /** Takes a time that depends only on the length of what was given. */
@@ -336,17 +337,16 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
     .query(
       `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; BEGIN ISOLATION LEVEL ${isolation};
        SET LOCAL statement_timeout = ${timeout};
-       SET LOCAL idle_in_transaction_session_timeout = ${timeout};
-       SET LOCAL levada.timeout_ms = ${timeout};
-       SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on${holds}${locks}${discard};
+       SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
        SELECT current_setting('server_encoding') AS encoding, ${identity},
-         set_config('lock_timeout', '${lockTimeout}', true),
-         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest
-       WHERE levada.claim(${literal(call.ticket)}::text)`,
+         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest,
+         concat(set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
+           set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)) AS settings,
+         nullif(levada.claim(${literal(call.ticket)}::text), true)::text AS refused, set_config('lock_timeout', '${lockTimeout}', true)`,
     )
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);
-  session.claimed = "oldest" in rows.at(-1)!;
+  session.claimed = !rows.at(-1)!.refused;
   if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
   await session.query("ROLLBACK");
   return undefined;

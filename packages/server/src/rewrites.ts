@@ -7,7 +7,7 @@
  */
 import { TableRewritten } from "./failure.ts";
 import type { QueryResult, Session } from "./session.ts";
-import { literal } from "./statement.ts";
+import { literal, longLiteral } from "./statement.ts";
 
 /** The indexes by which Postgres reads pg_class, pg_attribute, pg_namespace, pg_proc and pg_inherits. Their ids never change. */
 const catalogueIndexes = [2662, 2663, 2658, 2659, 2684, 2685, 2690, 2691, 2187];
@@ -283,7 +283,7 @@ export class Rewrites {
   async commit({ oldest, reads }: Snapshot, last: string): Promise<void> {
     if (!this.#possible) return void (await this.#session.query(`${last}; COMMIT`));
     const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
-    const check = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR SELECT pg_catalog.ts_stat(${literal(search)})
+    const check = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR SELECT pg_catalog.ts_stat(${longLiteral(search)})
       WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
     await this.#session.query(`${last}; ${check}; COMMIT; CLOSE levada_check`).catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);

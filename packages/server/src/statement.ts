@@ -12,6 +12,9 @@ export const quote = (name: string) => `"${name.replaceAll('"', '""')}"`;
 /** For a text of several statements, which can have no parameters. It means the same whatever `standard_conforming_strings` is. */
 export const literal = (text: unknown) => `E'${String(text).replace(/['\\]/g, "$&$&")}'`;
 
+/** The same for a long text with many quotes. */
+export const longLiteral = (text: string) => (text.includes("$q") ? literal(text) : `$q$${text}$q$`);
+
 export class Parameters {
   readonly values: (string | null)[] = [];
 
