@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -199,9 +200,9 @@ func TestWaitingMutatorsShareARequestIfTheBackendTakesThem(t *testing.T) {
 			var ran []uint64
 			requests := 0
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				var call mutatorRequest
+				var call mutator.Request
 				_ = json.NewDecoder(r.Body).Decode(&call) // an empty one fails below
-				answer, more := mutatorAnswer{Outcome: "done"}, call.More
+				answer, more := mutator.Answer{Outcome: "done"}, call.More
 				for requests++; ; more = more[1:] {
 					if ran = append(ran, call.ID); call.Mutator == "refuse" {
 						answer.Outcome, answer.Refused = "rejected", true

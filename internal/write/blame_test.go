@@ -17,6 +17,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -25,9 +26,9 @@ var hasty = Config{giveUpAfter: time.Nanosecond, giveUpAloneAfter: time.Nanoseco
 
 // backendOf serves mutators whose arguments are their SQL. It claims first, unless before has answered, and gives the
 // status failed to every error.
-func (f *fixture) backendOf(config Config, failed int, before func(http.ResponseWriter, mutatorRequest) (answered bool)) *Writer {
+func (f *fixture) backendOf(config Config, failed int, before func(http.ResponseWriter, mutator.Request) (answered bool)) *Writer {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request mutatorRequest
+		var request mutator.Request
 		if json.NewDecoder(r.Body).Decode(&request) != nil || before != nil && before(w, request) {
 			return
 		}
@@ -48,7 +49,7 @@ func (f *fixture) backendOf(config Config, failed int, before func(http.Response
 			w.WriteHeader(failed)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "done"})
+		_ = json.NewEncoder(w).Encode(mutator.Answer{Outcome: "done"})
 	}))
 	f.Cleanup(server.Close)
 	config.MutatorURL = server.URL
@@ -92,7 +93,7 @@ func TestAMutatorThatFailsForOthersLockWaitsAndTheOperatorIsToldWhy(t *testing.T
 func TestAGatewayThatTimesOutEveryPostCostsNoWrite(t *testing.T) {
 	f := newFixture(t)
 	var mended atomic.Bool
-	w := f.backendOf(hasty, http.StatusInternalServerError, func(w http.ResponseWriter, _ mutatorRequest) bool {
+	w := f.backendOf(hasty, http.StatusInternalServerError, func(w http.ResponseWriter, _ mutator.Request) bool {
 		if mended.Load() {
 			return false
 		}
@@ -108,7 +109,7 @@ func TestAGatewayThatTimesOutEveryPostCostsNoWrite(t *testing.T) {
 func TestAnOutageThatLetsSomeWritesThroughCostsNoneOfTheOthers(t *testing.T) {
 	f := newFixture(t)
 	var mended atomic.Bool
-	w := f.backendOf(hasty, http.StatusInternalServerError, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, http.StatusInternalServerError, func(w http.ResponseWriter, r mutator.Request) bool {
 		if mended.Load() || r.Client == "lucky" {
 			return false
 		}
@@ -128,7 +129,7 @@ func TestMutatorsThatAllTimeOutWaitLongerThanOneThatDoes(t *testing.T) {
 	broken, mend := context.WithCancel(t.Context())
 	var arrived atomic.Int64
 	inStep := make(chan struct{}) // or one might fail three times before the other has begun
-	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutator.Request) bool {
 		if broken.Err() != nil || r.ID == 0 {
 			return false
 		}
@@ -154,7 +155,7 @@ func TestAWriteThatIsUnderWayWhenABadDeploymentEndsIsNotGivenUp(t *testing.T) {
 	broken, mend := context.WithCancel(t.Context())
 	var arrived atomic.Int64
 	const last = unprobedErrors + 2*mostOwnFailures
-	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if broken.Err() != nil || r.Client != "c" {
 			return false
 		}
@@ -225,7 +226,7 @@ func TestAMutatorThatIsAtWorkWhenItsTimeRunsOutIsGivenUp(t *testing.T) {
 // Writes that hang can fill the backend, so that no probe gets through for as long as they are tried.
 func TestAMutatorThatHasHadItsFullTimeIsGivenUpAlthoughTheBackendIsTooBusyForAProbe(t *testing.T) {
 	f := newFixture(t)
-	w := f.backendOf(hasty, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutator.Request) bool {
 		if r.ID == 0 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -238,9 +239,9 @@ func TestAMutatorThatHasHadItsFullTimeIsGivenUpAlthoughTheBackendIsTooBusyForAPr
 
 func TestAnAnswerThatIsTooLongEndsItsWrite(t *testing.T) {
 	f := newFixture(t)
-	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if r.ID == 1 {
-			_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "rejected", Message: strings.Repeat("no", maxAnswerBytes)})
+			_ = json.NewEncoder(w).Encode(mutator.Answer{Outcome: "rejected", Message: strings.Repeat("no", mutator.MaxAnswerBytes)})
 		}
 		return r.ID == 1
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -35,7 +36,7 @@ func TestAShortWaitForARowCostsNoWrite(t *testing.T) {
 func TestAMutatorThatHangsOnADeadServiceIsNotGivenUp(t *testing.T) {
 	f := newFixture(t)
 	var mended atomic.Bool
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if mended.Load() || r.ID == 0 {
 			return false
 		}
@@ -75,7 +76,7 @@ func TestAWaitThatIsTooShortForTheUsualLooksIsSeen(t *testing.T) {
 func TestAMutatorThatIdlesInItsTransactionForItsFullTimeIsNotGivenUp(t *testing.T) {
 	f := newFixture(t)
 	var mended atomic.Bool
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if mended.Load() || r.ID == 0 {
 			return false
 		}
@@ -102,7 +103,7 @@ func TestMutatorsThatHangLeaveTheBackendToOthers(t *testing.T) {
 	const clients = 2 * writesForUser
 	var tried sync.Map
 	var hanging atomic.Int64
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if down.Err() != nil || r.Client == "other" {
 			return false
 		}
@@ -134,7 +135,7 @@ func TestAMutatorThatAlwaysCrashesIsGivenUpBesideLongTransactions(t *testing.T) 
 	attempts, turn := context.WithCancel(t.Context())
 	defer turn()
 	failNow := make(chan struct{})
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if r.ID != 1 {
 			return false
 		}
@@ -164,7 +165,7 @@ func TestOneUsersMutatorsThatHangLeaveTurnsToOthersThatHaveHung(t *testing.T) {
 	down, mend := context.WithCancel(t.Context())
 	defer mend()
 	var tried sync.Map
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if _, again := tried.LoadOrStore(r.Client, true); again {
 			<-down.Done()
 		}
@@ -187,7 +188,7 @@ func TestOneUsersMutatorsThatHangLeaveTurnsToOthersThatHaveHung(t *testing.T) {
 func TestAMutatorThatFailsOnADeadServiceIsGivenUpUnlessItAnswers503(t *testing.T) {
 	f := newFixture(t)
 	var mended atomic.Bool
-	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(hasty, 0, func(w http.ResponseWriter, r mutator.Request) bool {
 		if mended.Load() || r.ID != 1 {
 			return false
 		}

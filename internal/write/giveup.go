@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -190,15 +191,6 @@ func (w *Writer) retryOrGiveUp(ctx context.Context, f *failures, t ticket, p pen
 	return o
 }
 
-// statusError is an answer of the backend's with a status other than 200.
-type statusError struct {
-	status     int
-	text       string
-	inPostgres bool // the backend says that the mutator's time went to its statements
-}
-
-func (e statusError) Error() string { return e.text }
-
 // failedRequest is a request to the backend that came to no outcome, and what Postgres showed of it meanwhile.
 type failedRequest struct {
 	error
@@ -213,15 +205,15 @@ func (f failedRequest) Unwrap() error { return f.error }
 // right after it. A status such as 500 or 504 does not tell: backends give those in an outage too. Nor is time
 // that a mutator spent outside Postgres ever its fault, since it may be waiting for a service that is down.
 func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, err failedRequest, previous time.Time) error {
-	status, _ := errors.AsType[statusError](err)
-	timedOut := status.status == http.StatusGatewayTimeout || errors.Is(err, context.DeadlineExceeded)
+	status, _ := errors.AsType[mutator.StatusError](err)
+	timedOut := status.Status == http.StatusGatewayTimeout || errors.Is(err, context.DeadlineExceeded)
 	if f.all == 1 {
 		f.timeoutsBefore = b.timeouts.Load()
 	}
 	if timedOut {
 		b.timeouts.Add(1)
 		f.timeoutsBefore++
-		f.hung = !status.inPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
+		f.hung = !status.InPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
 	}
 	before := f.claims
 	f.claims = err.seen.claims
@@ -229,7 +221,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	tooSlow := ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
 
 	switch {
-	case status.status == http.StatusRequestEntityTooLarge:
+	case status.Status == http.StatusRequestEntityTooLarge:
 		return ownFailure{error: err, told: "is too large for the backend"}
 	case err.seen.lockedOut != "": // so may the earlier ones have been, between two looks
 		f.own, f.amongOthers = tally{}, tally{}
@@ -241,7 +233,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 		// It has had its full time. A probe might fail, since a few such writes can take all of the backend's connections.
 		f.ranLong = true
 		return tooSlow
-	case unavailable(status.status), behindItself, err.seen.hindered(), !timedOut && f.all <= unprobedErrors:
+	case unavailable(status.Status), behindItself, err.seen.hindered(), !timedOut && f.all <= unprobedErrors:
 		return err
 	}
 	switch b.probe(ctx, t, p) {
@@ -263,7 +255,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	switch {
 	case timedOut:
 		return tooSlow
-	case errors.Is(err, errAnswerTooLong):
+	case errors.Is(err, mutator.ErrAnswerTooLong):
 		return ownFailure{error: err, told: "the backend's answer to it is too long"}
 	}
 	return ownFailure{
@@ -281,11 +273,11 @@ func (b *backend) probe(ctx context.Context, t ticket, p pending) (outcome strin
 		return ""
 	}
 	defer b.all.release()
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	ctx, cancel := context.WithTimeout(ctx, mutator.HedgeAfter)
 	defer cancel()
 	t.ID, t.Client = 0, t.Client+".probe"
-	answer, err := b.post(ctx, b.client,
-		mutatorRequest{Mutator: probeMutator, Claims: p.claims, Client: t.Client, Ticket: t.String()})
+	answer, err := b.Post(ctx,
+		mutator.Request{Mutator: probeMutator, Claims: p.claims, Client: t.Client, Ticket: t.String()})
 	if err != nil {
 		return ""
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -23,7 +24,7 @@ type bluntBackend struct {
 func (f *fixture) bluntBackend() *bluntBackend {
 	b := new(bluntBackend)
 	b.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request mutatorRequest
+		var request mutator.Request
 		_ = json.NewDecoder(r.Body).Decode(&request)
 		conn, err := pgx.Connect(r.Context(), f.url)
 		if err != nil {
@@ -46,7 +47,7 @@ func (f *fixture) bluntBackend() *bluntBackend {
 			w.WriteHeader(http.StatusInternalServerError)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "done"})
+		_ = json.NewEncoder(w).Encode(mutator.Answer{Outcome: "done"})
 	}))
 	f.Cleanup(b.Close)
 	return b

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -90,7 +91,7 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	history.Store(now - 1)
 	var requests atomic.Int64
 	var held atomic.Value
-	w := f.backendOf(Config{History: history.Load}, 0, func(_ http.ResponseWriter, r mutatorRequest) bool {
+	w := f.backendOf(Config{History: history.Load}, 0, func(_ http.ResponseWriter, r mutator.Request) bool {
 		history.Store(now) // the node follows while the backend holds the request
 		requests.Add(1)
 		held.CompareAndSwap(nil, r.Ticket)

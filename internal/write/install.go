@@ -3,7 +3,7 @@ package write
 import (
 	"context"
 	"crypto/sha256"
-	_ "embed"
+	"embed"
 	"fmt"
 	"strconv"
 	"strings"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -24,11 +25,18 @@ const (
 	installLock  = 0x6c6576_777269
 )
 
-//go:embed ledger.sql
-var ledgerSQL string
+//go:embed sql/*.sql
+var sqlFiles embed.FS
 
 // Script returns the template of the SQL that Install runs, which names all that Install makes.
-func Script() string { return ledgerSQL }
+func Script() (script string) {
+	files, _ := sqlFiles.ReadDir("sql") // neither can fail
+	for _, file := range files {
+		text, _ := sqlFiles.ReadFile("sql/" + file.Name())
+		script += string(text)
+	}
+	return script
+}
 
 // Install makes the ledger's functions, unless they are already as this version wants them, or a later release's.
 // The schema levada, its ledger and levada.meta must exist.
@@ -39,7 +47,7 @@ func Install(ctx context.Context, url string) error {
 		"{{most_written}}", strconv.Itoa(sqlgen.MaxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{most_result_bytes}}", strconv.Itoa(sqlgen.MaxResultBytes),
-		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
+		"{{backend_timeout_ms}}", strconv.FormatInt(mutator.Timeout.Milliseconds(), 10),
 		"{{restored_message}}", ledger.ErrRestored.Message,
 		"{{verdict_state}}", verdictState,
 		"{{blocks_kept}}", strconv.Itoa(blocksKept),
@@ -49,7 +57,7 @@ func Install(ctx context.Context, url string) error {
 		"{{longest_shared_row}}", strconv.Itoa(leastLogBytes),
 		"{{history}}", upstream.HistorySQL,
 		"{{ledger}}", upstream.LedgerSQL,
-	).Replace(ledgerSQL)
+	).Replace(Script())
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
 	ctx, cancel := context.WithTimeout(ctx, time.Minute) // the caller tries again

@@ -9,26 +9,27 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
 func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	stuck := make(chan struct{}, 2*backendRequests)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request mutatorRequest
+		var request mutator.Request
 		_ = json.NewDecoder(r.Body).Decode(&request)
 		if request.Mutator == "greedy" {
 			stuck <- struct{}{}
 			<-r.Context().Done()
 		}
-		_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "done"})
+		_ = json.NewEncoder(w).Encode(mutator.Answer{Outcome: "done"})
 	}))
 	defer server.Close()
 	b := newBackend(server.URL, "s")
 	ctx, cancel := context.WithCancel(t.Context())
 	run := func(user string) outcome {
 		claims := query.Values{"sub": json.RawMessage(`"` + user + `"`)}
-		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, hintedTables{}, false)
+		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, mutator.Tables{}, false)
 	}
 	var greedy sync.WaitGroup
 	for range cap(stuck) {
@@ -49,7 +50,7 @@ func TestARequestRepeatsLongIntegersAsText(t *testing.T) {
 		`[7, "1234567890123456789", 0.1234567890123456789]`: "",
 		`[1234567890123456789]`:                             `{"args":[1234567890123456789],"claims":{"sub":1}}`,
 	} {
-		if got := exact(pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}); got != want {
+		if got := requestFor(ticket{}, pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}, mutator.Tables{}).Exact; got != want {
 			t.Errorf("%s gives %q", args, got)
 		}
 	}

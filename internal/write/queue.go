@@ -54,9 +54,9 @@ type pending struct {
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
-	answer   *mutatorAnswer // that the backend gave when it ran the write behind others
-	lockouts int            // how often an attempt at it has given up on a lock
-	silences int            // how often an attempt at it has been cut off as silent
+	answer   *keptAnswer
+	lockouts int // how often an attempt at it has given up on a lock
+	silences int // how often an attempt at it has been cut off as silent
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -98,7 +99,7 @@ func TestRowTakenAwayWhileAWriteWaitsForIt(t *testing.T) {
 func (f *fixture) serveMutators() string {
 	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request mutatorRequest
+		var request mutator.Request
 		n := requests.Add(1)
 		if r.Header.Get("Authorization") != "Bearer s" || json.NewDecoder(r.Body).Decode(&request) != nil || n == 1 {
 			http.Error(w, `{"outcome": "rejected"}`, http.StatusUnauthorized)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -146,7 +147,7 @@ type moodyBackend struct {
 func (f *fixture) moodyBackend() *moodyBackend {
 	b := new(moodyBackend)
 	b.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request mutatorRequest
+		var request mutator.Request
 		_ = json.NewDecoder(r.Body).Decode(&request)
 		b.requests.Add(1)
 		switch {
@@ -167,8 +168,8 @@ func (f *fixture) moodyBackend() *moodyBackend {
 			}
 			defer conn.Close(f.Context())
 			_, _ = conn.Exec(r.Context(), "SELECT levada.claim($1), pg_sleep($2)", request.Ticket,
-				map[string]float64{"is slow": 1.5 * hedgeAfter.Seconds()}[request.Mutator])
-			_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "done"})
+				map[string]float64{"is slow": 1.5 * mutator.HedgeAfter.Seconds()}[request.Mutator])
+			_ = json.NewEncoder(w).Encode(mutator.Answer{Outcome: "done"})
 		}
 	}))
 	f.Cleanup(b.Close)

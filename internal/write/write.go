@@ -22,6 +22,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -65,14 +66,14 @@ type Config struct {
 type Writer struct {
 	Keeper ledger.Keeper // says which clients may connect
 
-	config  Config
-	log     *slog.Logger
-	pool    *pool
-	backend *backend
-	policy  atomic.Pointer[sqlgen.Policy]
-	spare   spareCache
-	sharing sharing
-	warn    rate.Sometimes
+	config    Config
+	log       *slog.Logger
+	pool      *pool
+	backend   *backend
+	policy    atomic.Pointer[sqlgen.Policy]
+	describer mutator.Describer
+	sharing   sharing
+	warn      rate.Sometimes
 
 	succeeded   latestStart // of the writes that were saved
 	finished    finishedWrites

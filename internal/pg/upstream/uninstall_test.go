@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -42,8 +41,7 @@ func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	for _, name := range []string{"before_insert(regclass)", "family(text[])"} {
 		f.exec("create function levada." + name + " returns int return 1")
 	}
-	ledger, err := os.ReadFile("../../write/ledger.sql")
-	f.must(err)
+	ledger := ledgerSQL(t)
 	f.awaitSQL(`not exists (select from pg_stat_activity
 		where datname = current_database() and application_name like 'levada-%')`)
 	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }, string(ledger)))

@@ -1,4 +1,4 @@
-// Package ledger speaks to the ledger in Postgres, whose functions are in ../ledger.sql.
+// Package ledger speaks to the ledger in Postgres, whose functions are in ../sql.
 //
 // A Ticket uses up one write's id, at most once and in order. A Keeper decides how long a client's row is kept and how fast
 // runs of the app are added, so that the ledger stays small and no write can be applied twice.

@@ -62,6 +62,8 @@ export const mayBeStaleType = (error: unknown) =>
 /** `ON CONFLICT` resolves conflicts only on the key, so the loser of a race for one new row may fail on another index. */
 export const mayBeLostRace = (error: unknown) => isPostgresError(error) && /^(23505|23P01)$/.test(error.code);
 
+export const isLockedOut = (error: unknown) => isPostgresError(error) && error.code === "55P03";
+
 export const isDeadlock = (error: unknown) => isPostgresError(error) && error.code === "40P01";
 
 /**

@@ -6,6 +6,7 @@ import {
   explainClaim,
   isConflict,
   isDeadlock,
+  isLockedOut,
   isRefusal,
   isTimeout,
   judgesWrite,
@@ -221,6 +222,7 @@ async function decide<S extends Schema>(
       const claimed = await claim(options, call, session, { ...plan, held });
       if (claimed === undefined) return { outcome: "done" };
       await rewrites.lockLate();
+      if (rewrites.tentative) await session.query("SET LOCAL lock_timeout = 1");
       restartClock();
       if (trial.wanted) {
         await trial.hold(() => tryOut(options, call, session, trial));
@@ -237,7 +239,7 @@ async function decide<S extends Schema>(
         : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
-      if (!stale && !isConflict(error)) throw error;
+      if (!stale && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
       await session.query("ROLLBACK");
       session.trouble = undefined;
       if (stale) {

@@ -198,6 +198,12 @@ const codeOf = (error: unknown) => (error as { code?: unknown }).code;
 
 /** Watches the runs of one write. Each check throws `TableRewritten` if the run that it ends must be repeated. */
 export class Rewrites {
+  /**
+   * This run holds a partition but not its ancestors. It may not wait for a lock, since that could be an ancestor's and end in
+   * a deadlock, and it may not be rejected for an error. Either leads to a run that holds the ancestors too.
+   */
+  tentative = false;
+  #wasTentative = false;
   readonly #session: Session;
   /** False at read committed, where a statement takes its snapshot once it has its locks. */
   readonly #possible: boolean;
@@ -234,6 +240,7 @@ export class Rewrites {
    *
    * A partition comes after its ancestors, as it does for the job, or the two would deadlock. So an ancestor that could only be
    * locked after the partition is left out. So is one that the mutator did not use, since a job may also begin at the partition.
+   * After an error nobody knows which were used, so the next run is `tentative`, and does without them all.
    */
   async locksToHold(timeoutMs: number): Promise<string> {
     if (this.#suspects.length === 0) return "";
@@ -249,13 +256,16 @@ export class Rewrites {
              AND has_table_privilege(oid, CASE relkind WHEN 'v' THEN 'SELECT' ELSE 'SELECT, INSERT' END) AS allowed
          FROM ${tables} t WHERE relkind <> 'm'
        ), suspects AS (SELECT * FROM lockable WHERE name = ANY (${list(this.#suspects)}))
-       SELECT name, mode, allowed FROM (
+       SELECT name, mode, allowed, EXISTS (
+         SELECT FROM suspects s, pg_partition_ancestors(s.oid) a WHERE a.relid = t.oid AND s.oid <> t.oid AND s.allowed) AS above FROM (
          TABLE suspects UNION SELECT above.* FROM suspects s, pg_partition_ancestors(s.oid) a, lockable above
          WHERE above.oid = a.relid AND (above.allowed OR NOT s.allowed)
            AND ${this.#relations ? `above.oid::text = ANY (${list(this.#relations)})` : "true"}
        ) t ORDER BY (SELECT count(*) FROM pg_partition_ancestors(oid) a WHERE a.relid <> oid), name`,
     );
-    const allowed = rows.filter((row) => row.allowed);
+    this.tentative = !this.#relations && !this.#wasTentative && rows.some((row) => row.allowed && row.above);
+    this.#wasTentative ||= this.tentative;
+    const allowed = rows.filter((row) => row.allowed && !(this.tentative && row.above));
     // The lock of a mere ancestor does not hold off a job that attaches a partition, so it excuses nothing.
     this.#locked = allowed.map((row) => row.name).filter((name) => this.#suspects.includes(name as string));
     this.#lockedLate = rows.filter((row) => !row.allowed).map((row) => row.name);
@@ -309,6 +319,8 @@ export class Rewrites {
   async rollBackAndCheck({ oldest, reads }: Snapshot, commitError: unknown): Promise<void> {
     const failed = this.#session.lastError;
     if (this.#possible && (commitError || !(await this.#hasReadOnly(reads, failed)))) {
+      if (failed && this.tentative)
+        throw new TableRewritten("a partition's parent may have been altered while the mutator ran");
       if (failed) return this.#checkAfterError(oldest, commitError);
       this.#repeatFor((await this.#ask(`SELECT ${byIndexes}; ${this.#changes(oldest)}`)) as Change[]);
     }

@@ -137,3 +137,35 @@ test("a repeated mutator does not deadlock with a job that truncates a partition
     expect.soft([await post(randomUUID()), await job, runs], readable).toEqual(["done", "done", 2]);
   }
 });
+
+test("a mutator that an emptied partition has failed leaves its parent to a job", async () => {
+  const held: unknown[] = [];
+  const { pool, post } = await startBackend(
+    `CREATE TABLE price (n int) PARTITION BY LIST (n); CREATE TABLE leaf PARTITION OF price FOR VALUES IN (1);
+     INSERT INTO leaf VALUES (1)`,
+    async (tx) => {
+      held.push(await sql(tx, "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'price'::regclass"));
+      if (held.length === 1) await pool.query("TRUNCATE leaf; INSERT INTO leaf VALUES (1)");
+      await sql(tx, "SELECT 1 / count(*) FROM leaf");
+    },
+  );
+  expect(await post()).toBe("done");
+  expect(held, "it locked a parent that it had not used").toEqual([[], []]);
+});
+
+test("a mutator that an emptied partition has failed does not deadlock with a job that truncates the parent", async () => {
+  let [runs, job] = [0, Promise.resolve("not run")];
+  const refill = "TRUNCATE price; INSERT INTO price VALUES (1)";
+  const { pool, post } = await startBackend(
+    `CREATE TABLE price (n int) PARTITION BY LIST (n); CREATE TABLE leaf PARTITION OF price DEFAULT; ${refill}`,
+    async (tx) => {
+      if (++runs === 1) await pool.query(refill);
+      if (runs === 2) {
+        job = pool.query(refill).then(() => "done", String);
+        await expect.poll(async () => (await pool.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount).toBe(1);
+      }
+      await sql(tx, "SELECT 1 / count(*) FROM price");
+    },
+  );
+  expect([await post(), await job, runs]).toEqual(["done", "done", 3]);
+});

@@ -1,0 +1,176 @@
+package write
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/mutator"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	backendRequests = 64 // at once, from one node
+	// hangingRequests is far below a backend's usual pool of 10 connections, which writes that hang would otherwise fill.
+	hangingRequests = 2
+)
+
+// backend is the app's server for named mutators. docs/writes.md is its contract.
+type backend struct {
+	*mutator.Client
+	watchdog *watchdog
+	answered latestStart  // of the writes that got an outcome; probes do not count
+	timeouts atomic.Int64 // of requests
+	hanging  *places      // a place for each write that is tried again after it hung outside Postgres
+	*places
+}
+
+// unknownColumn is a backend's rejection of a row that may only be newer than the backend.
+type unknownColumn struct {
+	mutator.UnknownField
+	rejection *protocol.Error
+}
+
+func (u unknownColumn) Error() string {
+	return fmt.Sprintf(`the mutator backend's schema lacks column %q of table %q: run "levada generate", and release the backend`,
+		u.Column, u.Table)
+}
+
+// judgeUnknown makes a write wait for the backend's next release if the column is synced, since the client then had it from
+// a node. Any other column is the write's own mistake, and no release would know it.
+func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) outcome {
+	policy, err := w.policyFor(p.schema())
+	if err != nil {
+		return outcome{retry: err}
+	}
+	if u.IsSynced(policy.Schema) {
+		return outcome{retry: u}
+	}
+	if err := w.confirm(ctx, p, policy); err != nil {
+		return outcome{retry: err}
+	}
+	return outcome{rejection: u.rejection}
+}
+
+func newBackend(url, secret string) *backend {
+	return &backend{
+		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests),
+		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
+	}
+}
+
+// keptAnswer is what a backend has said of a write that it ran behind others. It says nothing about another history or ledger.
+type keptAnswer struct {
+	mutator.Answer
+	to ticket
+}
+
+// describeHinted leaves out the tables of a write's hints if the node cannot tell of them.
+func (w *Writer) describeHinted(p pending) mutator.Tables {
+	policy, err := w.policyFor(p.schema())
+	if len(p.write.Hints) == 0 || err != nil {
+		return mutator.Tables{}
+	}
+	return w.describer.Describe(policy.Schema, p.write.Hints)
+}
+
+// run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any
+// other backend that says "done" has used the id, so that the rejection returned here finds it taken; and one that forgot to
+// would otherwise run the same write again at every reconnect.
+func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.Tables, patient bool) outcome {
+	var answer mutator.Answer
+	var err error
+	if kept := p.answer; kept != nil && kept.to.History == t.History && kept.to.Ledger == t.Ledger {
+		answer = kept.Answer
+	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted), patient); err != nil {
+		return outcome{retry: err}
+	}
+	switch {
+	case answer.Outcome != "rejected" && answer.Committed > 0 && t.History != 0 && t.Ledger != 0:
+		return outcome{}
+	case answer.Outcome != "rejected":
+		return outcome{rejection: unclaimed}
+	}
+	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
+	if answer.Unknown != nil {
+		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
+	}
+	return outcome{rejection: rejection, mayLackTable: !answer.Refused}
+}
+
+func requestFor(t ticket, p pending, hinted mutator.Tables) mutator.Request {
+	return mutator.NewRequest(p.write, p.claims, t.Client, t.String(), hinted)
+}
+
+// mostMoreBytes keeps a request for several writes below the 100 KB that frameworks commonly take.
+const mostMoreBytes = 48 << 10
+
+// mutateTogether posts a batch of mutators, each of which has its own transaction. It returns how many were saved, and in
+// what time. The answer to the next, if the backend came to one, is left with that write.
+func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worked time.Duration) {
+	if b.ticket.History == 0 || b.ticket.Ledger == 0 {
+		return 0, 0
+	}
+	var request mutator.Request
+	bytes := 0
+	for i, p := range b.writes {
+		t := b.ticket
+		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
+		next := requestFor(t, p, w.describeHinted(p))
+		text, err := json.Marshal(next)
+		if bytes += len(text); err != nil || bytes > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {
+			break
+		} else if i == 0 {
+			request = next
+		} else {
+			request.More = append(request.More, string(text))
+		}
+	}
+	if len(request.More) == 0 {
+		return 0, 0
+	}
+	answer, took, err := w.backend.send(ctx, b.writes[0], request, false)
+	if err != nil {
+		return 0, 0
+	}
+	saved = max(min(answer.Committed, 1+len(request.More)), 0)
+	if answer.Committed = 0; saved == 0 || answer.Outcome == "rejected" && saved <= len(request.More) {
+		b.writes[saved].answer = &keptAnswer{answer, b.ticket}
+	}
+	return saved, took
+}
+
+// send posts a request once it has a place, under the watchdog's eyes.
+func (b *backend) send(ctx context.Context, p pending, body mutator.Request, patient bool) (answer mutator.Answer, took time.Duration, err error) {
+	if p.earlier.hung {
+		leave, err := b.hanging.take(ctx, p.user(), false)
+		if err != nil {
+			return answer, 0, err
+		}
+		defer leave()
+	}
+	leave, err := b.places.take(ctx, p.user(), patient)
+	if err != nil {
+		return answer, 0, err
+	}
+	defer leave()
+
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: body.Client}
+	r.closely = p.earlier.suspect
+	defer register(b.watchdog, b.watchdog.requests, r)()
+	if r.closely {
+		b.watchdog.rouse()
+	}
+	answer, err = b.Ask(ctx, body, func() bool { return locked(b.watchdog, &r.claimed) })
+	if err != nil {
+		return answer, 0, failedRequest{err, locked(b.watchdog, &r.seen), r.age()}
+	}
+	b.answered.note(r.began)
+	return answer, r.age(), nil
+}
+
+var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, but did not commit levada.claim(ticket)")

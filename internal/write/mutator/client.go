@@ -1,0 +1,140 @@
+package mutator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/levada-sync/levada/internal/sys/redact"
+)
+
+const (
+	// Timeout is for how long an answer is awaited.
+	Timeout = 30 * time.Second
+	// HedgeAfter is how long a request may go unanswered, with no sign of work in Postgres, before it is sent again.
+	HedgeAfter = 3 * time.Second
+	// MaxAnswerBytes is more than any answer may have.
+	MaxAnswerBytes = 1 << 20
+
+	dialTimeout = 3 * time.Second
+	pingAfter   = 2 * time.Second
+)
+
+// ErrAnswerTooLong is the error for an answer of MaxAnswerBytes or more.
+var ErrAnswerTooLong = errors.New("the answer is longer than 1 MiB")
+
+// StatusError is an answer of the backend's with a status other than 200.
+type StatusError struct {
+	Status     int
+	text       string
+	InPostgres bool // the backend says that the mutator's time went to its statements
+}
+
+func (e StatusError) Error() string { return e.text }
+
+// Client posts to one backend.
+type Client struct {
+	url, secret string
+	pooled      *http.Client
+	fresh       *http.Client // opens a new connection for each request
+}
+
+// NewClient returns a client that keeps up to so many connections open.
+func NewClient(url, secret string, connections int) *Client {
+	newClient := func(keepAlive bool) *http.Client {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConnsPerHost, transport.DisableKeepAlives = connections, !keepAlive
+		transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+		// All requests share an HTTP/2 connection, so a silent one must be closed, and not only left unused.
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
+		return &http.Client{
+			Transport: transport, Timeout: Timeout,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}
+	}
+	return &Client{url: url, secret: secret, pooled: newClient(true), fresh: newClient(false)}
+}
+
+// Ask posts a write, and hedges against a connection that has gone silent.
+//
+// HTTP cannot tell such a connection from a slow mutator, but Postgres can: a backend that is at work has claimed the
+// write's id. If it has not, the request goes out again on a new connection, and the first answer counts. The ledger
+// lets only one of the two take effect.
+func (c *Client) Ask(ctx context.Context, body Request, claimed func() bool) (Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		answer Answer
+		err    error
+	}
+	post := func(client *http.Client) <-chan reply {
+		replied := make(chan reply, 1)
+		go func() {
+			answer, err := c.post(ctx, client, body)
+			replied <- reply{answer, err}
+		}()
+		return replied
+	}
+	original, hedge := post(c.pooled), (<-chan reply)(nil)
+	for ticks := time.Tick(HedgeAfter); ; {
+		select {
+		case r := <-original:
+			return r.answer, r.err
+		case r := <-hedge:
+			if hedge = nil; r.err == nil {
+				c.pooled.CloseIdleConnections() // whatever ended the original's has probably ended them all
+				return r.answer, nil
+			}
+		case <-ticks:
+			if hedge == nil && !claimed() {
+				hedge = post(c.fresh)
+			}
+		}
+	}
+}
+
+// Post posts a request once.
+func (c *Client) Post(ctx context.Context, body Request) (Answer, error) {
+	return c.post(ctx, c.pooled, body)
+}
+
+func (c *Client) post(ctx context.Context, client *http.Client, body Request) (answer Answer, err error) {
+	defer func() { err = redact.Error(err) }() // the URL may have a password or a key, and errors are logged
+	text, err := json.Marshal(body)
+	if err != nil {
+		return answer, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(text))
+	if err != nil {
+		return answer, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.secret)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	if text, err = io.ReadAll(io.LimitReader(response.Body, MaxAnswerBytes)); err != nil {
+		return answer, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return answer, StatusError{
+			Status: response.StatusCode, text: c.url + " answered " + response.Status,
+			InPostgres: response.Header.Get("Levada-Time-In") == "postgres",
+		}
+	}
+	if len(text) == MaxAnswerBytes {
+		return answer, ErrAnswerTooLong
+	}
+	if err = json.Unmarshal(text, &answer); err == nil && answer.Outcome != "done" && answer.Outcome != "rejected" {
+		err = fmt.Errorf(`the outcome must be "done" or "rejected", not %q`, answer.Outcome)
+	}
+	return answer, err
+}

@@ -1,0 +1,75 @@
+// Package mutator is the node's half of the contract with the app's backend, which docs/writes.md states.
+//
+// It makes requests, posts them and reads their answers. It knows nothing of Postgres, and decides no write's outcome.
+// Any goroutine may use a Client or a Describer.
+package mutator
+
+import (
+	"bytes"
+	"encoding/json"
+	"regexp"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Request asks a backend to run one write.
+type Request struct {
+	Mutator string          `json:"mutator"`
+	Args    json.RawMessage `json:"args"`
+	Claims  query.Values    `json:"claims"`
+	Client  string          `json:"client"`
+	ID      uint64          `json:"id"`
+	Ticket  string          `json:"ticket"`
+	Exact   string          `json:"exact,omitempty"`
+
+	Hints map[string]protocol.Hint `json:"hints,omitempty"`
+	Tables
+
+	// More has the requests for the client's next writes, each as a JSON text. A backend may go on to those.
+	More []string `json:"more"`
+}
+
+// NewRequest returns the request for a client's write, which the ticket lets the backend claim.
+func NewRequest(write *protocol.Write, claims query.Values, client, ticket string, tables Tables) Request {
+	return Request{
+		Mutator: write.Mutator, Args: write.Args, Claims: claims, Client: client, ID: write.ID, Ticket: ticket,
+		Exact: exact(write, claims), Hints: write.Hints, Tables: tables, More: []string{},
+	}
+}
+
+var sixteenDigits = regexp.MustCompile(`\d{16}`)
+
+// exact repeats the claims and the arguments as a string, if they have a number that a double may not hold. A JavaScript
+// framework rounds such a number before the backend's own code sees the request.
+func exact(write *protocol.Write, claims query.Values) string {
+	fields := map[string]any{"claims": claims, "args": write.Args}
+	if write.Bigints {
+		fields["bigints"] = true
+	}
+	text, _ := json.Marshal(fields) // Post reports the same error
+	if !sixteenDigits.Match(text) {
+		return ""
+	}
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	tokens.UseNumber()
+	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
+		if n, ok := token.(json.Number); ok && !strings.ContainsAny(string(n), ".eE") && sixteenDigits.MatchString(string(n)) {
+			return string(text)
+		}
+	}
+	return ""
+}
+
+// Answer is the body of a backend's 200.
+type Answer struct {
+	Outcome string `json:"outcome"`
+	Message string `json:"message"`
+	// Refused says that the mutator or a constraint has judged the write, and that nothing has merely failed.
+	Refused bool `json:"refused,omitempty"`
+	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
+	Unknown *UnknownField `json:"unknown,omitempty"`
+	// Committed is how many writes the backend has claimed and committed, from the first. A rejection is of the next.
+	Committed int `json:"committed,omitempty"`
+}

@@ -1,0 +1,287 @@
+-- Levada's sessions have only pg_catalog in their search path, and so do the functions that an app's backend calls. From
+-- levada.enter on, a write has the app's path. A function that is called then sets its own, or has a body that is bound here.
+-- A body is read in its caller's session, which may lack standard_conforming_strings, so a backslash needs an E'' string.
+
+-- A client id that was issued before the horizon may have had a row that was collected, so it may not start one. The
+-- horizon only moves forward, and before any row is deleted; so nodes need not agree on how long rows are kept.
+CREATE TABLE IF NOT EXISTS levada.horizon (one boolean PRIMARY KEY DEFAULT true CHECK (one), at timestamptz NOT NULL);
+INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days') ON CONFLICT DO NOTHING;
+
+-- The same for each user who has had more clients than the ledger keeps for one.
+CREATE TABLE IF NOT EXISTS levada.user_horizon (owner text PRIMARY KEY, at timestamptz NOT NULL);
+
+-- forgotten says whether a client id that has no row may once have had one.
+CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS boolean LANGUAGE sql STABLE
+RETURN to_timestamp(issued) < (SELECT at FROM levada.horizon)
+    OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at);
+
+-- What the temporary ids of a client's latest writes stand for, since a device may have no room to store that. A row is
+-- committed with its write, so it counts while the same ledger has that write.
+CREATE TABLE IF NOT EXISTS levada.made (
+  client text, write bigint, ledger bigint NOT NULL, block bigint NOT NULL, ids jsonb NOT NULL, PRIMARY KEY (client, write));
+DO $$
+BEGIN
+  IF to_regclass('levada.made_block') IS NULL THEN -- IF NOT EXISTS would wait for every write
+    CREATE INDEX made_block ON levada.made (block);
+  END IF;
+END $$;
+
+-- forget_ids leaves what a client can still ask for. A write that did not wait on the device had few others ahead of it.
+CREATE OR REPLACE FUNCTION levada.forget_ids(who text, waited boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM levada.made WHERE client = who AND write <= (
+    SELECT write FROM levada.made WHERE client = who ORDER BY write DESC
+    OFFSET CASE WHEN waited THEN {{blocks_kept_queued}} ELSE {{blocks_kept}} END LIMIT 1);
+END $$;
+
+-- recall_ids returns the real ids of some of a user's blocks, by the temporary ones. The lock waits for commits that a
+-- client has seen, and a query cannot yet. Its first key spells "levi".
+CREATE OR REPLACE FUNCTION levada.recall_ids(whose text, blocks jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(x'6c657669'::int, hashtext(whose));
+  RETURN (
+    SELECT coalesce(jsonb_object_agg(key, value), '{}')
+    FROM levada.made m JOIN levada.ledger l USING (client), jsonb_each(ids)
+    WHERE block = ANY(ARRAY(SELECT jsonb_array_elements(blocks)::bigint))
+      AND owner = whose AND write <= last AND m.ledger = levada.ledger_number());
+END $$;
+
+-- evict leaves a user with at most so many rows: the new client's, and those that were touched last. It waits for no
+-- row, so a user has a few more for as long as its clients are in the middle of writes.
+CREATE OR REPLACE FUNCTION levada.evict(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  WITH gone AS (
+    DELETE FROM levada.ledger WHERE client IN (
+      SELECT client FROM levada.ledger WHERE client IN (
+        SELECT client FROM levada.ledger WHERE owner = whose AND client <> spared ORDER BY touched DESC OFFSET most - 1)
+      FOR UPDATE SKIP LOCKED)
+    RETURNING client, touched),
+  their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(SELECT client FROM gone)))
+  INSERT INTO levada.user_horizon AS h SELECT whose, max(touched) FROM gone HAVING count(*) > 0
+  ON CONFLICT (owner) DO UPDATE SET at = greatest(h.at, excluded.at);
+END $$;
+
+DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, jsonb);
+
+-- The column "rejected" also lists the results of saved writes, under the code "saved". Entries that the client has
+-- acknowledged are dropped, but the last leaves its id, under the code "restored". Otherwise a backup of the client's
+-- storage, in which those writes are still pending, would take them for saved.
+-- next_entries returns that column after a write, or NULL if the client must first acknowledge some.
+CREATE OR REPLACE FUNCTION levada.next_entries(entries jsonb, settled bigint, rejection jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  known  jsonb;
+  unseen jsonb;
+BEGIN
+  IF rejection IS NULL AND entries->1 IS NULL AND entries->0->>'code' = 'restored' AND entries->0->'message' IS NULL THEN
+    RETURN entries;
+  END IF;
+  known := jsonb_build_object('settled', settled);
+  unseen := jsonb_path_query_array(entries, '$[*] ? (@.id > $settled)', known);
+  IF {{most_result_bytes}} / 2 <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code == "saved")')::text)
+    OR rejection IS NOT NULL AND {{most_rejections}} <= jsonb_array_length(unseen)
+  THEN
+    RETURN NULL;
+  ELSIF rejection IS NOT NULL
+    AND {{most_message_bytes}} <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code != "saved")')::text)
+  THEN
+    rejection := rejection #- '{0,message}';
+  END IF;
+  known := jsonb_path_query_array(entries, '$[*] ? (@.id <= $settled).id', known)->-1; -- entries are in the order of their ids
+  RETURN CASE WHEN known IS NULL THEN '[]' ELSE jsonb_build_array(jsonb_build_object('id', known, 'code', 'restored')) END
+    || unseen || coalesce(rejection, '[]');
+END $$;
+
+CREATE OR REPLACE FUNCTION levada.commit_durably() RETURNS text LANGUAGE sql
+RETURN CASE WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN set_config('synchronous_commit', 'on', true) END;
+
+-- advance claims the write ids from id to upto, for a success or, given a rejection, for that. It returns 'ok' or the reason
+-- why not. A row is never touched before its id's time of issue, whatever the clocks say.
+-- The UPDATE tests "last" under the row's lock, so of all who race for one id exactly one wins.
+DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, jsonb, text, int);
+CREATE OR REPLACE FUNCTION levada.advance(
+  who text, id bigint, upto bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  reached bigint;
+  expired boolean;
+  unused  text; -- an assignment is evaluated with no executor, unlike PERFORM
+BEGIN
+  unused := levada.commit_durably();
+
+  -- A client can have seen its last write settled before a query here sees it, and nothing below would wait for that
+  -- commit. Its lock goes only once it is visible. The first key spells "leva".
+  unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(who))::text;
+
+  UPDATE levada.ledger
+  SET last = upto, touched = greatest(touched, now()),
+      rejected = CASE WHEN rejected = '[]' AND rejection IS NULL THEN rejected ELSE levada.next_entries(rejected, settled, rejection) END
+  WHERE client = who AND last = id - 1 AND NOT retired
+    AND (rejected = '[]' OR levada.next_entries(rejected, settled, rejection) IS NOT NULL);
+  IF FOUND THEN
+    RETURN 'ok';
+  END IF;
+
+  -- One statement, so that whoever misses a collected row sees the horizon that went before its deletion.
+  SELECT levada.forgotten(issued, whose), (SELECT last FROM levada.ledger WHERE client = who) INTO expired, reached;
+  IF id = 1 AND reached IS NULL AND NOT expired THEN
+    INSERT INTO levada.ledger (client, last, rejected, touched, owner)
+    VALUES (who, upto, '[]' || coalesce(rejection, '[]'::jsonb), greatest(to_timestamp(issued), now()), whose)
+    ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+      IF most_rows > 0 THEN
+        PERFORM levada.evict(whose, most_rows, who);
+      END IF;
+      RETURN 'ok';
+    END IF;
+    SELECT last INTO reached FROM levada.ledger WHERE client = who;
+  END IF;
+
+  -- Under REPEATABLE READ the snapshot is older than the lock. Postgres fails this insert, as one to be tried again,
+  -- if it meets a row that the snapshot does not show. Otherwise it is undone.
+  IF id > coalesce(reached, 0) + 1 THEN
+    BEGIN
+      INSERT INTO levada.ledger (client, last) VALUES (who, 0) ON CONFLICT DO NOTHING;
+      RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+      NULL;
+    END;
+  END IF;
+
+  RETURN CASE
+    WHEN reached IS NULL AND expired THEN 'client_expired'
+    WHEN id <= reached THEN 'repeat'
+    WHEN settled > coalesce(reached, 0) OR (SELECT retired FROM levada.ledger WHERE client = who) THEN 'ledger_behind'
+    WHEN id = reached + 1 THEN 'unacknowledged'
+    ELSE 'write_gap'
+  END;
+END $$;
+
+-- A write that has waited on a device can come again under another client id, if the device's storage is restored.
+-- So it has an origin, "RUN.NUMBER": the run of the app that made it, and its place among that run's writes. This has the
+-- last that was settled of each run. No row is ever deleted, so a device may stay away for any time.
+CREATE TABLE IF NOT EXISTS levada.origin (owner text, run text COLLATE "C", last bigint NOT NULL, PRIMARY KEY (owner, run));
+
+-- An earlier build had two more columns. Only that table is altered, since the lock would wait behind a pg_dump.
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'levada.origin'::regclass AND attname = 'first') THEN
+    SET LOCAL lock_timeout = '200ms';
+    ALTER TABLE levada.origin DROP first, DROP began, ALTER run TYPE text COLLATE "C";
+  END IF;
+END $$;
+
+-- Installations up to 26 deleted runs, and this has the greatest name that each user lost so. It no longer changes. A run up
+-- to that name which has no row may have had one, so all its writes count as settled. None of those names began with "zz_".
+CREATE TABLE IF NOT EXISTS levada.origin_horizon (owner text PRIMARY KEY, run text COLLATE "C" NOT NULL);
+DROP FUNCTION IF EXISTS levada.evict_runs(text, int, text);
+
+-- A token bucket for each user's new runs. It was empty at this time, and has been filling since.
+CREATE TABLE IF NOT EXISTS levada.origin_pace (owner text PRIMARY KEY, emptied timestamptz NOT NULL);
+
+-- admit_run says whether a run may send its writes now. A new one takes a token, of which the bucket holds a burst, and gains
+-- one in each gap. Call it outside any write's transaction, since all of a user's devices share the row that it locks.
+CREATE OR REPLACE FUNCTION levada.admit_run(whose text, maker text, burst int, gap interval) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  filled CONSTANT timestamptz := now() - burst * gap;
+BEGIN
+  IF EXISTS (SELECT FROM levada.origin WHERE owner = whose AND run = maker) THEN
+    RETURN true;
+  END IF;
+  SET LOCAL synchronous_commit = off; -- a crash can only give the token back
+  INSERT INTO levada.origin_pace AS p VALUES (whose, filled + gap)
+  ON CONFLICT (owner) DO UPDATE SET emptied = least(greatest(p.emptied, filled) + gap, clock_timestamp())
+  WHERE p.emptied + gap <= clock_timestamp() OR p.emptied > clock_timestamp(); -- or the clock was put back
+  RETURN FOUND;
+END $$;
+
+-- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
+-- It also claims so many more writes, of which those that have an origin are of the same run, and end at last_number.
+DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int);
+CREATE OR REPLACE FUNCTION levada.advance_from(origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb,
+  whose text, most_rows int, more int = 0, last_number bigint = 0)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  maker   CONSTANT text := split_part(origin, '.', 1);
+  number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');
+  reached bigint;
+  verdict text;
+BEGIN
+  verdict := levada.expect_seal()::text;
+  IF number IS NOT NULL THEN
+    PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
+    PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
+    SELECT coalesce(
+      (SELECT last FROM levada.origin WHERE owner = whose AND run = maker),
+      (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker AND NOT starts_with(maker, 'zz_')))
+    INTO reached;
+  END IF;
+  IF number <= reached AND rejection IS NULL THEN
+    RETURN 'restored';
+  ELSIF number <= reached THEN
+    rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
+  END IF;
+  verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows);
+  IF verdict = 'ok' AND rejection IS NOT NULL THEN
+    PERFORM levada.expect_tables(may_be_gone => true);
+  END IF;
+  IF verdict = 'ok' AND (id + more) % {{forget_ids_every}} <= more THEN
+    PERFORM levada.forget_ids(who, number IS NOT NULL);
+  END IF;
+  origin := set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
+  IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
+    INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, greatest(number, last_number))
+    ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last;
+  END IF;
+  RETURN verdict;
+END $$;
+
+-- advance_all claims the writes from ids to uptos of several clients, which have rows. None of them has an origin.
+-- Since all wait for each other, the transaction soon gives up on a lock, a slow statement or a long row.
+CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[]) RETURNS text
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+DECLARE
+  advanced int;
+  unused   text;
+BEGIN
+  unused := concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
+    set_config('levada.longest_row', '{{longest_shared_row}}', true), levada.expect_seal(), levada.commit_durably());
+  FOR i IN 1..cardinality(whos) LOOP
+    unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(whos[i]))::text; -- as in advance
+    IF uptos[i] % {{forget_ids_every}} <= uptos[i] - ids[i] THEN
+      PERFORM levada.forget_ids(whos[i], false);
+    END IF;
+  END LOOP;
+  UPDATE levada.ledger
+  SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = CASE WHEN rejected = '[]'
+    THEN rejected ELSE levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) END
+  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired
+    AND (rejected = '[]' OR levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) IS NOT NULL);
+  GET DIAGNOSTICS advanced = ROW_COUNT;
+  RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
+END $$;
+
+-- retire ends a client id whose settled writes Postgres has lost, so that the client can send its pending writes again under
+-- another: whoever still holds them under this one can no longer apply them. It returns what to tell the client.
+CREATE OR REPLACE FUNCTION levada.retire(who text, settled bigint, issued bigint, whose text, most_rows int)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  reached bigint;
+  ended   boolean;
+BEGIN
+  PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
+  SELECT last, retired INTO reached, ended FROM levada.ledger WHERE client = who FOR UPDATE;
+  IF reached IS NULL AND levada.forgotten(issued, whose) THEN
+    RETURN 'client_expired';
+  ELSIF settled <= coalesce(reached, 0) THEN
+    -- Whoever comes with a retired id and has lost nothing has an old state, whose writes may since have been sent again.
+    RETURN CASE WHEN ended THEN 'client_expired' ELSE 'ok' END;
+  END IF;
+  INSERT INTO levada.ledger AS l (client, last, touched, owner, retired)
+  VALUES (who, 0, greatest(to_timestamp(issued), now()), whose, true)
+  ON CONFLICT (client) DO UPDATE SET retired = true, touched = greatest(l.touched, now()) WHERE NOT l.retired;
+  IF reached IS NULL THEN
+    PERFORM levada.evict(whose, most_rows, who);
+  END IF;
+  RETURN 'ledger_behind';
+END $$;

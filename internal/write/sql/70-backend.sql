@@ -1,0 +1,64 @@
+-- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
+-- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal.
+CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
+  parts CONSTANT text[] := string_to_array(plain, ':');
+  whose CONSTANT text[] := CASE WHEN parts[4] ~ '^[0-9]+/' THEN string_to_array(parts[4], '/') END;
+BEGIN
+  IF plain !~ '^[0-9]+:[0-9]+:-?[0-9]+:.' THEN
+    RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
+  END IF;
+  RETURN ARRAY[parts[1], parts[2], parts[3], whose[1], whose[2], whose[3],
+    array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':')];
+END $$;
+
+-- limit_time has Postgres end a backend's transaction once the node has stopped waiting for it. The transaction holds its
+-- client's lock, so a backend that froze or lost its power would otherwise stop that client's writes for good.
+-- Shorter limits stay as they are. Postgres has transaction_timeout from version 17.
+CREATE OR REPLACE FUNCTION levada.limit_time() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  most CONSTANT int := coalesce(nullif(current_setting('levada.timeout_ms', true), '')::int, {{backend_timeout_ms}});
+  name text;
+BEGIN
+  FOREACH name IN ARRAY '{idle_in_transaction_session_timeout,statement_timeout,transaction_timeout}'::text[] LOOP
+    IF current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms' THEN
+      PERFORM set_config(name, most::text, true);
+    END IF;
+  END LOOP;
+END $$;
+
+-- claim and report are all that an app's backend needs, and all that it may call.
+CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  parts CONSTANT text[] := levada.read_ticket(ticket);
+  place CONSTANT text := CASE WHEN strpos(ticket, '@') > 0 THEN split_part(ticket, '@', 1) END;
+  unused text;
+BEGIN
+  -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
+  IF split_part(place, '.', 1)::bigint <> {{history}} OR nullif(split_part(place, '.', 2), '')::bigint NOT IN (0, {{ledger}})
+  THEN
+    RETURN false;
+  END IF;
+  unused := set_config('levada.mutating', 'on', true); -- for the ledger's trigger
+  IF 'ok' <> levada.advance_from(
+    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
+  THEN
+    RETURN false;
+  END IF;
+  unused := levada.limit_time()::text;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION levada.report(ticket text, result text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  parts CONSTANT text[] := levada.read_ticket(ticket);
+BEGIN
+  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result,
+    convert_from(decode(nullif(split_part(ticket, '~', 2), ''), 'hex'), 'UTF8')::jsonb);
+END $$;
+
+REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
+  levada.advance_all, levada.keep_ids, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
