@@ -244,8 +244,11 @@ func (c *liveClient) observer() client.Observer {
 		},
 		Received: func(frame []byte, _ bool) {
 			message, _ := protocol.Unmarshal(frame)
-			if welcome, ok := message.(*protocol.Welcome); ok && welcome.Schema != nil {
-				c.locked(func() { c.learnTables(welcome) })
+			switch m := message.(type) {
+			case *protocol.Welcome:
+				c.locked(func() { c.learnTables(m.Schema) })
+			case *protocol.Schema:
+				c.locked(func() { c.learnTables(m.Schema) })
 			}
 		},
 		Applied:  func(p *protocol.Patch, _ protocol.Position) { patch = p },
@@ -275,11 +278,17 @@ func (c *liveClient) noteSalt(message protocol.Message) {
 	}
 }
 
-func (c *liveClient) learnTables(welcome *protocol.Welcome) {
-	schema, err := row.ParseSchema(welcome.Schema)
+// learnTables takes a schema that may have only the tables which the client has used so far.
+func (c *liveClient) learnTables(text []byte) {
+	if text == nil {
+		return
+	}
+	schema, err := row.ParseSchema(text)
 	must(err)
 	for _, t := range c.engine.Tables[1:] {
-		c.tableIDs[schema.Table(t.Name).ID] = t
+		if told := schema.Table(t.Name); told != nil {
+			c.tableIDs[told.ID] = t
+		}
 	}
 }
 
