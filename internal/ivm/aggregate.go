@@ -80,7 +80,7 @@ func (s *stage) recount(c *store.Change) {
 // countIfPasses takes a row of the snapshot that passes the node's own tests.
 func (s *stage) countIfPasses(cells row.Row) {
 	if t := s.totalOf(cells); t != nil {
-		s.count(t, cells, s.judge(s.node, cells).passes)
+		s.count(t, cells, s.counts(cells))
 	}
 }
 
@@ -168,7 +168,7 @@ func (s *stage) readTotal(w *window, t *total) {
 		}
 	}
 	outcome := s.Each(request, func(found store.Stored) bool {
-		return s.judge(n, found.Row).passes && s.count(t, found.Row, true)
+		return s.counts(found.Row) && s.count(t, found.Row, true)
 	})
 	if !needsKeys {
 		t.keys = nil

@@ -20,6 +20,9 @@ func (r *run) check() {
 	for i := range r.lists {
 		if totals := r.lists[i].totals; totals != nil {
 			r.checkTotals(&r.lists[i], func(of rows.Row) { counts[name(of)]++ })
+			for token := range totals.mentions {
+				mentions[token]++
+			}
 			continue
 		}
 		r.checkList(r.plan.Lists[i], func(of rows.Row) {

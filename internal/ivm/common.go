@@ -8,11 +8,11 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A common view (query/common.go) publishes the users whom it mentions beside its rows. A mention is kept just like
+// A common view (query/common.go) publishes the tokens that it mentions beside its rows. A mention is kept just like
 // evidence: with the entry of the row whose verdict it could change, and counted while that entry is shown. So a row
-// that fails only for want of the right user has an entry, and is judged again when its subqueries change.
+// that fails only for want of a token has an entry, and is judged again when its subqueries change.
 
-// mostMentions bounds the users that a common view may mention, and the rows that it may keep only for a mention. Beyond
+// mostMentions bounds the tokens that a common view may mention, and the rows that it may keep only for a mention. Beyond
 // that, few users could share it, and it gives up.
 const mostMentions = 512
 
@@ -22,13 +22,35 @@ func (r *run) checkMentions(count int) {
 	}
 }
 
-// mention notes the user for whom a Mention would be true of a row.
-func (r *run) mention(n *Node, c *query.Cond, cells row.Row) {
-	if value := cells.Cell(c.Column); value != nil {
-		r.key = n.Query.Table.Type(c.Column).AppendJoinKey(r.key[:0], value)
+// mention decides a Mention or a NotMention, and notes the tokens that would change the answer.
+func (r *run) mention(n *Node, c *query.Cond, cells row.Row) bool {
+	const scannedPerWork = 256
+	r.Spend(len(r.args) / scannedPerWork)
+	return c.TestMention(n.Query.Table, cells, r.Args, func(token []byte) {
+		if totals := r.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
+			return
+		}
+		r.key = append(r.key[:0], token...)
 		r.mentions = append(r.mentions, r.tuple(nil))
 		r.checkMentions(len(r.mentions))
+	})
+}
+
+// counts reports whether a row is one of an aggregate's. An aggregate has no entries to keep its mentions with, so it keeps
+// each until it is hydrated again. One too many only sends some user to another view.
+func (s *stage) counts(cells row.Row) bool {
+	v := s.judge(s.node, cells)
+	for _, mention := range v.evidence {
+		if token := mention.KeyCells(); !s.totals.mentions[string(token)] {
+			if s.totals.mentions == nil {
+				s.totals.mentions = map[string]bool{}
+			}
+			s.totals.mentions[string(token)] = true
+			s.countRow(mention, 1)
+			s.checkMentions(len(s.totals.mentions))
+		}
 	}
+	return v.passes
 }
 
 // isMention tells a mention from a row. No query reads the table that tuples claim to be of.
@@ -37,7 +59,10 @@ func isMention(of rows.Row) bool { return of.Table() == row.LedgerTable }
 // keepMentions drops the mentions from start on, but for those from mark on.
 func (r *run) keepMentions(start, mark int) { r.mentions = slices.Delete(r.mentions, start, mark) }
 
-// Mentioned reports whether a common view's result may be wrong for a user, who is given as query.Common.User.
-func (r *Result) Mentioned(user []byte) bool {
-	return r.Fact == query.Holds || !r.Mentions.Find(0, user).IsZero()
+// Next is query.Common.Next for a result of that common view.
+func (r *Result) Next(c *query.Common) *query.Common {
+	if r.Fact == query.Holds {
+		return nil
+	}
+	return c.Next(func(token []byte) bool { return !r.Mentions.Find(0, token).IsZero() })
 }

@@ -83,9 +83,8 @@ func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
 		return r.decideParts(n, c.Parts, c.Op == query.Or, cells)
 	case query.Exists, query.NotExists:
 		return r.lookUp(r.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
-	case query.Mention:
-		r.mention(n, c, cells)
-		return false
+	case query.Mention, query.NotMention:
+		return r.mention(n, c, cells)
 	}
 	return r.Passes(n.Query.Table, []*query.Cond{c}, cells)
 }

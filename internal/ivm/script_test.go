@@ -272,8 +272,8 @@ func (s *script) findings(v *scriptView) (lines []string) {
 	case v.plan.Kind == query.CommonRows:
 		var users []int
 		for user := range 100 {
-			key := v.plan.Lists[0].Query.Table.Type(0).AppendJoinKey(nil, storetest.IntRow(user).Cell(0))
-			if v.result.Mentioned(key) {
+			key := v.plan.Lists[0].Query.Table.Type(0).AppendJoinKey([]byte{0}, storetest.IntRow(user).Cell(0))
+			if !v.result.Mentions.Find(0, key).IsZero() {
 				users = append(users, user)
 			}
 		}

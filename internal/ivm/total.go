@@ -15,6 +15,7 @@ import (
 type totals struct {
 	byWindow      map[uint32]*total // by window.id
 	bytes, groups int               // the sums of their sizes, and of their groups
+	mentions      map[string]bool   // in a common view: the tokens that the aggregate has noted
 }
 
 // resize brings the sum up to date with one of the totals.

@@ -138,16 +138,13 @@ func (c *compilation) given(s *secured, facts []traced.Value) *outcome {
 		return o
 	}
 	q = essential(q)
-	if o.common = c.commonWithoutLists(s, q, facts); o.common == nil {
-		o.common = c.common(q)
-	}
-	o.own = c.parts(SharedRows, q)
+	o.own, o.common = c.parts(SharedRows, q), c.common(q)
 	return o
 }
 
-func (c *compilation) parts(kind Kind, q *Query) []openForm {
+func (c *compilation) parts(kind Kind, q *Query, granted ...traced.Value) []openForm {
 	shared, personal := split(q)
-	parts := []openForm{c.form(kind, []*Query{shared}, 0)}
+	parts := []openForm{c.form(kind, []*Query{shared}, 0, granted...)}
 	if personal != nil {
 		parts = append(parts, c.form(PersonalRows, personal, 0))
 	}

@@ -86,7 +86,7 @@ func (c *Cond) Conjuncts() []*Cond {
 
 // Local reports whether c has no subquery or Mention, so that Test can decide it.
 func (c *Cond) Local() bool {
-	return c.Query == nil && c.Op != Mention && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
+	return c.Query == nil && !c.Op.IsMention() && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
 }
 
 func sameCond(a, b *Cond) bool { return compareConds(a, b) == 0 }
@@ -98,7 +98,7 @@ func compareConds(a, b *Cond) int {
 	if c := cmp.Or(cmp.Compare(a.Op, b.Op), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
 		return c
 	}
-	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), compareNested(a.Nested, b.Nested)); c != 0 {
+	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), cmp.Compare(a.token.number, b.token.number), compareNested(a.Nested, b.Nested)); c != 0 {
 		return c
 	}
 	if a.Query != nil {

@@ -53,7 +53,7 @@ func (c *Cond) Costly() bool { return c.anywhere(func(c *Cond) bool { return c.c
 
 // Guards reports whether a condition has, at any depth, a part of a rule that the row alone does not decide.
 func (c *Cond) Guards() bool {
-	return c.anywhere(func(c *Cond) bool { return c.Rule || c.Op == Mention })
+	return c.anywhere(func(c *Cond) bool { return c.Rule || c.Op.IsMention() })
 }
 
 // RulesFirst returns conjuncts in an order in which whatever can find a row to be hidden comes before any costly test.

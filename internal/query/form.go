@@ -17,7 +17,7 @@ type Kind uint8
 const (
 	SharedRows   Kind = iota // the rows of a query, without its personal part
 	PersonalRows             // the relations of a query that depend on who asks (split.go)
-	CommonRows               // a shared part for the users whom its rows do not mention (common.go)
+	CommonRows               // a shared part for all users whose tokens its rows do not mention (common.go)
 	AnyRow                   // a gate that says whether there is a row (gate.go)
 	ValueSet                 // a gate that gathers the values of one column
 )
@@ -49,8 +49,9 @@ type openForm struct {
 	args traced.Place
 }
 
-func (c *compilation) form(kind Kind, roots []*Query, gather int) openForm {
-	var e encoder
+// form takes, for a common view, its granted tokens.
+func (c *compilation) form(kind Kind, roots []*Query, gather int, granted ...traced.Value) openForm {
+	e := encoder{args: granted}
 	e.ints(int(kind), gather, len(roots))
 	for _, root := range roots {
 		e.query(root)
@@ -76,7 +77,7 @@ func closeForms(open []openForm, values *traced.Frame) (forms []Form) {
 // Generic returns a copy of the form's trees without their values, which are then read from the Args of any Key with the same
 // Shape. Only a personal part can have more than one tree.
 func (f Form) Generic() (roots []*Query) {
-	var n numberer
+	n := numberer{slots: int32(bit(f.Kind == CommonRows))}
 	for _, root := range f.roots {
 		roots = append(roots, n.query(root))
 	}
@@ -189,6 +190,9 @@ func (e *encoder) query(q *Query) {
 
 func (e *encoder) cond(c *Cond) {
 	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2|bit(c.Inclusive)<<3|bit(c.costly)<<4), c.Column, len(c.Parts))
+	if c.Op.IsMention() {
+		e.ints(int(c.token.number), int(bit(c.token.ofElements)))
+	}
 	if c.Op == Nested {
 		e.ints(int(c.Nested.Op), len(c.Nested.Path))
 		for _, key := range c.Nested.Path {

@@ -88,8 +88,9 @@ const (
 	NotExists
 	And
 	Or
-	Mention // false, but it would be true for the user whose id is in the Column; only in a common view (common.go)
-	HasType // this and the next are only the Op of a NestedTest in a rule (jsonclaim.go)
+	Mention    // the Column has one of the tokens that a common view is granted (common.go)
+	NotMention // it is not NULL, and has none
+	HasType    // this and the next are only the Op of a NestedTest in a rule (jsonclaim.go)
 	LacksType
 )
 
@@ -113,7 +114,8 @@ type Cond struct {
 	Rule bool
 	// costly marks a test whose cost the client chooses (costly.go). It changes no answer, so compareConds ignores it.
 	costly bool
-	slot   int32 // in a generic form: which argument holds the Values, or the number of the subquery
+	token  tokenKind // of a Mention or NotMention
+	slot   int32     // in a generic form: which argument holds the Values, or the number of the subquery
 
 	Column int          // of a test
 	values traced.Value // see Values
@@ -139,7 +141,7 @@ func (c *Cond) hasValues() bool {
 	if op == Nested {
 		op = c.Nested.Op
 	}
-	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention}, op)
+	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention, NotMention}, op)
 }
 
 // Values are the params of a query or the claims of a token, by name.

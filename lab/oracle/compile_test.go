@@ -61,7 +61,8 @@ func formsOf(user *query.User, text []byte, params object, seed uint64) (keys st
 	} {
 		own, common := c.Parts(facts)
 		if forms = slices.Concat(forms, own); common != nil {
-			forms, keys = append(forms, common.Parts...), keys+string(common.User)
+			ids, listed := common.Tokens()
+			forms, keys = append(forms, common.Parts...), keys+fmt.Sprint(ids, listed)
 		}
 	}
 	for _, form := range forms {

@@ -3,6 +3,34 @@ package oracle
 // A personal case has several users open the same queries, whose rules and subqueries name the user. They share a
 // common view, and leave it and come back as rows begin and cease to mention them.
 
+// FirstTokenSeed is the first seed whose rules mostly test a row against lists of the user's, so that users go from one common
+// view to another. The last comes before FirstJSONClaimSeed.
+const FirstTokenSeed = FirstNestedSeed + 1<<30
+
+func (g *generator) hasTokens() bool {
+	return g.c.Seed >= FirstTokenSeed && g.c.Seed < FirstJSONClaimSeed
+}
+
+// ruleWithTokens draws a rule that a user may also pass or fail by a list.
+func (a *author) ruleWithTokens(t *Table) any {
+	return pick[any](a.generator, a.inMyList(t),
+		object{"or": []any{a.test(&t.Columns[a.IntN(len(t.Columns))]), a.inMyList(t)}},
+		object{"or": []any{a.cond(t, 0), a.inMyList(t), a.aboutMe(t, 0)}},
+		object{"and": []any{object{"not": a.inMyList(t)}, object{"or": []any{a.cond(t, 0), a.inMyList(t)}}}})
+}
+
+// inMyList draws a test of a column or an array against a list from a gate or a claim, or against the user's id.
+func (a *author) inMyList(t *Table) any {
+	name, other := pick(a.generator, "u", "u", "id"), pick(a.generator, a.c.Tables...)
+	gathered := object{"exists": object{"from": other.Name, "on": object{"id": name}, "where": isMine}}
+	test := pick[any](a.generator, gathered, gathered, []any{name, "in", object{"auth": "int8s"}},
+		object{"exists": object{"from": other.Name, "on": object{"p": "p"}, "where": []any{"id", "in", object{"auth": "int8s"}}}})
+	if t.column("j").Type == "int2[]" && a.chance(60) {
+		test = pick[any](a.generator, []any{"j", "overlaps", object{"auth": "int8s"}}, []any{"j", "contains", []any{object{"auth": "sub"}}})
+	}
+	return pick[any](a.generator, test, test, test, object{"not": test})
+}
+
 var isMe = []any{"id", "=", object{"auth": "sub"}}
 
 // aboutMe draws a condition such as "I have a row for it", or "it is mine".
@@ -59,7 +87,7 @@ func (a *author) personalize(q object) {
 		terms = append(terms, q["where"])
 	}
 	q["where"] = (object{"and": terms})
-	if a.chance(50) {
+	if a.chance(50) && (!a.hasTokens() || q["related"] == nil) {
 		q["related"] = object{"x": a.myRows(t, 0)}
 	}
 }

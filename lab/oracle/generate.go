@@ -59,6 +59,9 @@ func newGenerator(seed uint64) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
 	g.narrow, g.large = g.chance(20), g.chance(4)
 	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
+	if g.hasTokens() {
+		g.narrow, g.personal = false, true
+	}
 	g.tables()
 	g.rules()
 	g.populate()

@@ -32,6 +32,8 @@ func (g *generator) rules() {
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
 		switch {
+		case g.hasTokens() && g.chance(60):
+			g.c.Rules[t.Name] = a.ruleWithTokens(t)
 		case g.personal && g.chance(40):
 			g.c.Rules[t.Name] = a.personalRule(t)
 		case g.chance(open):

@@ -109,6 +109,16 @@ func TestRandomNested(t *testing.T) {
 // TestRandomJSONClaims runs cases whose rules compare claims with parts of JSON of any type. It takes the same flags.
 func TestRandomJSONClaims(t *testing.T) { runSeeds(t, FirstJSONClaimSeed+*firstSeed) }
 
+// TestRandomTokens runs cases whose rules test rows against the user's lists. It takes the same flags.
+func TestRandomTokens(t *testing.T) {
+	total := runSeeds(t, FirstTokenSeed+*firstSeed)
+	for _, name := range []string{"queries that join a common view", "queries that go on to another common view"} {
+		if *seedCount >= 100 && total[name] < total["seeds"]/5 {
+			t.Errorf("%d cases had only %d %s", total["seeds"], total[name], name)
+		}
+	}
+}
+
 // TestRandomLags runs cases in which commits keep coming while single views stand still for seconds. It takes the same flags.
 func TestRandomLags(t *testing.T) {
 	total := runSeeds(t, FirstLagSeed+*firstSeed)

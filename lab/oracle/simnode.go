@@ -233,6 +233,7 @@ func (n *simNode) count() {
 	groups, views := n.hub.Stats, n.hub.Views().Stats
 	for name, count := range map[string]int64{
 		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
+		"queries that join a common view": groups.Joined, "queries that go on to another common view": groups.LaterRounds,
 		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
 		"views that skip ticks": views.Merges, "views that are hydrated in place of a repair": views.Skips,
 		"views that lose their ticks":                   views.Restarts,

@@ -24,9 +24,7 @@ func (h *Hub) check() {
 			userBytes[g.user] += g.usage.bytes
 			for _, s := range g.queries.all {
 				s.views(func(v *registry.View) { uses[v]++ })
-				if s.common != nil {
-					uses[s.common.watch.View]++
-				}
+				s.common.views(func(v *registry.View) { uses[v]++ })
 				weight += s.weight
 				userBytes[g.user] += s.weight * int(bit(!g.usage.waived))
 			}
@@ -48,6 +46,7 @@ func (g *Group) check() {
 		require((s.expires != 0) == slices.Contains(g.queries.closed, s), "a closed query would never be dropped")
 		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
 		rowBytes += s.bytes
+		require(s.watchesWhatItShares(), "a query has a common view, and would not hear that it mentions its user")
 		counted.unready += int(bit(s.state.unready()))
 		counted.rebinding += int(bit(s.state.unready() && s.complete))
 		counted.unanswered += int(bit(s.state != dormant && !s.complete))

@@ -248,7 +248,7 @@ func TestCountingAClientsRowsHoldsTheLockForASliceAtATime(t *testing.T) {
 	n.notices(notices)
 	d := n.connect(-1)
 	for range queries {
-		d.open(`{"from": "notice", "related": {"r": {"from": "notice", "on": {"id": "id"}, "where": ["id", "!=", {"auth": "sub"}]}}}`, 0)
+		d.open(`{"from": "notice", "related": {"r": {"from": "notice", "on": {"id": "id"}, "where": ["id", ">", {"auth": "sub"}]}}}`, 0)
 	}
 	d.busy = true
 	n.wait(time.Second)

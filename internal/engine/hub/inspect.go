@@ -18,6 +18,7 @@ type Stats struct {
 	OverBudget, Overloaded, BadQueries int64 // of the refusals; the rest are internal errors
 
 	Rehearsals, UnrehearsedMoves int64 // after migrations
+	Joined, LaterRounds          int64 // how often a query has taken a common view, and has gone on from one to another
 }
 
 func (s *Stats) countPatch(p *protocol.Patch, bytes int) {

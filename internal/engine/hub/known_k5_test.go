@@ -22,7 +22,7 @@ func TestAChangeOfRulesHoldsNoClientForASecond(t *testing.T) {
 		d := n.connect(user)
 		d.open(notice, 0)
 		for list := range lists {
-			d.open(`{"from": "task", "where": {"and": [["project", "=", {"param": "p"}], ["rank", "!=", {"auth": "sub"}]]}}`, (user+list)%users)
+			d.open(`{"from": "task", "where": {"and": [["project", "=", {"param": "p"}], {"or": [["rank", "<", {"auth": "sub"}], ["rank", ">", {"auth": "sub"}]]}]}}`, (user+list)%users)
 		}
 		n.wait(time.Millisecond)
 		devices = append(devices, d)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/registry"
-	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -50,19 +49,6 @@ type subscription struct {
 	expires    time.Duration // when its grace period ends, or 0 if it is open
 }
 
-// commonUse is a subscription's hold on a common view, which it shares for as long as that does not mention its user.
-type commonUse struct {
-	watch    registry.Use
-	revision uint32 // of the watch, when the parts were chosen
-	// The two choices, only while the subscription is watching.
-	own    []query.Form
-	others *query.Common
-	// moves limits how often it may go between the two, since each time its own views are hydrated anew.
-	moves sched.Bucket
-}
-
-const moveEvery, moveBurst = 10 * time.Second, 6
-
 type subscriptionState uint8
 
 const (
@@ -72,7 +58,7 @@ const (
 	gating
 	// choosing: it waits for the compiler to work out which views follow from the facts of its gates.
 	choosing
-	// watching: it waits for a common view to be hydrated, to learn whether that mentions its user.
+	// watching: it waits for a common view to be hydrated, to learn whether that mentions any of its user's tokens.
 	watching
 	// hydrating: it waits for those views.
 	hydrating
@@ -131,20 +117,21 @@ func (s *subscription) review() {
 	}
 	gatesReady, revisions, err := inspect(s.gates)
 	if err == nil && s.common != nil && s.state != gating {
-		err = s.common.watch.Err()
+		err = s.common.err()
 	}
 	switch {
 	case err != nil || !gatesReady:
 	case s.state == gating || revisions != s.revisions:
 		s.become(choosing)
-	case s.state == watching && !s.common.watch.Ready():
+	case s.state == watching && !s.common.last().Ready():
 	case s.state == watching && !s.group.schema.Serves(s.request):
 		// Its parts may read what a migration has taken away. The group is about to move, and compile it again.
-	case s.state != watching && s.common != nil && s.common.watch.Revision() != s.common.revision:
+	case s.state != watching && s.common != nil && s.common.outdated():
 		s.become(choosing)
 	default:
-		if s.state == watching {
-			s.chooseCommon()
+		if s.state == watching && !s.chooseCommon() {
+			s.review() // of the next common view
+			return
 		}
 		var partsReady bool
 		if partsReady, _, err = inspect(s.parts[:]); partsReady && s.state == hydrating {
@@ -172,9 +159,7 @@ func (s *subscription) awaitsChoice() bool {
 	for _, gate := range s.gates {
 		span.Narrow(gate.View)
 	}
-	if s.common != nil {
-		span.Narrow(s.common.watch.View)
-	}
+	s.common.views(span.Narrow)
 	for _, part := range s.parts {
 		if part.View != nil && part.FailedAt() > span.To {
 			s.become(hydrating)
@@ -232,51 +217,6 @@ func (s *subscription) setGates(gates []query.Form) {
 	s.become(gating)
 }
 
-// setChoices gives the subscription the views that follow from its gates' facts at some revisions.
-func (s *subscription) setChoices(views query.Views, revisions uint32) {
-	g, old, own, others := s.group, s.common, views.Own, views.Common
-	s.revisions, s.common = revisions, nil
-	if others != nil {
-		next := &commonUse{own: own, others: others}
-		if old != nil {
-			next.moves = old.moves
-		}
-		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) && g.hub.views.Watch(&next.watch, others, g, g.bindingClass()) {
-			s.common = next
-		}
-	}
-	if old != nil {
-		g.hub.views.Release(&old.watch)
-	}
-	if s.common == nil {
-		s.setParts(own)
-	} else {
-		s.become(watching)
-	}
-}
-
-// chooseCommon gives a subscription whose common view is ready either that, or views of its own.
-func (s *subscription) chooseCommon() {
-	g, c := s.group, s.common
-	mentioned, since := g.hub.views.Judge(&c.watch, c.others.User)
-	if c.revision = c.watch.Revision(); mentioned {
-		s.setParts(c.own)
-	} else {
-		s.setParts(c.others.Parts)
-		g.patcher.since = max(g.patcher.since, since) // an earlier result may have mentioned the user
-	}
-	if c.own, c.others = nil, nil; mentioned && !c.watch.Shared() {
-		s.unwatch() // keeping it current would cost as much as the user's own views do
-	}
-}
-
-func (s *subscription) unwatch() {
-	if s.common != nil {
-		s.group.hub.views.Release(&s.common.watch)
-		s.common = nil
-	}
-}
-
 func (s *subscription) setParts(forms []query.Form) {
 	views := s.group.hub.views
 	var old [2]registry.Use
@@ -310,9 +250,8 @@ func (s *subscription) ran() (longest time.Duration) {
 			longest = max(longest, v.Ran())
 		}
 	}
-	if s.views(note); s.common != nil {
-		note(s.common.watch.View)
-	}
+	s.views(note)
+	s.common.views(note)
 	return longest
 }
 

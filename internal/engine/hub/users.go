@@ -111,9 +111,8 @@ func (ss shares) burden(u *user) int {
 	}
 	for _, g := range u.groups {
 		for _, s := range g.queries.all {
-			if s.views(note); s.common != nil {
-				note(s.common.watch.View)
-			}
+			s.views(note)
+			s.common.views(note)
 		}
 	}
 	return bytes

@@ -21,8 +21,8 @@ type audience struct {
 // subscription is the view's side of a Use. It is not a client's query, as package hub's type of that name is.
 type subscription struct {
 	Subscriber
-	use     *Use
-	watches uint32 // for a Watch: the hash of its user, which is never 0
+	use   *Use
+	watch *Watch // if the use is one
 }
 
 func (a *audience) join(s Subscriber, u *Use) {
@@ -112,7 +112,7 @@ func (a *audience) tellRowsChanged(id ID, news News, arrived time.Duration) {
 		if next := i + ahead; 0 <= next && next < len(all) {
 			all[next].Payer(sched.Upkeep).Prefetch()
 		}
-		if i >= 0 && all[i].watches == 0 {
+		if i >= 0 && all[i].watch == nil {
 			all[i].RowsChanged(id, news, arrived)
 		}
 	}

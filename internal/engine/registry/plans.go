@@ -29,7 +29,7 @@ type plan struct {
 	build func() *ivm.Plan
 
 	routing planRouting
-	sharing int // for a common view: how well those of this shape have lately paid off
+	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
 	tooBroad int
 	retired  bool
@@ -55,7 +55,7 @@ const mostUnusedPlans = 512
 func (ps *plans) use(form query.Form) *plan {
 	p := ps.byShape[form.Key.Shape]
 	if p == nil {
-		p = &plan{Cost: Cost{Form: form}, sharing: firstSharing, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
+		p = &plan{Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
 		ps.byShape[form.Key.Shape] = p
 	}
 	p.Views++

@@ -118,8 +118,7 @@ type Waiter interface{ Wake() }
 // Use is one subscriber's hold on one view. It must stay at one address from Acquire to Release.
 type Use struct {
 	*View
-	place    int32  // among the view's subscribers
-	mentions uint32 // for a Watch: how often the view has begun or ceased to mention its user
+	place int32 // among the view's subscribers
 }
 
 // ErrRetired is the error of a view that reads what a migration has removed.

@@ -99,11 +99,12 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 	}
 	var feeds []rows.Set
 	parts, common := compiled.Parts(facts)
-	if common != nil {
-		t := new(Report).try(&env, reader, common.Parts[0], nil)
-		if r.Mentioned = t.Mentioned(common.User); !r.Mentioned {
-			parts, r.Common = common.Parts, true
+	for common != nil && !r.Common {
+		next := new(Report).try(&env, reader, common.Parts[0], nil).Next(common)
+		if r.Common, r.Mentioned = next == common, next == nil; r.Common {
+			parts = common.Parts
 		}
+		common = next
 	}
 	for i, form := range parts {
 		t := r.try(&env, reader, form, feeds)

@@ -44,7 +44,7 @@ func (r *Report) String() string {
 			"To see its cost, ask as a user who may read it, with every claim that the rules name: see --token.")
 		return b.String()
 	case r.Common:
-		say("Shared by all users whom its rows do not mention, as this one. Any other user has a view of their own.")
+		say("Shared by all users whom its rows do not mention, and who have the same access to them as this one.")
 	case r.Mentioned:
 		say("Not shared with this user, because some of its rows depend on the user's id, or on that of too many users.")
 	case r.Parts[0].Personal:

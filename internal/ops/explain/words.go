@@ -82,7 +82,9 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		}
 		return fmt.Sprintf("%s (%s)", operators[c.Op], text)
 	case query.Mention:
-		return t.Columns[c.Column].Name + " = the user"
+		return t.Columns[c.Column].Name + " is one of the user's"
+	case query.NotMention:
+		return t.Columns[c.Column].Name + " is none of the user's"
 	case query.Search, query.NotSearch:
 		return w.search(t, c)
 	case query.After:
