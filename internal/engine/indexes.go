@@ -74,9 +74,14 @@ func (x *indexes) foresee(compiler *query.Compiler, snapshot store.Snapshot) {
 	if schema == x.schema {
 		known = slices.Clone(x.declared)
 	}
+	isNew := schema != x.schema
 	x.mu.Unlock()
 
-	specs := x.declaredIndexes(compiler, snapshot, known)
+	declared, err := declare.Parse(schema, schema.Queries)
+	if isNew {
+		x.warnOfMisfits(schema, err)
+	}
+	specs := x.declaredIndexes(compiler, declared, snapshot, known)
 
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -85,8 +90,20 @@ func (x *indexes) foresee(compiler *query.Compiler, snapshot store.Snapshot) {
 	x.tellStore(schema)
 }
 
+func (x *indexes) warnOfMisfits(schema *row.Schema, ofDeclared error) {
+	const remedy = "unless a column is only being backfilled, correct them and run levada apply"
+	if _, err := query.RulesOf(schema); err != nil {
+		x.log.Warn("some rules do not fit the schema, so their tables are closed; "+remedy, "error", err)
+	}
+	if ofDeclared != nil {
+		x.log.Warn("some declared queries do not fit the schema; "+remedy, "error", ofDeclared)
+	}
+}
+
 // declaredIndexes adds to some indexes those that the schema's declared queries need in a snapshot.
-func (x *indexes) declaredIndexes(compiler *query.Compiler, snapshot store.Snapshot, known []store.IndexSpec) (all []store.IndexSpec) {
+func (x *indexes) declaredIndexes(
+	compiler *query.Compiler, declared *declare.Set, snapshot store.Snapshot, known []store.IndexSpec,
+) (all []store.IndexSpec) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	reader := snapshot.Reader()
 	foresight := access.Foresight{Store: reader, Specs: known}
@@ -96,7 +113,6 @@ func (x *indexes) declaredIndexes(compiler *query.Compiler, snapshot store.Snaps
 		}
 		all, _ = foresight.Specs, reader.Close() // damage to the copy is left for a view to find
 	}()
-	declared, _ := declare.Parse(compiler.Schema(), compiler.Schema().Queries) // newCompiler has logged the error
 	for _, optional := range []bool{false, true} {
 		for _, instance := range declared.Instances() {
 			if instance.Filtered != optional {

@@ -101,13 +101,16 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
 }
 
 // SampleParts implements gateway.Config's function. It reads the last rows by key, which are mostly the newest.
-func (e *Engine) SampleParts() (sample query.PartSample) {
+func (e *Engine) SampleParts(rules *query.Rules) (sample query.PartSample) {
 	const sampled = 256
 	e.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, _ ivm.Env) {
 		reader := snapshot.Reader()
 		defer func() { _, _ = recover(), reader.Close() }() // damage to the copy is left for a view to find
-		sample = compiler.SampleParts(func(t *row.Table) iter.Seq[row.Row] {
+		sample = rules.SampleParts(func(t *row.Table) iter.Seq[row.Row] {
 			return func(yield func(row.Row) bool) {
+				if !compiler.Schema().Has(t) {
+					return
+				}
 				cursor := reader.Scan(t.Indexes[0], nil, []byte{0xff}, true)
 				defer cursor.Close()
 				for range sampled {

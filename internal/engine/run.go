@@ -62,7 +62,7 @@ func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run
 	r.work.L = &r.mu
 	r.strained.Store(int64(-time.Hour))
 	r.hub = hub.New(hub.Config{
-		Epoch: epoch, Compiler: r.newCompiler, Views: views, Limits: r.limits,
+		Epoch: epoch, Compiler: compilers(config), Views: views, Limits: r.limits,
 		Grace: config.Grace, Recover: config.recovers,
 	}, first)
 	r.publishSchema(epoch.ID)
@@ -76,19 +76,16 @@ func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run
 
 func (r *run) now() time.Duration { return time.Since(r.started) }
 
-func (r *run) newCompiler(schema *row.Schema) *query.Compiler {
-	const remedy = "unless a column is only being backfilled, correct them and run levada apply"
-	rules, err := query.RulesOf(schema)
-	if err != nil {
-		r.config.Log.Warn("some rules do not fit the schema, so their tables are closed; "+remedy, "error", err)
+// compilers returns the function that makes the compiler of each schema in turn. That is called under the lock, so it reads
+// none of the rules or declarations.
+func compilers(config Config) func(*row.Schema) *query.Compiler {
+	var compiler *query.Compiler
+	var declared *declare.Set
+	return func(schema *row.Schema) *query.Compiler {
+		compiler, declared = query.CompilerOf(schema, compiler), declare.Of(schema, declared)
+		compiler.Policy = declared.Policy(!config.DeclaredOnly, config.Log)
+		return compiler
 	}
-	declared, err := declare.Parse(schema, schema.Queries)
-	if err != nil {
-		r.config.Log.Warn("some declared queries do not fit the schema; "+remedy, "error", err)
-	}
-	compiler := query.NewCompiler(schema, rules)
-	compiler.Policy = declared.Policy(!r.config.DeclaredOnly, r.config.Log)
-	return compiler
 }
 
 func (r *run) publishSchema(epoch string) {

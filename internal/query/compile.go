@@ -44,7 +44,8 @@ type Compiler struct {
 	Policy func(text []byte, params Values) error
 
 	schema    *row.Schema
-	rules     *Rules
+	rules     ruleBook
+	texts     *ruleTexts // of the schema's own rules
 	templates cache[*Template]
 	misfits   cache[error] // of templates from other schemas
 	prepared  prepared
@@ -52,7 +53,17 @@ type Compiler struct {
 
 // NewCompiler returns a compiler with empty caches.
 func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
-	return &Compiler{schema: schema, rules: rules}
+	return &Compiler{schema: schema, rules: rules, texts: newRuleTexts(schema.Rules)}
+}
+
+// CompilerOf returns a compiler for a schema with its own rules, as RulesOf has them. Its cost does not grow with those.
+// It takes the compiler of the schema before, or nil.
+func CompilerOf(schema *row.Schema, earlier *Compiler) *Compiler {
+	texts := newRuleTexts(schema.Rules)
+	if earlier != nil {
+		texts = earlier.texts.followedBy(schema.Rules)
+	}
+	return &Compiler{schema: schema, rules: &storedBook{schema: schema, texts: texts}, texts: texts}
 }
 
 // Schema returns the one that it compiles for.
@@ -64,7 +75,7 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 	if !ok {
 		var err error
 		if template, err = Parse(c.schema, text); err == nil {
-			err = c.rules.allow(template)
+			err = c.allow(template)
 		}
 		if err != nil {
 			return unparsed(text, params, err)
@@ -95,7 +106,7 @@ func (r Request) Tables() []*row.Table { return r.template.tables }
 // compilation turns one request into forms. It knows the request's params, claims and facts only as the Values of its trace.
 type compilation struct {
 	binding
-	rules *Rules
+	rules ruleBook
 	size  int // about the bytes of its forms
 }
 
@@ -110,7 +121,7 @@ func (c *compilation) run(t *Template) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, weight := c.rules.secure(q, &c.binding), c.trace.Meter(maxOperandBytes)
+	s, weight := c.secure(q), c.trace.Meter(maxOperandBytes)
 	if s.query.weigh(&weight); weight.Over() {
 		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
 	}

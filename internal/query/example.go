@@ -17,7 +17,7 @@ func (c *Compiler) Examples(t *Template) []Form {
 	if err != nil {
 		return nil
 	}
-	s := c.rules.secure(q, &example.binding)
+	s := example.secure(q)
 	gates := example.gates(s).gates
 	facts := slices.Repeat([]traced.Value{traced.Constant([]byte(Holds))}, len(gates))
 	for i, gate := range gates {

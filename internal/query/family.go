@@ -1,7 +1,6 @@
 package query
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,8 +49,7 @@ func (r *Rules) addFamilies(schema *row.Schema, t *row.Table, tree any) error {
 		if err != nil {
 			return err
 		}
-		r.families[name] = rule
-		r.addSource(t, item, tables)
+		r.families[name], r.subqueries[t.ID] = rule, append(r.subqueries[t.ID], tables...)
 		for _, column := range columns { // so that nobody overwrites what they cannot see, unless a list allows it
 			r.Writes.noteDependency(path, t, column)
 		}
@@ -90,13 +88,6 @@ func (r *Rules) parseFamily(t *row.Table, family row.Families, fields map[string
 		columns, *taken = append(columns, column), append(*taken, column)
 	}
 	return columns, nil
-}
-
-// addSource notes a rule, or a part of one, that decides what may be read of a table.
-func (r *Rules) addSource(t *row.Table, tree any, tables []*row.Table) {
-	text, _ := json.Marshal(tree) // it came out of JSON
-	had := r.sources[t.ID]
-	r.sources[t.ID] = ruleInputs{had.text + string(text), append(had.tables, tables...)}
 }
 
 // ReadColumns returns the condition on which a user may read some columns of a row.
@@ -197,7 +188,7 @@ func (u *securer) pieces(q *Query, here *scope) (relations []Related) {
 		on = append(on, Join{Child: column, Parent: column})
 	}
 	for family := range wanted.Each() {
-		rule := u.rules.withFamilies(always, q.Table, family&^q.Families, u.binder())
+		rule := u.rules.on(q.Table).withFamilies(always, q.Table, family&^q.Families, u.binder())
 		relations = append(relations, Related{Query: &Query{
 			Table: q.Table, On: on, Where: here.simplify(rule), Order: q.Table.Indexes[0].Order, Limit: NoLimit, Families: family,
 		}})

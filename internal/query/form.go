@@ -56,7 +56,7 @@ func (c *compilation) form(kind Kind, roots []*Query, gather int, granted ...tra
 	for _, root := range roots {
 		e.query(root)
 	}
-	f := Form{Key: Key{Shape: unique.Make(string(e.shape))}, Kind: kind, Gather: gather, roots: roots, secret: c.rules.secret}
+	f := Form{Key: Key{Shape: unique.Make(string(e.shape))}, Kind: kind, Gather: gather, roots: roots, secret: secretsOf(c.rules, e.tables)}
 	f.roots = f.Generic()
 	c.size += bytesForShapeByte * len(e.shape)
 	return openForm{f, c.trace.Keep(traced.Cells(e.args...))}
@@ -154,8 +154,9 @@ func (q *Query) isEssential() bool {
 // encoder splits a query into its shape, of which none is a prefix of another, and its values.
 // It meets the tests in the same order as numberer.
 type encoder struct {
-	shape []byte
-	args  []traced.Value
+	shape  []byte
+	args   []traced.Value
+	tables []*row.Table
 }
 
 func (e *encoder) ints(values ...int) {
@@ -172,6 +173,7 @@ func (e *encoder) order(order []row.Sort) {
 }
 
 func (e *encoder) query(q *Query) {
+	e.tables = append(e.tables, q.Table)
 	e.ints(int(q.Table.ID), q.Table.Generation, q.Limit, q.Feed<<8|int(q.Families), len(q.On), len(q.Related), len(q.Exports))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)

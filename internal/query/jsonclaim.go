@@ -106,8 +106,8 @@ type PartSample []comparedPart
 func (r *Rules) ComparesParts() bool { return len(r.parts) > 0 }
 
 // SampleParts takes a function that gives some rows of a table.
-func (c *Compiler) SampleParts(rowsOf func(*row.Table) iter.Seq[row.Row]) PartSample {
-	sample := slices.Clone(c.rules.parts)
+func (r *Rules) SampleParts(rowsOf func(*row.Table) iter.Seq[row.Row]) PartSample {
+	sample := slices.Clone(r.parts)
 	for i, p := range sample {
 		for _, name := range []row.Cell{booleanName, numberName, stringName} {
 			for cells := range rowsOf(p.test.table) {

@@ -29,41 +29,47 @@ func RulesOnTextOrder(schema *row.Schema) []error {
 	return slices.DeleteFunc(problems, func(err error) bool { return !errors.Is(err, row.ErrOrderInRule) })
 }
 
-func storedRules(schema *row.Schema) (*Rules, []error) {
-	r, _ := ParseRules(schema, nil)
-	r.stored = true
-	var tables map[string]map[string]json.RawMessage
-	_ = json.Unmarshal(schema.Rules, &tables) // their form was checked before they were stored
-	var problems []error
-	for _, name := range slices.Sorted(maps.Keys(tables)) {
-		t := schema.Table(name)
-		if t == nil {
-			continue
-		}
-		for _, kind := range slices.Sorted(maps.Keys(tables[name])) {
-			tree, err := decode(tables[name][kind])
-			if err == nil {
-				err = r.add(schema, t, kind, tree)
-			}
-			if err != nil && (kind == "secret" || kind == "families") { // the column may only have another name
-				kind = "read"
-			}
-			if err != nil {
-				r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
-				r.Writes.readByBroken[name] = true
-				r.Writes.noteBroken(tree)
-			}
-		}
-		for _, verb := range verbs { // an older release stored rules with no list of columns
-			if err := r.Writes.checkVerb(t, verb); err != nil && r.Writes.Allows(t, verb) {
-				r.broken[ruleName{t.ID, string(verb)}], problems = true, append(problems, err)
-			}
-		}
-		if r.broken.check(t, "read") != nil {
-			delete(r.read, t.ID)
+func storedRules(schema *row.Schema) (_ *Rules, problems []error) {
+	r, texts := newStoredRules(schema), newRuleTexts(schema.Rules)
+	for _, name := range slices.Sorted(maps.Keys(texts.byTable())) {
+		if t := schema.Table(name); t != nil {
+			problems = append(problems, r.addStored(schema, t, texts.of(name))...)
 		}
 	}
 	return r, problems
+}
+
+func newStoredRules(schema *row.Schema) *Rules {
+	r, _ := ParseRules(schema, nil)
+	r.stored = true
+	return r
+}
+
+// addStored adds a table's rules, by their kind.
+func (r *Rules) addStored(schema *row.Schema, t *row.Table, kinds map[string]json.RawMessage) (problems []error) {
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		tree, err := decode(kinds[kind])
+		if err == nil {
+			err = r.add(schema, t, kind, tree)
+		}
+		if err != nil && (kind == "secret" || kind == "families") { // the column may only have another name
+			kind = "read"
+		}
+		if err != nil {
+			r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
+			r.Writes.readByBroken[t.Name] = true
+			r.Writes.noteBroken(tree)
+		}
+	}
+	for _, verb := range verbs { // an older release stored rules with no list of columns
+		if err := r.Writes.checkVerb(t, verb); err != nil && r.Writes.Allows(t, verb) {
+			r.broken[ruleName{t.ID, string(verb)}], problems = true, append(problems, err)
+		}
+	}
+	if r.broken.check(t, "read") != nil {
+		delete(r.read, t.ID)
+	}
+	return problems
 }
 
 // brokenRules is the stored rules that do not fit the schema since a migration.
@@ -82,13 +88,13 @@ func (b brokenRules) check(t *row.Table, kind string) error {
 		t.Name, row.ErrMigrating, kind)
 }
 
-func (r *Rules) allow(t *Template) error {
+func (c *Compiler) allow(t *Template) error {
 	for _, table := range t.tables {
-		if err := r.broken.check(table, "read"); err != nil {
+		if err := c.rules.on(table).broken.check(table, "read"); err != nil {
 			return err
 		}
 	}
-	return r.secret.checkQuery(t.root, nil)
+	return secretsOf(c.rules, t.tables).checkQuery(t.root, nil)
 }
 
 // unparsed returns, with the reason why it fails for now, a request that only Renew can use.
@@ -128,12 +134,15 @@ func (c *Compiler) Renew(r Request) (Request, error) {
 // claims, since no migration has touched its tables or their rules.
 func (c *Compiler) Alike(r Request) bool {
 	earlier := r.template.compiler
-	changed := func(t *row.Table) bool {
-		return !c.schema.Has(t) || earlier.rules.sources[t.ID].text != c.rules.sources[t.ID].text ||
-			slices.Contains(earlier.rules.public, t.ID) != slices.Contains(c.rules.public, t.ID)
-	}
-	return earlier != nil && !slices.ContainsFunc(r.template.tables, func(t *row.Table) bool {
-		return changed(t) || slices.ContainsFunc(earlier.rules.sources[t.ID].tables, changed)
+	return earlier != nil && earlier.findsAll(r.template, c.schema) &&
+		!slices.ContainsFunc(r.template.tables, func(t *row.Table) bool { return !earlier.texts.readAlike(c.texts, t.Name) })
+}
+
+// findsAll reports whether a schema has the very tables that one of the compiler's templates and its rules name.
+func (c *Compiler) findsAll(t *Template, in *row.Schema) bool {
+	gone := func(t *row.Table) bool { return !in.Has(t) }
+	return !slices.ContainsFunc(t.tables, func(t *row.Table) bool {
+		return gone(t) || slices.ContainsFunc(c.rules.on(t).subqueries[t.ID], gone)
 	})
 }
 

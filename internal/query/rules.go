@@ -11,30 +11,24 @@ import (
 type Rules struct {
 	Writes *WriteRules
 
-	read     map[uint32]*condTemplate
-	families map[familyName]*condTemplate // the read rules of the guarded ones
-	secret   secrets
-	sources  map[uint32]ruleInputs // of the read rules
-	claims   []ClaimUse
-	parts    []comparedPart
-	public   []uint32 // the tables that signed-out clients may read
+	read       map[uint32]*condTemplate
+	families   map[familyName]*condTemplate // the read rules of the guarded ones
+	secret     secrets
+	subqueries map[uint32][]*row.Table // the tables that those look into
+	claims     []ClaimUse
+	parts      []comparedPart
+	public     []uint32 // the tables that signed-out clients may read
 
 	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.
 	stored bool
 	broken brokenRules
 }
 
-// ruleInputs is what a read rule brings into the forms and plans of its table.
-type ruleInputs struct {
-	text   string
-	tables []*row.Table // of its subqueries
-}
-
 // ParseRules checks the configuration's "rules", as docs/permissions.md describes them, against the schema.
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 	r := &Rules{
 		read: map[uint32]*condTemplate{}, families: map[familyName]*condTemplate{}, secret: secrets{},
-		sources: map[uint32]ruleInputs{}, broken: brokenRules{},
+		subqueries: map[uint32][]*row.Table{}, broken: brokenRules{},
 	}
 	r.Writes = newWriteRules(r.broken)
 	if len(text) == 0 || string(text) == "null" {
@@ -90,8 +84,7 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 		return err
 	}
 	if kind == "read" {
-		r.read[t.ID] = c
-		r.addSource(t, tree, tables)
+		r.read[t.ID], r.subqueries[t.ID] = c, append(r.subqueries[t.ID], tables...)
 	} else {
 		r.Writes.short[t.ID] = c
 	}

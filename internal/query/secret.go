@@ -13,6 +13,16 @@ import (
 // takes depends on their values.
 type secrets map[uint32][]int
 
+func secretsOf(rules ruleBook, tables []*row.Table) secrets {
+	s := secrets{}
+	for _, t := range tables {
+		if columns := rules.on(t).secret[t.ID]; columns != nil {
+			s[t.ID] = columns
+		}
+	}
+	return s
+}
+
 func (s secrets) parse(t *row.Table, tree any) error {
 	names, ok := tree.([]any)
 	if !ok && tree != nil {

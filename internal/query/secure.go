@@ -20,12 +20,12 @@ type secured struct {
 // securer joins one query with the rules.
 type securer struct {
 	*binding
-	rules *Rules
+	rules ruleBook
 	bound map[*row.Table]*Cond
 }
 
-func (r *Rules) secure(q *Query, b *binding) *secured {
-	u := securer{b, r, map[*row.Table]*Cond{}}
+func (c *compilation) secure(q *Query) *secured {
+	u := securer{&c.binding, c.rules, map[*row.Table]*Cond{}}
 	s := &secured{query: u.query(q, nil)}
 	s.query.findGates(&s.gates)
 	return s
@@ -86,10 +86,10 @@ func (c *Cond) withWhere(on []Join, where *Cond) *Cond {
 func (u *securer) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = u.rules.bindRead(q.Table, u.binder())
+		rule = u.rules.on(q.Table).bindRead(q.Table, u.binder())
 		u.bound[q.Table] = rule
 	}
-	rule = u.rules.withFamilies(rule, q.Table, q.Families, u.binder())
+	rule = u.rules.on(q.Table).withFamilies(rule, q.Table, q.Families, u.binder())
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
 	left := here.simplifyTop(rule)
 	if q.Where.hasCostlyTest() {

@@ -18,21 +18,17 @@ const (
 
 // Sieve tells the fates of one compiler's queries. One goroutine may use it.
 type Sieve struct {
-	left    *Compiler
-	reruled map[string]bool // by table
-	known   map[*Template]Fate
+	own, left *Compiler
+	later     *ruleTexts
+	known     map[*Template]Fate
 }
 
 // Sieve takes what migrations have left of the compiler's schema, with the latest rules.
 func (c *Compiler) Sieve(left *row.Schema) *Sieve {
-	own, later := c.schema.ReadRules(), left.ReadRules()
-	left = left.With(left.Tables, c.schema.Rules)
-	rules, _ := RulesOf(left)
-	s := &Sieve{left: NewCompiler(left, rules), reruled: map[string]bool{}, known: map[*Template]Fate{}}
-	for _, t := range c.schema.Tables {
-		s.reruled[t.Name] = own[t.Name] != later[t.Name]
+	return &Sieve{
+		own: c, left: CompilerOf(left.With(left.Tables, c.schema.Rules), c),
+		later: c.texts.followedBy(left.Rules), known: map[*Template]Fate{},
 	}
-	return s
 }
 
 // Fate takes a request that has compiled.
@@ -41,10 +37,13 @@ func (s *Sieve) Fate(r Request) Fate {
 	if ok {
 		return fate
 	}
-	if _, err := s.left.Renew(r); err != nil {
-		fate = Lost
-	} else if slices.ContainsFunc(r.template.tables, func(t *row.Table) bool { return s.reruled[t.Name] }) {
+	if slices.ContainsFunc(r.template.tables, func(t *row.Table) bool { return !s.own.texts.readAlike(s.later, t.Name) }) {
 		fate = Reruled
+	}
+	if !s.own.findsAll(r.template, s.left.schema) {
+		if _, err := s.left.Renew(r); err != nil {
+			fate = Lost
+		}
 	}
 	s.known[r.template] = fate
 	return fate

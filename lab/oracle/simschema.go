@@ -17,11 +17,11 @@ import (
 )
 
 func (n *simNode) newCompiler(schema *row.Schema) *query.Compiler {
-	rules, err := query.RulesOf(schema)
 	if !n.migrates {
+		_, err := query.RulesOf(schema)
 		must(err)
 	}
-	return query.NewCompiler(schema, rules)
+	return query.CompilerOf(schema, nil)
 }
 
 func (n *simNode) begin(epoch row.Epoch, version uint64) {

@@ -95,11 +95,8 @@ func newNodeOf(t testing.TB, rules string, tables []*row.Table, tune ...func(*Co
 		t.Fatal(err)
 	}
 	config := Config{
-		Epoch: row.Epoch{ID: "test", Schema: schema},
-		Compiler: func(schema *row.Schema) *query.Compiler {
-			rules, _ := query.RulesOf(schema) // a rule that a migration has broken closes its table
-			return query.NewCompiler(schema, rules)
-		},
+		Epoch:    row.Epoch{ID: "test", Schema: schema},
+		Compiler: func(schema *row.Schema) *query.Compiler { return query.CompilerOf(schema, nil) },
 		Views: registry.Config{Buckets: 1 << 14, Env: ivm.Env{
 			Hasher: rows.Hasher{Seed: 1}, MaxRows: 1000, MaxBytes: 64 << 20,
 		}},

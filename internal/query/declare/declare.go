@@ -10,6 +10,7 @@
 package declare
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,13 +30,48 @@ const cacheBytes = 1 << 20
 
 // Set is the declarations of one schema.
 type Set struct {
-	schema       *row.Schema
-	declarations []*declaration // sorted by name
-	instances    []Instance
+	schema  *row.Schema
+	texts   *texts
+	byTable sync.Map // the []*declaration for each table that a client has asked for
+	whole   func() *whole
 
 	mu          sync.RWMutex
 	cache       map[string]*candidates // by the text that a client sent
 	cachedBytes int
+}
+
+// whole is all the declarations of a Set, which a node needs only to prepare for them.
+type whole struct {
+	declarations []*declaration // sorted by name
+	instances    []Instance
+	err          error
+}
+
+// texts is the JSON of the declarations. It is split once for all the schemas that have the same.
+type texts struct {
+	all   []byte
+	split func() splitTexts
+}
+
+type splitTexts struct {
+	byName  map[string]json.RawMessage
+	byTable map[string][]string // the names of those that start from it, sorted
+	err     error
+}
+
+func newTexts(all []byte) *texts {
+	return &texts{all, sync.OnceValue(func() (s splitTexts) {
+		if len(all) > 0 && json.Unmarshal(all, &s.byName) != nil {
+			return splitTexts{err: errors.New("queries: give an object with a query for each name")}
+		}
+		s.byTable = map[string][]string{}
+		for _, name := range slices.Sorted(maps.Keys(s.byName)) {
+			var root struct{ From string }
+			_ = json.Unmarshal(s.byName[name], &root) // Parse reports what is no query
+			s.byTable[root.From] = append(s.byTable[root.From], name)
+		}
+		return s
+	})}
 }
 
 type declaration struct {
@@ -56,38 +92,70 @@ type candidates struct {
 // It returns a usable Set even with an error. A declaration that names a missing column stays in that Set, without
 // instances, so that during a migration a client is told about the column, and not that its query is undeclared.
 func Parse(schema *row.Schema, text []byte) (*Set, error) {
-	s := &Set{schema: schema}
-	var texts map[string]json.RawMessage
-	if len(text) > 0 && json.Unmarshal(text, &texts) != nil {
-		return s, errors.New("queries: give an object with a query for each name")
+	s := newSet(schema, newTexts(text))
+	return s, s.whole().err
+}
+
+// Of returns a schema's own declarations. It reads each only when that is needed, so its cost does not grow with them. It
+// takes the Set of the schema before, or nil.
+func Of(schema *row.Schema, earlier *Set) *Set {
+	if earlier != nil && bytes.Equal(earlier.texts.all, schema.Queries) {
+		return newSet(schema, earlier.texts)
 	}
-	var problems []error
-	for _, name := range slices.Sorted(maps.Keys(texts)) {
-		if err := s.add(schema, name, texts[name]); err != nil {
+	return newSet(schema, newTexts(schema.Queries))
+}
+
+func newSet(schema *row.Schema, from *texts) *Set {
+	s := &Set{schema: schema, texts: from}
+	s.whole = sync.OnceValue(s.readAll)
+	return s
+}
+
+func (s *Set) readAll() *whole {
+	w, problems := new(whole), []error{s.texts.split().err}
+	for _, name := range slices.Sorted(maps.Keys(s.texts.split().byName)) {
+		d, err := s.read(name)
+		if err == nil {
+			var instances []Instance
+			instances, err = instancesOf(s.schema, name, d.tree)
+			w.declarations, w.instances = append(w.declarations, d), append(w.instances, instances...)
+		}
+		if err != nil {
 			problems = append(problems, fmt.Errorf("queries.%s: %w", name, err))
 		}
 	}
-	return s, errors.Join(problems...)
+	w.err = errors.Join(problems...)
+	return w
 }
 
-func (s *Set) add(schema *row.Schema, name string, text []byte) error {
-	tree, err := decode(text)
+func (s *Set) read(name string) (*declaration, error) {
+	tree, err := decode(s.texts.split().byName[name])
 	if err != nil {
-		return err
+		return nil, err
 	}
-	r := reader{declaration: true, schema: schema}
+	r := reader{declaration: true, schema: s.schema}
 	pattern := r.query(tree, true)
-	if r.err != nil {
-		return r.err
+	return &declaration{name, tree, pattern}, r.err
+}
+
+// startingFrom returns the declarations whose root is a table, sorted by name.
+func (s *Set) startingFrom(table string) (all []*declaration) {
+	if known, ok := s.byTable.Load(table); ok {
+		return known.([]*declaration)
 	}
-	s.declarations = append(s.declarations, &declaration{name, tree, pattern})
-	instances, err := instancesOf(schema, name, tree)
-	s.instances = append(s.instances, instances...)
-	return err
+	for _, name := range s.texts.split().byTable[table] {
+		if d, err := s.read(name); err == nil {
+			all = append(all, d)
+		}
+	}
+	if all != nil {
+		s.byTable.Store(table, all)
+	}
+	return all
 }
 
 // Len returns the number of declarations.
-func (s *Set) Len() int { return len(s.declarations) }
+func (s *Set) Len() int { return len(s.texts.split().byName) }
 
 // Check returns the name of a declaration of which the query, with these params, is an instance. If there is none, its
 // error wraps ErrUndeclared. The text must be one that query.Parse accepts, which bounds its size and depth.
@@ -125,7 +193,9 @@ func (s *Set) candidatesFor(text []byte) *candidates {
 	if found.query = r.query(tree, true); r.err != nil {
 		return found
 	}
-	for _, d := range s.declarations {
+	fields, _ := tree.(map[string]any)
+	table, _ := fields["from"].(string)
+	for _, d := range s.startingFrom(table) {
 		m := matcher{anyParams: true}
 		if m.query(d.pattern, found.query) {
 			found.declarations = append(found.declarations, d)

@@ -176,7 +176,7 @@ func TestAClientCannotMakeTheSearchLong(t *testing.T) {
 	s := declared(t, `'where': {'and': [`+filters(`{'optional': ['a', '=', {'param': 'p%d'}]}`, maxOptional)+`['b', '=', $x]]}`)
 	tree, _ := decode(jsonOf(`{'from': 't', 'where': {'and': [` + filters(`['a', '=', '%d']`, 12) + `['c', '=', '1']]}}`))
 	var m matcher
-	if m.query(s.declarations[0].pattern, new(reader).query(tree, true)) || m.steps > 2*maxSteps {
+	if m.query(s.whole().declarations[0].pattern, new(reader).query(tree, true)) || m.steps > 2*maxSteps {
 		t.Errorf("it took %d steps", m.steps)
 	}
 }

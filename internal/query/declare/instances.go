@@ -19,7 +19,7 @@ type Instance struct {
 // Instances returns representative instances of every declaration. In each of its orders, a declaration is taken
 // without its optional filters, with each of them alone, and with all of them. So n optional filters give n+2 instances
 // and not 2^n, yet every filter appears with the mandatory ones that an index for it would begin with.
-func (s *Set) Instances() []Instance { return s.instances }
+func (s *Set) Instances() []Instance { return s.whole().instances }
 
 // instancesOf returns none if any of them does not fit the schema.
 func instancesOf(schema *row.Schema, name string, tree any) ([]Instance, error) {

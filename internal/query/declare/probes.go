@@ -21,7 +21,7 @@ type Probe struct {
 
 // Probes returns each column that each declaration probes, once.
 func (s *Set) Probes(schema *row.Schema) (all []Probe) {
-	for _, d := range s.declarations {
+	for _, d := range s.whole().declarations {
 		f := probeFinder{schema: schema, name: d.name}
 		f.query(d.tree)
 		slices.SortFunc(f.found, func(a, b Probe) int {

@@ -67,12 +67,12 @@ func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
 }
 
 // partsOf returns a recent sample of the parts of jsonb values that the rules compare with claims.
-func (m *claimMonitor) partsOf(sample func() query.PartSample) query.PartSample {
+func (m *claimMonitor) partsOf(sample func(*query.Rules) query.PartSample) query.PartSample {
 	const sampleEvery = time.Minute
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if sample != nil && m.rules.ComparesParts() && time.Since(m.sampled) > sampleEvery {
-		m.parts, m.sampled = sample(), time.Now()
+		m.parts, m.sampled = sample(m.rules), time.Now()
 	}
 	return m.parts
 }

@@ -50,7 +50,7 @@ type Config struct {
 	// the client. It is given the check of that id against a secret.
 	ResendFrom func(ctx context.Context, user, client string, issued func([]byte) (time.Time, error)) (uint64, *protocol.Error)
 	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
-	SampleParts func() query.PartSample
+	SampleParts func(*query.Rules) query.PartSample
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.
