@@ -220,6 +220,9 @@ func (db *DB) install(ctx context.Context, conn *pgx.Conn, why occasion) error {
 	if err := db.checkMayInstall(ctx, conn); err != nil {
 		return err
 	}
+	if err := db.outwaitLongJobs(ctx, conn); err != nil {
+		return err
+	}
 	return db.runInstall(ctx, conn, why)
 }
 

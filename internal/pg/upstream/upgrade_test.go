@@ -24,6 +24,31 @@ func TestAnUpgradeWaitsForNoMutator(t *testing.T) {
 	}
 }
 
+// The next epoch could not begin before the job's end, so this one must go on until then.
+func TestAnUpgradeLeavesTheEpochServingBesideALongJob(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, `create table t (id int primary key); create table unsynced (id int)`, tables("t"))
+	f.exec("update levada.meta set version = version - 1")
+	job, upgraded := f.open("insert into unsynced values (1)"), make(chan error, 1)
+	go func() {
+		_, err := f.db.Install(f.ctx)
+		upgraded <- err
+	}()
+	f.await("the upgrade waits, or is over", func() bool {
+		return len(upgraded) > 0 || ask[bool](f, `select exists (select from pg_stat_activity
+			where pid <> pg_backend_pid() and query like 'select pg_snapshot_xmin(pg_current_snapshot()) <%')`)
+	})
+	f.exec("insert into t values (1)")
+	if ops := f.catchUp(); len(upgraded) > 0 || len(ops) != 1 {
+		t.Fatalf("beside the job, the upgrade has gone ahead, or the tailer got %v", ops)
+	}
+	f.goOn(job, "commit")
+	f.must(<-upgraded)
+	if ask[int](f, "select version from levada.meta") != installVersion {
+		t.Error("there was no upgrade")
+	}
+}
+
 func TestAnUpgradeFromAnEarlyBuildWaitsUntilThatHasStopped(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
