@@ -129,6 +129,7 @@ func (c *crowd) list(ctx context.Context) (err error) {
 	c.paneNames = c.workload.PaneNames()
 	from, to := c.share.Share(c.plan.Clients)
 	c.seats = make([]atomic.Pointer[user], to-from)
+	c.dialer.spread(len(c.seats), c.plan.Nodes)
 	c.roles = c.cast()
 	if c.resting, err = c.workload.ListClients(ctx, c.plan.Upstream, c.plan.Data, from+1, to); err != nil {
 		return err

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,6 +136,35 @@ func (c *lineConn) Close() error {
 type dialer struct {
 	net.Dialer
 	trusted *x509.CertPool // nil without TLS
+
+	// Linux looks through all its even ports before it gives a connection an odd one. With 14,000 connections to one node, each
+	// further dial takes milliseconds, and the whole process stalls. So on loopback every other dial may have a second address.
+	second *net.Dialer
+	dials  atomic.Uint32
+}
+
+// manyClients is how many one source address serves with room for the ports that are not yet free again.
+const manyClients = 10_000
+
+// spread gives the dialer its second address, if it has so many clients and that is possible.
+func (d *dialer) spread(clients int, nodes []string) {
+	source := net.IPv4(127, 0, 0, 1).To4()
+	if d.LocalAddr != nil {
+		source = slices.Clone(d.LocalAddr.(*net.TCPAddr).IP.To4())
+	}
+	elsewhere := func(addr string) bool { return !strings.HasPrefix(addr, "127.") }
+	if clients <= manyClients || runtime.GOOS != "linux" || !source.IsLoopback() || slices.ContainsFunc(nodes, elsewhere) {
+		return
+	}
+	source[1]++
+	d.second = &net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: source}, Control: pickPortLate}
+}
+
+func (d *dialer) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	if d.second != nil && d.dials.Add(1)%2 == 0 {
+		return d.second.DialContext(ctx, network, addr)
+	}
+	return d.Dialer.DialContext(ctx, network, addr)
 }
 
 // newDialer sends no keep-alives: the node's beats do that job.
