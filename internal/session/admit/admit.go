@@ -25,12 +25,15 @@ const (
 	calm, strained = 30 * time.Millisecond, 130 * time.Millisecond
 	// leastShare of the turns to load is left even then, so that the few who come at ordinary times need not wait.
 	leastShare = 8
-	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it.
-	trickleGap = 10 * time.Millisecond
+	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
+	// is only late they get a fifth, since a flood may be what makes it late, and honest dials wait among the flood's.
+	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
+	// Up to manyHandshakes are over so soon that holding them back would do nothing for the arrivals that have begun.
+	manyHandshakes = 256
 	// hurryAfter is a third of the time that a client gives a dial. Once welcomed, it waits for as long as it has heartbeats.
 	hurryAfter = time.Second
 	// reviewGap is how often those who are held back by the node's load look at that again.
-	reviewGap = 5 * time.Millisecond
+	reviewGap = lateGap
 
 	// crowd is far more waiting clients than there are at ordinary times.
 	crowd = 64
@@ -89,12 +92,15 @@ type Controller struct {
 	mu      sync.Mutex
 	out     [stages]int       // turns
 	waiters [stages]list.List // of *waiter, oldest first
-	// further has the handshakes of networks that have more than a few waiting (handshakes.go).
-	further   list.List
-	byNetwork map[netip.Addr]int
-	shookAt   time.Time // when the last handshake began
-	review    *time.Timer
-	reviewing bool
+	// again has those who wait to load and whose user has just asked for another turn (place.go).
+	again list.List
+	// further has the handshakes of networks that have more than a few waiting, and stale those of them that are
+	// about to be given up (handshakes.go).
+	further, stale list.List
+	byNetwork      map[netip.Addr]int
+	shookAt        time.Time // when the last handshake began
+	review         *time.Timer
+	reviewing      bool
 
 	entered   int           // the Places that have not joined
 	behindOwn int           // those of them that wait only for other sockets of their own user
@@ -132,18 +138,18 @@ func (c *Controller) dispatch() {
 	for c.out[hello] < c.quickTurns() && c.waiters[hello].Len() > 0 {
 		c.answer(first(&c.waiters[hello]), true)
 	}
-	mayLoad := func(turns int) bool { return c.out[load] < turns && c.waiters[load].Len() > 0 }
+	mayLoad := func(turns int) bool { return c.out[load] < turns && c.loads() > 0 }
 	mayShake := func() bool { return c.out[handshake] < c.quickTurns() && c.handshakes() > 0 }
 	if !mayLoad(c.cfg.Loading) && !mayShake() {
 		return
 	}
 	node, now := c.cfg.Node(), time.Now()
 	for turns := c.loadTurns(node); mayLoad(turns); {
-		c.answer(first(&c.waiters[load]), true)
+		c.answer(c.nextLoad(), true)
 	}
 	for mayShake() && c.mayBegin(node, now) {
 		c.shookAt = now
-		c.answer(c.nextHandshake(), true)
+		c.answer(c.nextHandshake(now), true)
 	}
 	if (mayLoad(c.cfg.Loading) || mayShake()) && !c.reviewing {
 		c.setReview()
@@ -152,14 +158,15 @@ func (c *Controller) dispatch() {
 
 // mayBegin reports whether a further arrival is to be begun.
 func (c *Controller) mayBegin(node Node, now time.Time) bool {
-	begun := c.waiters[hello].Len() + c.waiters[load].Len()
+	rested := now.Sub(c.shookAt) * time.Duration(c.cfg.Cores)
+	finishesFirst := c.waiters[hello].Len()+c.loads() >= c.cfg.Loading && c.handshakes() > manyHandshakes
 	switch {
-	case now.Sub(c.shookAt) >= trickleGap/time.Duration(c.cfg.Cores):
-		return true
-	case node.Overloaded || node.Late >= strained:
-		return false
+	case node.Overloaded, finishesFirst && !c.hasWaited(now, hurryAfter):
+		return rested >= trickleGap
+	case node.Late >= strained:
+		return rested >= lateGap
 	}
-	return begun < c.cfg.Loading || c.hasWaited(now, hurryAfter)
+	return true
 }
 
 func (c *Controller) setReview() {

@@ -3,6 +3,7 @@ package admit
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -42,18 +43,22 @@ func (r *rig) become(node Node) {
 // arrive has so many users' clients ask for a turn to load, one after another.
 func (r *rig) arrive(clients int) {
 	for range clients {
-		place, refusal := r.Enter(r.t.Context().Done())
-		if refusal != nil {
-			r.t.Fatal(refusal)
-		}
-		go func() {
-			defer place.Leave()
-			if place.Approach(new(User)) == nil && place.Load() == nil {
-				r.loading <- place
-			}
-		}()
-		synctest.Wait()
+		r.arriveAs(new(User))
 	}
+}
+
+func (r *rig) arriveAs(user *User) {
+	place, refusal := r.Enter(r.t.Context().Done())
+	if refusal != nil {
+		r.t.Fatal(refusal)
+	}
+	go func() {
+		defer place.Leave()
+		if place.Approach(user) == nil && place.Load() == nil {
+			r.loading <- place
+		}
+	}()
+	synctest.Wait()
 }
 
 // dial begins so many handshakes, which take no time.
@@ -95,8 +100,13 @@ func TestArrivalsHaveFewerTurnsAsConnectedClientsAreServedLater(t *testing.T) {
 func TestArrivalsAreFinishedBeforeOthersAreBegunUnlessThoseWouldGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
+		crowd := func() { // that has come all at once
+			r.node.Store(&Node{Overloaded: true})
+			r.dial(1000)
+			r.node.Store(new(Node))
+		}
 		r.arrive(64)
-		r.dial(1000)
+		crowd()
 		time.Sleep(hurryAfter - trickleGap)
 		if synctest.Wait(); r.shaken.Load() != int64(hurryAfter/trickleGap) {
 			t.Errorf("%d were begun beside a line", r.shaken.Load())
@@ -105,7 +115,7 @@ func TestArrivalsAreFinishedBeforeOthersAreBegunUnlessThoseWouldGiveUp(t *testin
 		if synctest.Wait(); r.shaken.Load() != 1000 {
 			t.Errorf("only %d were begun in time", r.shaken.Load())
 		}
-		r.dial(1000)
+		crowd()
 		(<-r.loading).Loaded()
 		if synctest.Wait(); r.shaken.Load() != 2000 {
 			t.Errorf("%d still wait, though the line is short", r.Counts().Handshakes)
@@ -114,16 +124,16 @@ func TestArrivalsAreFinishedBeforeOthersAreBegunUnlessThoseWouldGiveUp(t *testin
 }
 
 func TestAStrainedNodeSpendsLittleOnHandshakesHoweverLongTheyWait(t *testing.T) {
-	for _, node := range []Node{{Late: strained}, {Overloaded: true}} {
+	for node, gap := range map[Node]time.Duration{{Late: strained}: lateGap, {Overloaded: true}: trickleGap} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
 			r.become(node)
-			r.dial(1000)
+			r.dial(2000)
 			time.Sleep(3 * time.Second)
-			if synctest.Wait(); r.shaken.Load() != int64(1+3*time.Second/trickleGap) {
+			if synctest.Wait(); r.shaken.Load() != int64(1+3*time.Second/gap) {
 				t.Errorf("at %+v, %d were begun", node, r.shaken.Load())
 			}
-			if r.become(Node{}); r.shaken.Load() != 1000 {
+			if r.become(Node{}); r.shaken.Load() != 2000 {
 				t.Errorf("afterwards %d still wait", r.Counts().Handshakes)
 			}
 		})
@@ -198,6 +208,27 @@ func TestALineThatStandsStillForWantOfTimeTakesNobody(t *testing.T) {
 		r.become(Node{Late: strained})
 		if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS == 0 {
 			t.Errorf("it was told %+v", refusal)
+		}
+	})
+}
+
+func TestAUserWhoKeepsAskingIsPassedButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, greedy := newRig(t, func(c *Config) { c.Loading = 1 }), new(User)
+		for range 3 {
+			r.arriveAs(greedy)
+		}
+		r.arrive(1)
+		time.Sleep(passedFor + time.Second)
+		r.arrive(1)
+		var order []bool
+		for range 5 {
+			place := <-r.loading
+			order = append(order, place.user == greedy)
+			place.Loaded()
+		}
+		if want := []bool{true, false, true, true, false}; !slices.Equal(order, want) {
+			t.Errorf("the turns were that user's as in %v, want %v", order, want)
 		}
 	})
 }

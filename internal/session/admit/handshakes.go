@@ -13,20 +13,22 @@ const (
 	fewHandshakes = 8
 	// A turn that ends wakes the next handshake on the same core, ahead of all other work there. So only so many run in a row.
 	handshakesInARow = 4
+	// staleAfter is half of the time that a client gives a dial.
+	staleAfter = 1500 * time.Millisecond
 )
 
 // Handshake waits for a turn to compute a TLS handshake's keys and signature. It reports false if none came in time.
 // Otherwise the caller must call EndHandshake.
 //
-// The newest goes first. A client gives a dial only a few seconds, so in a long line the oldest has no time left to use
-// its signature. It would dial again, the line would stay as long, and nobody would ever get through.
+// A stranger may dial faster than the node can sign. So what a network has beyond a few waits in a second list, as does a
+// whole crowd behind a load balancer. That list goes in order, or whoever dials again and again would always be ahead.
 //
-// A stranger who dials faster than the node can sign would nearly always be the newest. So what a network has beyond a
-// few waits in a second list. Behind a load balancer that list has the whole crowd, in the same order.
+// But a client gives a dial only a few seconds, so in a long line the oldest has no time left to use its signature. It would
+// dial again, the line would stay as long, and nobody would ever get through. So those that have waited too long go last.
 func (c *Controller) Handshake(network netip.Addr) bool {
 	c.mu.Lock()
 	if c.handshakes() >= MaxUnauthenticated { // Conns has closed the oldest by now
-		c.answer(cmp.Or(c.further.Front(), c.waiters[handshake].Front()).Value.(*waiter), false)
+		c.answer(cmp.Or(c.stale.Front(), c.further.Front(), c.waiters[handshake].Front()).Value.(*waiter), false)
 	}
 	in := &c.waiters[handshake]
 	if c.byNetwork[network]++; c.byNetwork[network] > fewHandshakes {
@@ -37,7 +39,7 @@ func (c *Controller) Handshake(network netip.Addr) bool {
 		return false
 	}
 	// All else that can run goes first, and so the listener too. On one core each handshake would otherwise be over
-	// before the next was accepted, and the crowd would wait in the kernel, where the oldest is first.
+	// before the next was accepted, and the crowd would wait in the kernel, where its wait cannot be seen.
 	if alone || c.shaken.Add(1)%handshakesInARow == 0 {
 		runtime.Gosched()
 	}
@@ -48,15 +50,21 @@ func (c *Controller) Handshake(network netip.Addr) bool {
 func (c *Controller) EndHandshake() { c.end(handshake) }
 
 // handshakes returns how many wait. The caller holds the lock, as for the next two.
-func (c *Controller) handshakes() int { return c.waiters[handshake].Len() + c.further.Len() }
+func (c *Controller) handshakes() int {
+	return c.waiters[handshake].Len() + c.further.Len() + c.stale.Len()
+}
 
-func (c *Controller) nextHandshake() *waiter {
-	return cmp.Or(c.waiters[handshake].Back(), c.further.Back()).Value.(*waiter)
+func (c *Controller) nextHandshake(now time.Time) *waiter {
+	for c.further.Len() > 0 && now.Sub(first(&c.further).since) > staleAfter {
+		w := c.further.Remove(c.further.Front()).(*waiter)
+		w.list, w.place = &c.stale, c.stale.PushBack(w)
+	}
+	return cmp.Or(c.waiters[handshake].Back(), c.further.Front(), c.stale.Back()).Value.(*waiter)
 }
 
 func (c *Controller) hasWaited(now time.Time, wait time.Duration) bool {
 	oldest := func(l *list.List) bool { return l.Len() > 0 && now.Sub(first(l).since) >= wait }
-	return oldest(&c.waiters[handshake]) || oldest(&c.further)
+	return c.stale.Len() > 0 || oldest(&c.waiters[handshake]) || oldest(&c.further)
 }
 
 // ipv6Bits is the prefix that a provider commonly gives to one customer, who may use any address in it.

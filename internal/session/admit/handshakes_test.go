@@ -93,3 +93,31 @@ func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
 		}
 	}
 }
+
+// Behind a load balancer all dials have one address. Fifty strangers each dial again as soon as they have been signed for.
+func TestStrangersWhoKeepDialingDoNotBuryAnHonestDial(t *testing.T) {
+	const strangers, signing = 50, 2 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		line, end := newRig(t), time.Now().Add(5*time.Second)
+		dial := func() {
+			if line.Handshake(netip.Addr{}) {
+				time.Sleep(signing)
+				line.EndHandshake()
+			}
+		}
+		var all sync.WaitGroup
+		for range strangers {
+			all.Go(func() {
+				for time.Now().Before(end) {
+					dial()
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if dial(); time.Since(began) > (strangers+2)*signing {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+		all.Wait()
+	})
+}

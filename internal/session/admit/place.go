@@ -10,9 +10,13 @@ import (
 // ForUser is how many of one user's sockets may be in line or loading. More would fill the line ahead of everyone else.
 const ForUser = 4
 
+// A user who has asked for a turn within passedFor is passed by the others who ask within as long.
+const passedFor = 2 * time.Second
+
 // User is one user's share of the line. The Controller's lock guards it, and the zero User has taken no place.
 type User struct {
 	places  int
+	asked   time.Time       // when one of its sockets last asked for a turn
 	waiting []chan struct{} // its further sockets, oldest first; each is closed when it is handed a place
 }
 
@@ -90,17 +94,36 @@ func (p *Place) Approach(user *User) *protocol.Error {
 	return nil
 }
 
-// Load waits for a turn to load, in the order of asking. A client that has stepped aside goes first.
+// Load waits for a turn to load, in the order of asking. A client that has stepped aside goes first, and a user who keeps
+// asking goes later.
 func (p *Place) Load() *protocol.Error {
 	c := p.c
 	c.mu.Lock()
-	if !c.await(&waiter{stage: load}, &c.waiters[load], p.returned, p.deadline, p.gone) {
+	line := &c.waiters[load]
+	if p.user != nil && !p.returned {
+		if time.Since(p.user.asked) < passedFor {
+			line = &c.again
+		}
+		p.user.asked = time.Now()
+	}
+	if !c.await(&waiter{stage: load}, line, p.returned, p.deadline, p.gone) {
 		return c.Refusal()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p.began, p.overdue = time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
 	return nil
+}
+
+// loads returns how many wait for a turn to load. The caller holds the lock, as for the next.
+func (c *Controller) loads() int { return c.waiters[load].Len() + c.again.Len() }
+
+func (c *Controller) nextLoad() *waiter {
+	line := &c.waiters[load]
+	if line.Len() == 0 || c.again.Len() > 0 && first(line).since.Sub(first(&c.again).since) > passedFor {
+		line = &c.again
+	}
+	return first(line)
 }
 
 // review ends a long turn if the engine has little to open: the group is slow, not the engine, and must not hold up

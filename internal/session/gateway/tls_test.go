@@ -6,8 +6,6 @@ import (
 	"net"
 	"net/url"
 	"runtime"
-	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -110,24 +108,26 @@ func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
 	}
 }
 
-// The crowd is in the kernel's backlog before the node accepts anybody, as after a restart.
-func TestOnOneCoreTheNewestOfACrowdIsSignedForEarly(t *testing.T) {
+// The crowd is in the kernel's backlog before the node accepts anybody, as after a restart. The node cannot tell for how
+// long a dial has waited there.
+func TestOnOneCoreACrowdLeavesTheKernelBeforeMostAreSignedFor(t *testing.T) {
 	const clients = 120 // the shortest backlog that a system gives is 128
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer tcp.Close()
-	for i := range clients {
+	for range clients {
 		conn, err := net.Dial("tcp", tcp.Addr().String())
 		must(t, err)
 		defer conn.Close()
 		must(t, conn.SetReadDeadline(time.Unix(1, 0))) // so that it only sends its first message
-		_ = tls.Client(conn, &tls.Config{ServerName: "client" + strconv.Itoa(i)}).Handshake()
+		_ = tls.Client(conn, &tls.Config{ServerName: "node"}).Handshake()
 	}
 
-	names := make(chan string, clients)
-	config := &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		names <- hello.ServerName
+	var accepted atomic.Int64
+	signed := make(chan int64, clients) // how many had been accepted by then
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		signed <- accepted.Load()
 		return nil, errors.New("its turn is all that counts")
 	}}
 	paced := admit.Listen(tcp, admit.NewConns(clients, time.Hour), nil, nil)
@@ -137,16 +137,19 @@ func TestOnOneCoreTheNewestOfACrowdIsSignedForEarly(t *testing.T) {
 	for range clients {
 		conn, err := l.Accept()
 		must(t, err)
+		accepted.Add(1)
 		go func() {
 			defer conn.Close()
 			_ = conn.(*tls.Conn).Handshake()
 		}()
 	}
-	var order []string
+	early := 0
 	for range clients {
-		order = append(order, receive(t, names))
+		if receive(t, signed) < clients-1 {
+			early++
+		}
 	}
-	if place := slices.Index(order, "client"+strconv.Itoa(clients-2)); place > clients/2 {
-		t.Errorf("the newest but one was signed for after %d others", place)
+	if early > clients/2 {
+		t.Errorf("the newest but one was accepted after %d others had been signed for", early)
 	}
 }
