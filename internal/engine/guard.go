@@ -19,13 +19,23 @@ var (
 // cannot be put down to one query: it ends the run, and the next begins with a new hub. A fault in one of the copy's mapped
 // files also has the copy replaced.
 func (r *run) guard(f func()) {
+	if crash := attempt(f); crash != nil {
+		r.abandon(crash)
+	}
+}
+
+// attempt returns the panic of a function, or nil. One that was caught before, without the lock, is returned as it is.
+func attempt(f func()) (crash *sched.Panic) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			r.abandon(&sched.Panic{Cause: cause, Stack: debug.Stack()})
+			if crash, _ = cause.(*sched.Panic); crash == nil {
+				crash = &sched.Panic{Cause: cause, Stack: debug.Stack()}
+			}
 		}
 	}()
 	f()
+	return nil
 }
 
 // abandon ends the run after a panic. What the hub then fails to release stays in memory, or on the disk, until the process ends.
@@ -33,7 +43,7 @@ func (r *run) abandon(crash *sched.Panic) {
 	if r.abandoned {
 		return
 	} else if !crash.Fault() && !r.config.recovers {
-		panic(crash.Cause)
+		panic(fmt.Sprintf("%v\n%s", crash.Cause, crash.Stack))
 	}
 	r.abandoned = true
 	r.stopped.Store(true)

@@ -242,21 +242,31 @@ func (r *run) tick(t store.Tick) {
 		r.strained.Store(int64(r.now()))
 	}
 	pacer := pace.New(r.config.Hold, r.config.Load())
-	took := r.do(func(h *hub.Hub) {
-		h.Pacer = pacer
-		h.Advance(t)
-		if epoch := r.schema.Load().Epoch; epoch.Schema != h.Compiler().Schema() {
-			r.publishSchema(epoch.ID)
-			r.config.Log.Info("the schema has changed, or an index is built",
-				"schema", h.Compiler().Schema().Number, "version", h.Version())
-		}
-		r.version.Store(h.Version())
-		r.ticked.Store(int64(r.now()))
-		r.ticks++
-	})
-	if !took {
+	if !r.do(func(h *hub.Hub) { h.Pacer = pacer; h.Stage(t) }) {
 		t.Snapshot.Release()
+		return
 	}
+	for done := false; !done && !r.stopped.Load(); {
+		crash := attempt(r.hub.Views().Match)
+		r.do(func(h *hub.Hub) {
+			if crash != nil {
+				panic(crash)
+			} else if done = h.Publish(); done {
+				r.published(h)
+			}
+		})
+	}
+}
+
+func (r *run) published(h *hub.Hub) {
+	if epoch := r.schema.Load().Epoch; epoch.Schema != h.Compiler().Schema() {
+		r.publishSchema(epoch.ID)
+		r.config.Log.Info("the schema has changed, or an index is built",
+			"schema", h.Compiler().Schema().Number, "version", h.Version())
+	}
+	r.version.Store(h.Version())
+	r.ticked.Store(int64(r.now()))
+	r.ticks++
 }
 
 // stop sends every client away, and has the workers end. The caller holds the lock.

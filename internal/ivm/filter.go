@@ -86,3 +86,24 @@ func (f *Filter) locate(v *View, n *Node, cells row.Row) position {
 	}
 	return position{}
 }
+
+// sieve returns the part of the Filter that needs no view's values, for a route.Template. It is nil if there is none.
+func (n *Node) sieve() func(*store.Change) bool {
+	tests := slices.DeleteFunc(slices.Clone(n.Source.Tests), func(test *query.Cond) bool { return !isConstant(test) })
+	if len(tests) == 0 && !n.Hidden {
+		return nil
+	}
+	passes := func(cells row.Row) bool {
+		return cells != nil && !slices.ContainsFunc(tests, func(test *query.Cond) bool { return !test.Test(n.Query.Table, cells) })
+	}
+	return func(c *store.Change) bool {
+		return (passes(c.Old.Row) || passes(c.New.Row)) && (!n.Hidden || differ(c, n.reads))
+	}
+}
+
+func isConstant(c *query.Cond) bool {
+	if c.Op == query.And || c.Op == query.Or {
+		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !isConstant(part) })
+	}
+	return c.Op == query.IsNull || c.Op == query.NotNull
+}

@@ -86,8 +86,11 @@ func NewPlan(form query.Form) *Plan {
 	return p
 }
 
-// Reads reports whether the plan may read a table. It can err towards yes.
-func (p *Plan) Reads(t *row.Table) bool { return p.tables&rows.TableBit(t.ID) != 0 }
+// Reads reports whether the plan reads a table, under any schema.
+func (p *Plan) Reads(t *row.Table) bool {
+	return p.tables&rows.TableBit(t.ID) != 0 &&
+		slices.ContainsFunc(p.nodes, func(n *Node) bool { return n.Query.Table.ID == t.ID })
+}
 
 // Sources returns everything that a view of the plan may look rows up in, at its hydration or in a repair.
 func (p *Plan) Sources() (all []*access.Source) {

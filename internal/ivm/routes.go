@@ -198,7 +198,7 @@ func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 // newSite completes a template for a node. With through set, it also makes the sites of the subqueries that are routed
 // through that node.
 func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
-	t.Table, t.Columns = n.Query.Table, columnsOf(terms)
+	t.Table, t.Columns, t.Sieve = n.Query.Table, columnsOf(terms), n.sieve()
 	s := &site{template: route.NewTemplate(t), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Subqueries {

@@ -55,6 +55,8 @@ type Knobs struct {
 	Unshared bool       `json:"unshared,omitempty"` // each client has views of its own
 	Polled   bool       `json:"polled,omitempty"`   // no change is routed
 	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
+	// Large, if not 0, is how many changes make a tick large. Anything may then happen between the steps of a tick.
+	Large int `json:"large,omitempty"`
 
 	Starve      int  `json:"starve,omitempty"`       // of so many slices of views, one stands still for up to some seconds
 	Busy        bool `json:"busy,omitempty"`         // meanwhile, sockets stay busy for several steps

@@ -77,7 +77,7 @@ func (n *simNode) noteExcuses() (after func()) {
 
 // noteIdle follows each passing of time.
 func (n *simNode) noteIdle() {
-	if n.hub.Queue().Waiting()+len(n.taken)+len(n.sliced) == 0 {
+	if n.hub.Queue().Waiting()+len(n.taken)+len(n.sliced) == 0 && n.staged == noTick {
 		n.idleAt = n.now
 	}
 }

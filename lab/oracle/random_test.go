@@ -197,6 +197,7 @@ func checkReach(t *testing.T, total Counts) {
 		"queries refused by a full node", "queries refused at their deadline",
 		"queries refused for their user's budget",
 		"views with weak hashes", "views that are not shared", "views that are polled",
+		"slices of views between the matching and the publishing of a tick",
 		"pieces", "ticks during a task", "rehydrations", "slices of the class long", "slices of the class background",
 		"queries refused", "queries dropped", "frames lost", "crashes",
 		"resumes from the hello", "resumes from a record", "resumes from need_content", "resumes on a node that is behind",

@@ -31,9 +31,10 @@ type simNode struct {
 
 	loaded uint64            // the version of its first copy, which all rows of that copy claim
 	log    []row.Transaction // yet to be applied
-	taken  []*sched.Run      // that a worker has taken, and not yet run
-	sliced []*sched.Run      // whose slice has run, and that the hub has yet to hear of
-	idleAt time.Duration     // when time last passed while it had no task
+	staged tickStep
+	taken  []*sched.Run  // that a worker has taken, and not yet run
+	sliced []*sched.Run  // whose slice has run, and that the hub has yet to hear of
+	idleAt time.Duration // when time last passed while it had no task
 
 	starved map[*sched.Run]time.Duration // of those that are taken: until when they stand still
 }
@@ -101,6 +102,7 @@ func (n *simNode) stop() {
 	}
 	n.stalled = stalled
 	n.hub.Close()
+	n.staged = noTick
 	n.rows.Close()
 }
 
@@ -146,6 +148,10 @@ func (n *simNode) poll() {
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
+	if n.staged != noTick {
+		n.goOnWithTick()
+		return true
+	}
 	count := min(most*(1+n.Knobs.Tick), n.available())
 	if count == 0 {
 		return false
@@ -158,8 +164,10 @@ func (n *simNode) tick(most int) bool {
 	must(err)
 	n.log = slices.Concat(rest, n.log[count:])
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
-	n.hub.Advance(tick)
-	must(n.hub.Err())
+	n.hub.Stage(tick)
+	for n.staged = toMatch; n.Knobs.Large == 0 && n.staged != noTick; {
+		n.goOnWithTick()
+	}
 	n.counts["ticks"]++
 	if count > 3 {
 		n.counts["ticks of over three commits or pieces"]++
@@ -168,6 +176,25 @@ func (n *simNode) tick(most int) bool {
 		n.counts["ticks during a task"]++
 	}
 	return true
+}
+
+// tickStep is what a node does next with the tick that it has staged.
+type tickStep uint8
+
+const (
+	noTick tickStep = iota
+	toMatch
+	toPublish
+)
+
+func (n *simNode) goOnWithTick() {
+	if n.staged == toMatch {
+		n.hub.Views().Match()
+		n.staged = toPublish
+	} else if n.staged = toMatch; n.hub.Publish() {
+		n.staged = noTick
+	}
+	must(n.hub.Err())
 }
 
 // A worker takes a task, runs a slice of it, and tells the hub. Anything may happen between those three.
@@ -199,6 +226,9 @@ func (n *simNode) runSlice() bool {
 		if run := n.taken[(first+i)%len(n.taken)]; n.runnable(run) {
 			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
 			delete(n.starved, run)
+			if _, ofView := run.Job().(*registry.View); ofView && n.staged == toPublish {
+				n.counts["slices of views between the matching and the publishing of a tick"]++
+			}
 			run.Slice()
 			n.rows.Sweep()
 			n.sliced = append(n.sliced, run)

@@ -37,7 +37,7 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
 	}
 	views.Kept = registry.Kept{For: time.Duration(k.KeptMS) * time.Millisecond, Changes: k.KeptChanges, Bytes: k.KeptBytes}
-	if k.Slices {
+	if views.LargeTick = k.Large; k.Slices {
 		views.ReadPrice = sched.SliceTime / 16
 	}
 	n.hub = hub.New(hub.Config{

@@ -222,6 +222,13 @@ func (n *node) apply(t row.Transaction) {
 	n.must(n.Err())
 }
 
+// Advance lets nothing happen between the steps of a tick.
+func (n *node) Advance(t store.Tick) {
+	n.Stage(t)
+	for n.Views().Match(); !n.Publish(); n.Views().Match() {
+	}
+}
+
 func (n *node) commit(ops ...row.Op) {
 	n.advance(ops...)
 	n.wait(0)

@@ -90,9 +90,10 @@ type Hub struct {
 	// patchAlarms ring when a patch is due. The alarms for other chores are many and far off, and would make that heap deep.
 	patchAlarms, choreAlarms sched.Alarms[*Group]
 
-	version    uint64 // the latest that is whole
-	searchAt   int64  // the registry's Stats.Charged at which freeMemory next looks for a user who holds too much
-	outOfTurn  int    // groups that are loading without a turn, and whose users are not far in debt
+	staged     store.Tick // until it is published
+	version    uint64     // the latest that is whole
+	searchAt   int64      // the registry's Stats.Charged at which freeMemory next looks for a user who holds too much
+	outOfTurn  int        // groups that are loading without a turn, and whose users are not far in debt
 	damage     error
 	patchSteps []*patchStep // spare ones
 }
@@ -139,6 +140,7 @@ func (h *Hub) Shutdown(reason *protocol.Error) {
 	for len(h.all) > 0 {
 		h.all[len(h.all)-1].fail(reason)
 	}
+	h.views.Stop()
 }
 
 // Abandon is Shutdown for a hub that a panic has left in an unknown state. Every client is sent the reason, whatever else fails.
@@ -152,6 +154,7 @@ func (h *Hub) Abandon(reason *protocol.Error, try func(func())) {
 	for _, g := range all {
 		try(g.Leave)
 	}
+	try(h.views.Stop)
 }
 
 // Close releases every snapshot and every row.
@@ -213,8 +216,9 @@ func (h *Hub) End(r *sched.Run) {
 	}
 }
 
-// Advance takes over a tick and its snapshot. It only finds out which views and groups have work, and queues that.
-func (h *Hub) Advance(t store.Tick) {
+// Stage takes over a tick and its snapshot. Views().Match, without the lock, and Publish must follow in turn, until that
+// reports true. Together they only find out which views and groups have work, and queue that.
+func (h *Hub) Stage(t store.Tick) {
 	for i := 0; t.Schema != nil && i < len(h.all); i++ {
 		h.all[i].patcher.noteMigration()
 	}
@@ -224,17 +228,26 @@ func (h *Hub) Advance(t store.Tick) {
 	if migrated {
 		h.views.Retire(h.schemas.Gone)
 	}
-	h.views.Advance(t)
-	if !t.More {
-		h.version = t.Version
-	}
-	h.followLedger(t, last+1)
-	if migrated {
+	h.views.Stage(t)
+	if h.staged = t; migrated {
 		h.migrator.begin()
 	}
-	if invariants.Enabled {
+}
+
+// Publish reports whether clients may now be shown the staged tick.
+func (h *Hub) Publish() bool {
+	if !h.views.Publish() {
+		return false
+	}
+	if !h.staged.More {
+		h.version = h.staged.Version
+	}
+	number, _ := h.views.Latest()
+	h.followLedger(h.staged, number)
+	if h.staged = (store.Tick{}); invariants.Enabled {
 		h.check()
 	}
+	return true
 }
 
 // Join starts serving a group, in place of any older socket of the same.

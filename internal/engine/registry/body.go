@@ -49,6 +49,7 @@ const (
 	cold warmth = iota // the freezer does not list it: it is frozen, too large for that, or not hydrated
 	idle               // it has not been used since the freezer last looked at it
 	used
+	freezing // its body belongs to Registry.Match
 )
 
 func (w *warmth) use() {
@@ -61,6 +62,7 @@ func (w *warmth) use() {
 type freezer struct {
 	thawed []*View // those that are not cold; some have ended since
 	hand   int
+	chosen []*View // that are freezing
 }
 
 // ticksPerSweep is how many ticks the hand takes to pass over all thawed views: about 5 s on a busy node.
@@ -73,7 +75,7 @@ func (f *freezer) add(v *View) {
 	}
 }
 
-// sweep follows each tick. It looks at a few views, and freezes those that have had no step since its last look.
+// sweep comes before each tick. It looks at a few views, and chooses those that have had no step since its last look.
 func (f *freezer) sweep() {
 	for range min(len(f.thawed), 1+len(f.thawed)/ticksPerSweep) {
 		f.hand = (f.hand + 1) % len(f.thawed)
@@ -82,9 +84,29 @@ func (f *freezer) sweep() {
 			v.warmth = idle
 			continue
 		}
-		if v.state == current && v.body.running != nil {
-			v.body.freeze()
-		}
 		v.warmth, f.thawed = cold, removeAt(f.thawed, int32(f.hand), func(*View) {})
+		if v.state == current && v.body.running != nil {
+			v.warmth, f.chosen = freezing, append(f.chosen, v)
+		}
 	}
+}
+
+// freeze needs no lock.
+func (f *freezer) freeze() {
+	for _, v := range f.chosen {
+		v.body.freeze()
+	}
+}
+
+// finish gives the chosen views their bodies back.
+func (f *freezer) finish() {
+	for _, v := range f.chosen {
+		if v.warmth = cold; v.state == ended {
+			v.body.release()
+		} else {
+			v.schedule()
+		}
+	}
+	clear(f.chosen)
+	f.chosen = f.chosen[:0]
 }

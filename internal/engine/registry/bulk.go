@@ -51,6 +51,11 @@ func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
 // apart spares the clients of a commit's small side effects. A delete has no version, so all deletes count as one commit.
 func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Version == b.New.Version }
 
+// isBulk reports whether the change of a hit is bulk work.
+func (h hit) isBulk() bool {
+	return h.tick.bulk != nil && h.tick.bulk[h.change] || h.tick.IsApart(int(h.change))
+}
+
 // areBulkWork reports whether the first commit among some of a view's hits is bulk work: the view has many hits in it, or only
 // those of bulk commits.
 func areBulkWork(hits []hit, w way) bool {
@@ -62,7 +67,7 @@ func areBulkWork(hits []hit, w way) bool {
 		case i+1 >= bulkHits, h.change == allChanges && w != polled:
 			return true
 		}
-		ordinary = ordinary || h.change < 0 || h.tick.bulk == nil || !h.tick.bulk[h.change]
+		ordinary = ordinary || h.change < 0 || !h.isBulk()
 	}
 	return !ordinary
 }

@@ -30,6 +30,9 @@ func (r *Registry) Check(uses map[*View]int) {
 	for p, views := range planViews {
 		require(p.Views == views, "a plan has miscounted its views")
 	}
+	for _, l := range r.large {
+		pins[l.tick]++
+	}
 	delete(pins, nil)
 	for _, t := range r.ticks.kept {
 		require(t.pins == pins[t], "a tick has miscounted its pins")
@@ -42,7 +45,7 @@ func (v *View) check() {
 	for i, s := range v.subscribers {
 		require(s.use.View == v && int(s.use.place) == i, "a use does not lead back to its view")
 	}
-	require(v.registry.IsCurrent(v.id) == (v.state == current), "a view's bit does not say whether it is current")
+	require(v.registry.views.isCurrent(v.id) == (v.state == current), "a view's bit does not say whether it is current")
 	base := v.key.base
 	require(base == nil || base.extra().dependents[v.basePlace] == v, "a personal part is unknown to its base")
 	require(slices.IsSortedFunc(v.hits, compareHits), "a view's hits are out of order")
@@ -61,7 +64,7 @@ func (v *View) check() {
 		require(v.state != ended && v.since > v.through, "a view that is not hydrated claims a result")
 	}
 	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
-	require(v.state == current || v.task.Busy() || base != nil || v.lists&onWaiting != 0 || v.awaitsCommit(), "a view has work, but no task")
+	require(v.state == current || v.task.Busy() || base != nil || v.lists&onHeld != 0 || v.warmth == freezing || v.awaitsCommit(), "a view has work, but no task")
 }
 
 func require(holds bool, otherwise string) {

@@ -28,6 +28,7 @@ func compareHits(a, b hit) int {
 
 // backlog is what one view has yet to take in.
 type backlog struct {
+	reached int64 // the tick of its latest step
 	through int64 // the last tick at which the view has a result: the one before its first hit, or never if it has none
 	hits    []hit // sorted by tick and then by change
 	pinned  *tick // the first tick that it has yet to finish, if any; that and all later ones are kept for it
@@ -58,6 +59,29 @@ func (b *backlog) addHit(h hit) {
 	}
 }
 
+// addHits is addHit for several, in any order.
+func (b *backlog) addHits(more []hit) {
+	if len(more) > 0 {
+		b.hits = append(b.hits, more...)
+		slices.SortFunc(b.hits, compareHits)
+		b.hits = slices.CompactFunc(b.hits, func(a, b hit) bool { return compareHits(a, b) == 0 })
+	}
+}
+
+// gather reports whether the view is to look at the whole of a tick, since it does so already or has so many hits of single
+// changes there. It then drops those.
+func (b *backlog) gather(t *tick, most int) bool {
+	if len(b.hits) == 0 {
+		return false
+	}
+	from, found := slices.BinarySearchFunc(b.hits, hit{tick: t, change: allChanges}, compareHits)
+	if found || len(b.hits)-from < most || b.hits[from+most-1].tick != t {
+		return found
+	}
+	b.hits = slices.Delete(b.hits, from, b.upTo(t))
+	return true
+}
+
 // take appends the hits up to a tick to a list, and drops them.
 func (b *backlog) take(taken []hit, last *tick) []hit {
 	n := b.upTo(last)
@@ -75,7 +99,7 @@ func (b *backlog) upTo(last *tick) int {
 
 // hitAndSchedule is addHit for a view that may have had nothing to do.
 func (v *View) hitAndSchedule(h hit, class sched.Class) {
-	if v.addHit(h); !v.task.Begun() && (v.state == current || v.state == behind) {
+	if v.addHit(h); !v.task.Begun() && v.isHydrated() {
 		v.settle()
 		v.scheduleAs(class)
 	}

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 	"unique"
 
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -28,7 +30,10 @@ type plan struct {
 	// build makes the ivm.Plan. The first hydration calls it, so that planning is paid for and needs no lock.
 	build func() *ivm.Plan
 
-	routing planRouting
+	// routing is decided by the first step that has routes, so it has a lock of its own.
+	routing     planRouting
+	routingLock sync.Mutex
+
 	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
 	tooBroad int
@@ -39,7 +44,8 @@ type plan struct {
 type planRouting uint8
 
 const (
-	notAsked planRouting = iota // no view of it has been hydrated
+	unused   planRouting = iota // it has no view, though a step of one may still run
+	notAsked                    // no view of it has been hydrated
 	routed                      // the predicate index has its templates
 	declined                    // the index had no room for them, so its views are polled
 )
@@ -58,19 +64,28 @@ func (ps *plans) use(form query.Form) *plan {
 		p = &plan{Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
 		ps.byShape[form.Key.Shape] = p
 	}
-	p.Views++
+	if p.Views++; p.Views == 1 {
+		p.setRouting(notAsked)
+	}
 	return p
+}
+
+func (p *plan) setRouting(to planRouting) (was planRouting) {
+	p.routingLock.Lock()
+	defer p.routingLock.Unlock()
+	was, p.routing = p.routing, to
+	return was
 }
 
 func (r *Registry) releasePlan(p *plan) {
 	if p.Views--; p.Views > 0 {
 		return
 	}
-	if p.routing == routed {
+	if p.setRouting(unused) == routed {
 		r.index.RemoveTemplates(p.build().Templates)
 	}
 	ps := &r.plans
-	if p.routing = notAsked; !p.unused {
+	if !p.unused {
 		p.unused, ps.unused = true, append(ps.unused, p)
 	}
 	if len(ps.unused) > mostUnusedPlans {
@@ -79,6 +94,16 @@ func (r *Registry) releasePlan(p *plan) {
 			delete(ps.byShape, oldest.Form.Key.Shape)
 		}
 	}
+}
+
+// hydrationCost estimates what hydrating all the views that read a table would cost, with the patches that follow.
+func (ps *plans) hydrationCost(t *row.Table) (cost time.Duration) {
+	for _, p := range ps.byShape {
+		if p.Views > 0 && p.Hydrations > 0 && p.build().Reads(t) {
+			cost += time.Duration(p.Views) * (2*time.Duration(p.HydrationWork/p.Hydrations)*sched.ReadPrice + 2*sched.FramePrice)
+		}
+	}
+	return cost
 }
 
 // worthGathering reports whether a new ValueSet is to be hydrated at all. A rule such as "the product is in one of my stores"
@@ -96,8 +121,10 @@ func (p *plan) gathered(fact query.Fact) {
 	}
 }
 
-// routes reports whether the views of a plan can register routes.
+// routes reports whether the views of a plan can register routes. It needs no lock.
 func (r *Registry) routes(p *plan) bool {
+	p.routingLock.Lock()
+	defer p.routingLock.Unlock()
 	if p.routing == notAsked {
 		if p.routing = declined; !r.config.Polled && r.index.AddTemplates(p.build().Templates) {
 			p.routing = routed

@@ -6,16 +6,16 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 )
 
-// publish adds the result of a step at a tick, and tells whoever depends on it. The class is that of the step's task.
-func (r *Registry) publish(v *View, at *tick, passed gap, out *ivm.Output, class sched.Class) {
-	first := v.state == empty
+// publish adds the step's result to the view, and tells whoever depends on it.
+func (s *step) publish() {
+	v, r, at, out, class := s.view, s.view.registry, s.tick, &s.out, s.class
+	first, passed := v.state == empty, s.passedOver()
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
-	replaced, mentions, exports := !first && out.Rows != v.newest.Rows, v.newest.Mentions, v.newest.Exports
+	replaced, mentions := !first && out.Rows != v.newest.Rows, v.newest.Mentions
 	switch next := (result{at.number, out.Result}); {
 	case v.state != behind || factChanged:
 		v.begin(next)
@@ -39,22 +39,23 @@ func (r *Registry) publish(v *View, at *tick, passed gap, out *ivm.Output, class
 	}
 	v.tellMentioned(mentions, out.Mentions)
 	if exportsChanged && out.ExportsChanged {
-		feedDependents(v, at, exports, class)
+		feedDependents(v, at, s.feedChange, class)
 	}
 }
 
 // feedDependents gives a shared part's new exports to its personal parts. One that is current has the earlier exports, and
 // needs no repair if its user has no row for the parents that came or went.
-func feedDependents(v *View, at *tick, earlier []rows.Set, class sched.Class) {
+func feedDependents(v *View, at *tick, change *ivm.FeedChange, class sched.Class) {
 	if len(v.extra().dependents) == 0 {
 		return
 	}
-	feeds, change, woken := at.keepFeeds(&v.newest.Result), ivm.DiffFeeds(v.registry.config.Env.Hasher, earlier, v.newest.Exports), 0
+	feeds, woken := at.keepFeeds(&v.newest.Result), 0
 	for _, d := range v.extras.dependents {
 		switch {
-		case d.state == current && !d.task.Begun() && d.body.running != nil && d.body.running.SkipTo(change):
+		case change != nil && d.state == current && d.horizon() >= at.number && d.warmth != freezing && d.body.running != nil &&
+			d.body.running.SkipTo(change):
 			d.warmth.use()
-		case d.state == current || d.state == behind || d.task.Begun():
+		case d.isHydrated() || d.task.Begun():
 			d.hitAndSchedule(hit{at, newFeeds, feeds}, max(class, classOf(woken)))
 			woken++
 		}

@@ -8,7 +8,8 @@
 // So at any moment different views have reached different ticks. Each keeps its results of the last few, and Span finds a
 // tick at which all the views of one client have a result.
 //
-// The package has no clock or lock. It is called under the lock of its sched.Queue, and so are its callbacks.
+// The package has no clock or goroutine. It is called under the lock of its sched.Queue, and so are its callbacks. Only Match
+// and the steps run without that (stage.go).
 package registry
 
 import (
@@ -45,6 +46,8 @@ type Config struct {
 	Unfiltered bool
 	// ReadPrice, if set, replaces sched.ReadPrice. A test uses it to have tiny views run in many slices.
 	ReadPrice time.Duration
+	// LargeTick, if set, replaces the number of changes from which a tick is large, and all that is matched at once.
+	LargeTick int
 }
 
 // Registry is the views of one node, and the recent ticks that some of them have yet to take in.
@@ -53,13 +56,18 @@ type Registry struct {
 
 	config Config
 	queue  *sched.Queue
-	index  *route.Index[ID]
+	index  *route.Index[*View]
 	views  viewTable
 	plans  plans
 	ticks  ticks
 
+	matcher         matcher      // of the staged tick
+	isAhead         bool         // a view has been hydrated at that
+	large           []*largeTick // whose changes are still being matched, the oldest first
+	helpers         []*helper
+	held, spareHeld []heldView // until the next whole tick
+
 	aging    []agingResult // results that have been replaced, in the order in which that happened
-	waiting  []waitingView // whose first hit is in a commit that has yet to end
 	waiters  []Waiter      // for the next whole tick
 	reported time.Duration // when subscribers were last told of views that lag
 	merged   time.Duration // when a view last passed over a whole tick
@@ -127,16 +135,20 @@ var ErrRetired = errors.New("a migration has removed what the view reads")
 // New starts at a whole version, and takes over the tick's snapshot.
 func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 	r := &Registry{
-		config: config, queue: queue, index: route.NewIndex[ID](config.Buckets), views: newViewTable(),
+		config: config, queue: queue, index: route.NewIndex[*View](config.Buckets), views: newViewTable(),
 		plans: plans{byShape: map[unique.Handle[string]]*plan{}},
 	}
 	r.router.Registry, r.config.Kept = r, config.Kept.withDefaults()
-	r.ticks.add(first, config.Env.Hasher, queue.Now)
+	r.matcher.registry, r.ticks.published = r, newTick(first, config.Env.Hasher, queue.Now)
+	r.ticks.add(r.ticks.published)
 	return r
 }
 
 // Close releases every snapshot. All uses must have been released, and all tasks must have finished.
-func (r *Registry) Close() { r.ticks.close() }
+func (r *Registry) Close() {
+	r.freezer.finish()
+	r.ticks.close()
+}
 
 // Err returns the first failed read of the copy. No result that was published since can be trusted.
 func (r *Registry) Err() error { return r.damage }
@@ -194,8 +206,11 @@ func (r *Registry) Move(to, from *Use) {
 func (r *Registry) Await(v *View, w Waiter) {
 	if v == nil {
 		r.waiters = append(r.waiters, w)
-	} else {
-		v.extend().waiters = append(v.extend().waiters, w)
+		return
+	}
+	v.extend().waiters = append(v.extend().waiters, w)
+	if v.isHydrated() && v.horizon() < min(v.through, r.ticks.latest().number) {
+		r.hold(v, sched.Upkeep)
 	}
 }
 
@@ -207,38 +222,7 @@ func wake(waiters *[]Waiter) {
 	}
 }
 
-// Advance takes over a tick and its snapshot, and queues the repair of the views that it may concern.
-func (r *Registry) Advance(t store.Tick) {
-	latest := r.ticks.add(t, r.config.Env.Hasher, r.queue.Now)
-	r.router.route(latest)
-	if !t.More {
-		r.resume()
-		wake(&r.waiters)
-	}
-	r.reportLag()
-	r.abandonOldTicks()
-	r.forget()
-	r.freezer.sweep()
-}
-
-// waitingView is a view that has work, which cannot begin yet.
-type waitingView struct {
-	*View
-	class sched.Class
-}
-
-// resume queues the work of the views that have been waiting.
-func (r *Registry) resume() {
-	waiting := r.waiting
-	r.waiting = nil
-	for _, w := range waiting {
-		if w.lists &^= onWaiting; w.state == behind {
-			w.scheduleAs(w.class)
-		}
-	}
-}
-
-// Latest returns the number of the latest tick, and its snapshot, which is valid until the next Advance.
+// Latest returns the number of the latest tick, and its snapshot, which is valid until the next Stage.
 func (r *Registry) Latest() (tick int64, snapshot store.Snapshot) {
 	return r.ticks.latest().number, r.ticks.latest().Snapshot
 }
@@ -320,7 +304,7 @@ type agingResult struct {
 
 // forget drops the ticks and results that no view or subscriber can need any more.
 func (r *Registry) forget() {
-	r.ticks.trim(r.index.Recycle)
+	r.ticks.trim()
 	reached, whole := r.ticks.kept[0].whole.Tick, r.ticks.latest().whole.Tick
 	if r.merged != 0 && r.queue.Now-r.merged < keepResults {
 		reached = 0 // views may then meet only at an earlier tick than all have reached

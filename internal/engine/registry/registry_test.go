@@ -15,7 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/storetest"
 )
 
-// fixture is a registry on a real copy of one table, whose tasks run only when a test says so.
+// fixture is a registry on a real copy of two tables, whose tasks run only when a test says so.
 type fixture struct {
 	*testing.T
 	*Registry
@@ -36,8 +36,9 @@ func (s countedSnapshot) Release() { *s.held--; s.Snapshot.Release() }
 
 func newFixture(t *testing.T) *fixture {
 	table := storetest.IntTable("post", 1, []string{"id", "board"}, []row.Sort{{Column: 1}})
-	schema := row.NewSchema([]*row.Table{row.Ledger(), table})
-	rules, err := query.ParseRules(schema, []byte(`{"post": {"read": true}}`))
+	notes := storetest.IntTable("note", 1, []string{"id"})
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table, notes})
+	rules, err := query.ParseRules(schema, []byte(`{"post": {"read": true}, "note": {"read": true}}`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,8 +86,10 @@ func (r *reader) rowsAt(tick int64) int {
 	return set.Len()
 }
 
-func (f *fixture) open(where string) *reader {
-	request, err := f.compiler.Request([]byte(`{"from": "post", "where": `+where+`}`), nil)
+func (f *fixture) open(where string) *reader { return f.openOf("post", where) }
+
+func (f *fixture) openOf(table, where string) *reader {
+	request, err := f.compiler.Request([]byte(`{"from": "`+table+`", "where": `+where+`}`), nil)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -107,6 +110,13 @@ func (f *fixture) post(id, board int) row.Op { return storetest.IntOp(row.Insert
 
 // tick returns the number of the tick that it has made.
 func (f *fixture) tick(more bool, ops ...row.Op) int64 {
+	number := f.stage(more, ops...)
+	for f.Match(); !f.Publish(); f.Match() {
+	}
+	return number
+}
+
+func (f *fixture) stage(more bool, ops ...row.Op) int64 {
 	tick, err := f.store.Apply([]row.Transaction{{Version: f.version + 1, Ops: ops, More: more}})
 	if err != nil {
 		f.Fatal(err)
@@ -115,7 +125,7 @@ func (f *fixture) tick(more bool, ops ...row.Op) int64 {
 		f.version++
 	}
 	f.held, tick.Snapshot = f.held+1, countedSnapshot{tick.Snapshot, &f.held}
-	f.Advance(tick)
+	f.Stage(tick)
 	return f.ticks.latest().number
 }
 
@@ -287,6 +297,7 @@ func TestAViewFailsAloneOverItsBudgetOrWithItsColumn(t *testing.T) {
 
 func TestAViewThatIsHitTooOftenIsPolledAndStaysRight(t *testing.T) {
 	f := newFixture(t)
+	f.config.LargeTick = hitBurst // or its views would be hydrated again, and not be hit at all
 	greedy, modest := f.open(`["board", "!=", 0]`), f.board(1)
 	f.work()
 	for batch := range 3 {
@@ -306,6 +317,7 @@ func TestAViewThatIsHitTooOftenIsPolledAndStaysRight(t *testing.T) {
 
 func TestTheRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
 	f := newFixture(t)
+	f.config.LargeTick = 8 * bulkViews // so that they are queued at once
 	var ops []row.Op
 	for board := range 4 * bulkViews {
 		f.board(board)

@@ -15,7 +15,6 @@ type repair struct {
 	// from is the first tick in which something may have changed for the view. It is nil if the filter finds none.
 	from       *tick
 	listed     *tick // the last of which all changes are in the input
-	polls      bool  // it is given every change of its ticks
 	most       int   // changes that are worth taking in
 	turnedAway int   // hits, since the view last reviewed its routes
 	skips      bool  // the view was hydrated again, because that was cheaper
@@ -30,9 +29,9 @@ func (v *View) mostChanges() int {
 // takeHits chooses the tick of a repair, and moves the hits up to there from the view to the step.
 func (s *step) takeHits() {
 	v, ticks := s.view, &s.view.registry.ticks
-	last := ticks.latest().number
+	last := v.horizon()
 	if base := v.key.base; base != nil {
-		last = min(last, base.through)
+		last = min(last, base.known())
 	}
 	stop := ticks.stop(v.pinned.end, ticks.at(ticks.wholeAt(last).Tick))
 	if v.way == polled {

@@ -13,12 +13,16 @@ type Span struct {
 }
 
 // Span returns the ticks from one on, up to the latest that is whole. Narrow then leaves those at which a view has a result.
-func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.latest().whole.Tick} }
+func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.published.whole.Tick} }
 
 // Narrow leaves the ticks at which the view has a result. For a personal part, it must be given the shared part too.
 func (s *Span) Narrow(v *View) {
-	if s.From = max(s.From, v.since); v.through < s.To {
-		s.To, s.Slowest = v.through, v
+	through := v.through
+	if len(v.registry.large) > 0 {
+		through = v.known()
+	}
+	if s.From = max(s.From, v.since); through < s.To {
+		s.To, s.Slowest = through, v
 	}
 	for i := range v.older {
 		if g := v.older[i].gap; g.next > s.From && g.last.Tick < s.To {
@@ -34,8 +38,9 @@ func (s *Span) gapAt(tick int64) int {
 	return slices.IndexFunc(s.gaps, func(g gap) bool { return g.has(tick) })
 }
 
-// LatestIsWhole reports whether the latest tick ends at a commit.
-func (r *Registry) LatestIsWhole() bool { return r.ticks.latest().isWhole() }
+// LatestIsWhole reports whether the latest tick that is published ends at a commit, and no view has gone beyond it. Every
+// view that IsCurrent then has a result there.
+func (r *Registry) LatestIsWhole() bool { return r.ticks.published.isWhole() && !r.isAhead }
 
 // Whole returns the last whole tick in a span, if it has one.
 func (r *Registry) Whole(s Span) (Stamp, bool) {

@@ -24,9 +24,11 @@ type step struct {
 	size     int        // of the ivm.View, after the step
 	givesUp  bool       // it is a ValueSet that is not even tried
 	repair
-	in     ivm.Input
-	out    ivm.Output
-	damage error
+	registration
+	feedChange *ivm.FeedChange // if it has changed the exports of an earlier result
+	in         ivm.Input
+	out        ivm.Output
+	damage     error
 
 	run     *sched.Run
 	counted int // of the work, which has been reported to the run
@@ -45,7 +47,7 @@ func (v *View) Start() sched.Step {
 	}
 	// A personal part is never ahead of its base. A new one does not start from before it was asked for: its base may have
 	// outlasted a migration, and an earlier snapshot may lack its tables.
-	if base != nil && base.through < max(at.number, v.created, v.extra().outgrewAt+1) {
+	if base != nil && base.known() < max(at.number, v.created, v.extra().outgrewAt+1) {
 		r.Await(base, v)
 		return nil
 	}
@@ -64,7 +66,8 @@ func (v *View) Start() sched.Step {
 		s.in.Feeds = base.resultAt(at.number).Exports
 		feedAfter(v, at)
 	}
-	s.pinned = v.pinned
+	s.pinned, v.reached = v.pinned, s.tick.number
+	ivm.HoldAll(s.last.Exports)
 	ivm.HoldAll(s.in.Feeds)
 	s.tick.Snapshot.Retain()
 	return s
@@ -72,8 +75,8 @@ func (v *View) Start() sched.Step {
 
 // hydrationTick returns the latest tick, or for a personal part the one that its base has reached.
 func (r *Registry) hydrationTick(v *View) *tick {
-	if base := v.key.base; base != nil && v.state != behind && base.since <= base.through {
-		return r.ticks.at(min(base.through, r.ticks.latest().number))
+	if base := v.key.base; base != nil && v.state != behind && base.isHydrated() {
+		return r.ticks.at(base.known())
 	}
 	return r.ticks.latest()
 }
@@ -113,7 +116,7 @@ func (s *step) price(work int) time.Duration {
 func (s *step) Run(run *sched.Run) {
 	v, plan, env := s.view, s.view.plan.build(), &s.view.registry.config.Env
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
-	defer func() { s.damage = s.in.Snapshot.Close() }()
+	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
 	switch args := v.key.ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()
@@ -121,6 +124,11 @@ func (s *step) Run(run *sched.Run) {
 		s.out = v.body.reset(plan, args).Hydrate(env, s.in)
 	default:
 		s.takeIn(v.body.thaw(plan, args, s.last))
+	}
+	if s.out.Err == nil && (s.hydrates || s.from != nil) {
+		if s.register(); s.out.ExportsChanged && len(s.last.Exports) > 0 {
+			s.feedChange = ivm.DiffFeeds(env.Hasher, s.last.Exports, s.out.Exports)
+		}
 	}
 	if s.size = v.body.running.Size(); s.first && s.out.Err == nil {
 		v.body.freeze()
@@ -144,6 +152,7 @@ func (s *step) Finish(err error) {
 	defer s.recycle(r)
 	s.tick.Snapshot.Release()
 	ivm.ReleaseAll(s.in.Feeds)
+	ivm.ReleaseAll(s.last.Exports)
 	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
 		s.damage = fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause)
 	}
@@ -151,8 +160,10 @@ func (s *step) Finish(err error) {
 	switch failure := cmp.Or(s.damage, err, s.out.Err); {
 	case v.state == ended:
 		v.body.release()
+		r.router.setWay(v, unreached)
 	case v.pinned != s.pinned: // it was restarted meanwhile
 		v.hits = nil
+		r.router.setWay(v, unreached)
 		v.schedule()
 	case errors.Is(failure, ivm.ErrOverBudget) && !s.tick.isWhole():
 		v.discard() // those rows may be gone by the commit, and no client may learn of them before it
@@ -163,9 +174,6 @@ func (s *step) Finish(err error) {
 		v.extend().failedAt = s.tick.number
 		v.end(failure)
 	case s.from == nil && v.state == behind: // the filter has turned every hit away
-		if v.way == polled {
-			r.router.poll(v, s.tick)
-		}
 		s.goOn()
 	default:
 		s.count()
@@ -174,25 +182,27 @@ func (s *step) Finish(err error) {
 	}
 }
 
-// apply takes in the result of a step that has succeeded. The new routes come first: ticks that arrived during the step
-// were routed without them, so register may find further hits, and settle must see those.
+// apply takes in the result of a step that has succeeded.
 func (s *step) apply() {
 	v, out := s.view, &s.out
 	if changesTooOften(v, out) {
 		*out = v.body.running.GiveUp()
 		s.size = v.body.running.Size()
+		v.registry.index.RemoveOwner(v.owner)
+		v.owner = v.registry.index.NewOwner(v)
 	}
 	if s.first {
 		v.plan.gathered(out.Fact)
 	}
-	v.registry.router.register(v, s.tick, out.Routes, v.state != behind)
-	v.registry.publish(v, s.tick, s.passedOver(), out, s.class)
+	s.publish()
 	v.setSize(s.size + viewSize)
 }
 
 // goOn follows a step that has succeeded.
 func (s *step) goOn() {
 	v := s.view
+	s.follow()
+	v.registry.isAhead = v.registry.isAhead || s.tick.number > v.registry.ticks.published.number
 	v.registry.freezer.add(v)
 	v.settle()
 	v.schedule()

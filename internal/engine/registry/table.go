@@ -86,5 +86,9 @@ func (t *viewTable) mark(id ID, isCurrent bool) {
 // View returns the view that has an ID, or nil for 0.
 func (r *Registry) View(id ID) *View { return r.views.byID[id] }
 
-// IsCurrent reports whether a view's newest result holds at the latest tick. It does for the ID 0.
-func (r *Registry) IsCurrent(id ID) bool { return r.views.unsettled[id/64]&(1<<(id%64)) == 0 }
+// IsCurrent reports whether a view's newest result holds at the latest tick that is published. It does for the ID 0.
+func (r *Registry) IsCurrent(id ID) bool {
+	return r.views.isCurrent(id) && (len(r.large) == 0 || id == 0 || r.View(id).heldBy() == nil)
+}
+
+func (t *viewTable) isCurrent(id ID) bool { return t.unsettled[id/64]&(1<<(id%64)) == 0 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/ivm"
@@ -21,6 +22,11 @@ type Stamp struct {
 
 type tick struct {
 	route.Batch
+	// A step goes through later ticks without the lock, by next, and has a hold on each while it reads its snapshot.
+	next  atomic.Pointer[tick]
+	holds atomic.Int32
+
+	migrates  bool
 	number    int64
 	whole     Stamp // this tick if it is whole, and otherwise the last before it that is
 	end       *tick // the whole tick that ends its commit, once that has come
@@ -40,8 +46,27 @@ func (t *tick) keepFeeds(of *ivm.Result) *ivm.Result {
 	return &ivm.Result{Exports: of.Exports}
 }
 
+// hold reports false if the tick has been released.
+func (t *tick) hold() bool {
+	for n := t.holds.Load(); n > 0; n = t.holds.Load() {
+		if t.holds.CompareAndSwap(n, n+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *tick) letGo() {
+	if t.holds.Add(-1) == 0 {
+		t.Snapshot.Release()
+		t.Recycle()
+	}
+}
+
+// release ends the registry's own hold.
 func (t *tick) release() {
-	t.Snapshot.Release()
+	t.next.Store(nil)
+	t.letGo()
 	ivm.ReleaseAll(t.feeds)
 }
 
@@ -51,34 +76,43 @@ func (t *tick) release() {
 // was gone when the pin was made: a view may be hydrated at the oldest tick, and give its personal parts a hit there.
 type ticks struct {
 	kept           []*tick
+	published      *tick // the latest, or the one before it
 	before         Stamp // the last whole tick before those
 	changes, bytes int   // in all that are kept
 }
 
-func (ts *ticks) add(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
-	added := &tick{
-		Batch:  route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: hasher},
-		number: 1, round: 1, truncated: t.Truncated, arrived: now,
+func newTick(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
+	made := &tick{
+		Batch:     route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: hasher},
+		truncated: t.Truncated, arrived: now, migrates: t.Schema != nil,
 	}
-	if len(ts.kept) > 0 {
-		last := ts.latest()
-		added.number, added.whole, added.migrated = last.number+1, last.whole, last.migrated
-		added.round = last.round + bit(last.isWhole())
-	}
-	if t.Schema != nil {
-		added.migrated = added.number
-	}
-	if !t.More {
-		added.whole, added.end = Stamp{added.number, t.Version}, added
-		for i := len(ts.kept) - 1; i >= 0 && ts.kept[i].end == nil; i-- {
-			ts.kept[i].end = added
-		}
+	if made.holds.Store(1); !t.More {
+		made.whole, made.end = Stamp{Version: t.Version}, made
 	}
 	for i := range t.Changes {
-		added.bytes += len(t.Changes[i].Old.Row) + len(t.Changes[i].New.Row)
+		made.bytes += len(t.Changes[i].Old.Row) + len(t.Changes[i].New.Row)
 	}
-	ts.kept, ts.changes, ts.bytes = append(ts.kept, added), ts.changes+len(t.Changes), ts.bytes+added.bytes
-	return added
+	return made
+}
+
+// add numbers a new tick.
+func (ts *ticks) add(t *tick) {
+	last := &tick{round: 1}
+	if len(ts.kept) > 0 {
+		last = ts.latest()
+	}
+	t.number, t.round, t.migrated = last.number+1, last.round+bit(last.isWhole()), last.migrated
+	if t.migrates {
+		t.migrated = t.number
+	}
+	if t.whole.Tick = t.number; !t.isWhole() {
+		t.whole = last.whole
+	}
+	for i := len(ts.kept) - 1; i >= 0 && t.isWhole() && ts.kept[i].end == nil; i-- {
+		ts.kept[i].end = t
+	}
+	ts.kept, ts.changes, ts.bytes = append(ts.kept, t), ts.changes+len(t.Changes), ts.bytes+t.bytes
+	last.next.Store(t)
 }
 
 func (t *tick) isWhole() bool { return t.end == t }
@@ -125,10 +159,9 @@ func (ts *ticks) oldestPinned() *tick {
 	return nil
 }
 
-func (ts *ticks) trim(recycle func(*route.Batch)) {
+func (ts *ticks) trim() {
 	for len(ts.kept) > 1 && ts.kept[0].pins == 0 && ts.kept[1].pins == 0 {
 		ts.kept[0].release()
-		recycle(&ts.kept[0].Batch)
 		ts.before, ts.changes, ts.bytes = ts.kept[0].whole, ts.changes-len(ts.kept[0].Changes), ts.bytes-ts.kept[0].bytes
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
 	}

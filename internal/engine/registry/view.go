@@ -16,7 +16,8 @@ import (
 // Invariants, while no step of it has begun:
 //   - It is current or behind if and only if it has a result that may be used. Changes then reach it: it is routed or polled.
 //   - It is behind if and only if it has hits. It then pins the tick of the first.
-//   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base or for a commit.
+//   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base or for a commit, or
+//     it is held until a tick has been published.
 type View struct {
 	history
 	backlog
@@ -51,7 +52,7 @@ type lists uint8
 
 const (
 	onCaughtUp lists = 1 << iota // router.caughtUp
-	onWaiting                    // Registry.waiting
+	onHeld                       // Registry.held, or that of a large tick
 	onReview                     // payerReview.views
 )
 
@@ -137,6 +138,9 @@ func (v *View) ID() ID {
 
 // Ready reports whether the view has been hydrated, and has not failed.
 func (v *View) Ready() bool { return v.state != empty && v.state != ended }
+
+// isHydrated reports whether the view has results that may be used.
+func (v *View) isHydrated() bool { return v.state == current || v.state == behind }
 
 // Lags reports whether the view is further behind than a busy node's views are in passing.
 func (v *View) Lags() bool {
@@ -239,14 +243,12 @@ func (v *View) scheduleAs(class sched.Class) {
 	q := v.registry.queue
 	v.registry.payers.add(v)
 	switch {
-	case v.task.Begun():
+	case v.task.Begun(), v.warmth == freezing:
 	case v.state == empty || v.state == stale:
 		q.Add(&v.task, v.account(v.class, q.Now), v.class, q.Now)
 	case v.state != behind || v.task.Busy():
-	case v.pinned.end == nil:
-		if v.lists.enter(onWaiting) {
-			v.registry.waiting = append(v.registry.waiting, waitingView{v, class})
-		}
+	case v.pinned.end == nil || v.pinned.end.number > v.horizon():
+		v.registry.hold(v, class)
 	default:
 		if areBulkWork(v.hits, v.way) {
 			class = sched.Bulk
@@ -275,7 +277,7 @@ func (v *View) discard() {
 	}
 	v.outdate()
 	v.drop()
-	v.registry.router.unroute(v)
+	v.registry.router.setWay(v, unreached)
 }
 
 // end takes the view out of the registry. Its subscribers, if it has any, learn the reason from Err.
@@ -285,17 +287,18 @@ func (v *View) end(reason error) {
 		return
 	}
 	v.setState(ended)
+	v.hasEnded.Store(true)
 	r.Stats.Rows -= int64(v.newest.Rows.Len())
 	if len(v.subscribers) > 0 {
 		v.extend().err = reason
 	}
 	v.clear()
 	v.drop()
-	r.router.unroute(v)
 	v.setSize(0)
-	if r.queue.Cancel(&v.task); !v.task.Begun() {
+	if r.queue.Cancel(&v.task); !v.task.Begun() && v.warmth != freezing {
 		v.body.release()
 	}
+	r.router.setWay(v, unreached)
 	r.views.removeKey(v)
 	if v.key.base != nil {
 		base := v.key.base.extras

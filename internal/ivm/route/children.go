@@ -3,6 +3,7 @@ package route
 import (
 	"bytes"
 	"fmt"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/query"
@@ -36,16 +37,14 @@ func NewChildren(t *row.Table, on []query.Join, nulls, columns []int, secret fun
 }
 
 // Children are read while all else waits. So one row may take mostChildWork, and a batch may take spareChildWork more than
-// childWork for each of its changes.
+// childWork for each of its changes so far.
 const mostChildWork, childWork, spareChildWork = 64, 32, 4096
 
 // childFinder finds the children of the rows of one batch.
 type childFinder struct {
 	reader access.Reader
 	noArgs row.Split
-	// altered has the join values of the children that the batch has changed or deleted, by the name of their template.
-	altered map[string]map[string]bool
-	key     []byte
+	key    []byte
 
 	// The latest answer. A change's old and new row nearly always have the same children, and so do several templates.
 	name    string
@@ -65,7 +64,7 @@ func (f *childFinder) find(k *keyer, c *Children, parent row.Row) ([]row.Row, bo
 		return f.rows, !f.unknown
 	}
 	f.name, f.join, f.rows = t.name, append(f.join[:0], f.key...), f.rows[:0]
-	f.unknown = f.reader.Work > spareChildWork+childWork*len(k.batch.Changes) || f.alteredUnder(t, k.batch.Changes)[string(f.join)]
+	f.unknown = f.reader.Work > spareChildWork+childWork*k.changes || k.batch.altered.under(t, k.batch.Changes)[string(f.join)]
 	if !f.unknown {
 		f.reader.Store, f.reader.Args, f.reader.PauseAt = k.store(), &f.noArgs, access.All
 		request := access.Request{Source: c.source, Parent: parent, Want: access.All, Most: mostChildWork}
@@ -77,27 +76,36 @@ func (f *childFinder) find(k *keyer, c *Children, parent row.Row) ([]row.Row, bo
 	return f.rows, !f.unknown
 }
 
-func (f *childFinder) alteredUnder(t *Template, changes []store.Change) map[string]bool {
-	joins, known := f.altered[t.name]
+// alteredJoins has the join values of the children that a batch has changed or deleted, by the name of their template.
+type alteredJoins struct {
+	mu     sync.Mutex
+	byName map[string]map[string]bool
+}
+
+func (a *alteredJoins) under(t *Template, changes []store.Change) map[string]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	joins, known := a.byName[t.name]
 	if known {
 		return joins
 	}
+	var key []byte
 	for i := range changes {
 		if old := changes[i].Old.Row; old != nil && changes[i].Table == t.Table {
 			if joins == nil {
 				joins = map[string]bool{}
 			}
-			f.key = f.key[:0]
+			key = key[:0]
 			for _, j := range t.On {
-				f.key = t.Table.Type(j.Child).AppendJoinKey(f.key, old.Cell(j.Child))
+				key = t.Table.Type(j.Child).AppendJoinKey(key, old.Cell(j.Child))
 			}
-			joins[string(f.key)] = true
+			joins[string(key)] = true
 		}
 	}
-	if f.altered == nil {
-		f.altered = map[string]map[string]bool{}
+	if a.byName == nil {
+		a.byName = map[string]map[string]bool{}
 	}
-	f.altered[t.name] = joins
+	a.byName[t.name] = joins
 	return joins
 }
 

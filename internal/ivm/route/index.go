@@ -1,35 +1,26 @@
 package route
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
-	"unsafe"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-// Owner identifies one view's registration in an Index. The zero Owner is none.
-//
-// The low 24 bits are a slot, and the rest count the uses of that slot. Removing an owner only ends its use of the slot,
-// so it takes constant time. Its keys are cleared out later, when a bucket is full or a change meets many of them.
-type Owner uint32
-
-const slotBits = 24
-
-func (o Owner) slot() uint32 { return uint32(o) & (1<<slotBits - 1) }
-
 // Index maps keys to the views, of type V, that have registered them.
 type Index[V any] struct {
+	owners[V]
+	templates
 	buckets [][]registration // by the low bits of a key; their number is fixed, so nothing is ever rehashed
-	uses    []uint8          // for each slot, the top bits of its present owner; apart, so that it stays in cache
-	owners  []owner[V]       // by slot
-	free    []uint32         // slots, the longest unused first
+	stripes [256]stripe      // each guards the buckets whose numbers end like its own
+}
 
-	templates map[string]*templateUse
-	byTable   map[*row.Table][]*templateUse
-	keyed     keyedRows
-	spareKeys [][]changeKey
-	serial    int // counts the templates that were ever added
+type stripe struct {
+	sync.Mutex
+	_ [56]byte // so that each has a cache line
 }
 
 type registration struct {
@@ -37,100 +28,29 @@ type registration struct {
 	owner Owner
 }
 
-type owner[V any] struct {
-	bounds Range
-	view   V
-	passed uint32 // changes that had one of its keys but were outside its range
-	used   bool
-}
-
-type templateUse struct {
-	*Template
-	plans  int
-	serial int
-}
-
-// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table.
-const maxTemplates = 96
-
 // NewIndex returns an empty index with the given number of buckets, which must be a power of two.
 func NewIndex[V any](buckets int) *Index[V] {
-	return &Index[V]{
-		buckets: make([][]registration, buckets), uses: make([]uint8, 1), owners: make([]owner[V], 1),
-		templates: map[string]*templateUse{}, byTable: map[*row.Table][]*templateUse{},
-	}
+	return &Index[V]{buckets: make([][]registration, buckets)}
 }
 
-// AddTemplates has changes looked up under a plan's templates. It adds none, and reports false, if one of their tables
-// has too many already.
-func (x *Index[V]) AddTemplates(templates []*Template) bool {
-	for i, t := range templates {
-		use := x.templates[t.name]
-		if use == nil && len(x.byTable[t.Table]) >= maxTemplates {
-			x.RemoveTemplates(templates[:i])
-			return false
-		}
-		if use == nil {
-			x.serial++
-			use = &templateUse{Template: t, serial: x.serial}
-			x.templates[t.name], x.byTable[t.Table] = use, append(x.byTable[t.Table], use)
-		}
-		use.plans++
-	}
-	return true
+func (x *Index[V]) bucketOf(key Key) (*[]registration, *stripe) {
+	i := int(key) & (len(x.buckets) - 1)
+	return &x.buckets[i], &x.stripes[i%len(x.stripes)]
 }
-
-// RemoveTemplates undoes AddTemplates.
-func (x *Index[V]) RemoveTemplates(templates []*Template) {
-	for _, t := range templates {
-		use := x.templates[t.name]
-		if use.plans--; use.plans > 0 {
-			continue
-		}
-		delete(x.templates, t.name)
-		x.byTable[t.Table] = slices.DeleteFunc(x.byTable[t.Table], func(other *templateUse) bool { return other == use })
-		if len(x.byTable[t.Table]) == 0 {
-			delete(x.byTable, t.Table)
-		}
-	}
-}
-
-// NewOwner registers a view, with no keys yet and the range Everything.
-func (x *Index[V]) NewOwner(view V) Owner {
-	// A slot rests while many others are free. That makes it rare for its count of uses to come round while keys of an
-	// earlier owner remain, which would only tell a view of a change in vain.
-	slot := uint32(len(x.owners))
-	if len(x.free) > len(x.owners)/8 {
-		slot, x.free = x.free[0], x.free[1:]
-	} else {
-		x.uses, x.owners = append(x.uses, 0), append(x.owners, owner[V]{})
-	}
-	x.owners[slot] = owner[V]{bounds: Everything, view: view, used: true}
-	return Owner(uint32(x.uses[slot])<<slotBits | slot)
-}
-
-// RemoveOwner ends a registration, with all its keys.
-func (x *Index[V]) RemoveOwner(o Owner) {
-	x.uses[o.slot()]++
-	x.owners[o.slot()], x.free = owner[V]{}, append(x.free, o.slot())
-}
-
-// Owners returns the number of registrations.
-func (x *Index[V]) Owners() int { return len(x.owners) - 1 - len(x.free) }
-
-func (x *Index[V]) isLive(o Owner) bool { return x.uses[o.slot()] == uint8(o>>slotBits) }
-
-// SetRange says which points concern a view, under the templates that have an Order.
-func (x *Index[V]) SetRange(o Owner, bounds Range) { x.owners[o.slot()].bounds = bounds }
 
 // Add registers keys. A key that is registered twice only takes more room.
 func (x *Index[V]) Add(o Owner, keys []Key) {
 	for _, key := range keys {
-		bucket := &x.buckets[int(key)&(len(x.buckets)-1)]
-		if len(*bucket) == cap(*bucket) {
+		bucket, _ := x.bucketOf(key)
+		mapped.Prefetch(bucket, 1)
+	}
+	for _, key := range keys {
+		bucket, guard := x.bucketOf(key)
+		if guard.Lock(); len(*bucket) == cap(*bucket) {
 			x.makeRoom(bucket)
 		}
 		*bucket = append(*bucket, registration{uint32(key >> 32), o})
+		guard.Unlock()
 	}
 }
 
@@ -144,55 +64,134 @@ func (x *Index[V]) makeRoom(bucket *[]registration) {
 }
 
 func (x *Index[V]) isRegistered(key Key) bool {
-	return slices.ContainsFunc(x.buckets[int(key)&(len(x.buckets)-1)], func(r registration) bool {
-		return r.check == uint32(key>>32) && x.isLive(r.owner)
-	})
+	bucket, guard := x.bucketOf(key)
+	guard.Lock()
+	defer guard.Unlock()
+	return slices.ContainsFunc(*bucket, func(r registration) bool { return r.check == uint32(key>>32) && x.isLive(r.owner) })
 }
 
 // Watcher receives what an Index finds.
 type Watcher[V any] interface {
 	// Hit says that a view has the key of a change. It may be called more than once for one change.
 	Hit(view V, change int)
-	// Passed says that another PassedLot changes had a key of the view, but were outside its range.
+	// Passed says that about PassedLot more changes had a key of the view, but were outside its range.
 	Passed(view V)
 }
 
 // PassedLot is how many changes outside a view's range are reported at once.
 const PassedLot = 1024
 
-// Route tells the watcher of every view that has a key of one of a batch's changes, in the order of the changes.
-// The watcher may remove owners meanwhile, but must not add keys.
-func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
-	if last := len(x.spareKeys) - 1; last >= 0 {
-		b.keys, x.spareKeys[last], x.spareKeys = x.spareKeys[last], nil, x.spareKeys[:last]
-	}
-	b.serial = x.serial
-	b.addKeys(x.byTable, &x.keyed, x.isRegistered)
-	bucketOf := func(i int) *[]registration { return &x.buckets[int(b.keys[i].key)&(len(x.buckets)-1)] }
-	for i, k := range b.keys {
-		const ahead = 4 // The index is far larger than the processor's cache, so later buckets are fetched meanwhile.
-		if i+2*ahead < len(b.keys) {
-			mapped.Prefetch(bucketOf(i+2*ahead), 1)
-			mapped.Prefetch(unsafe.SliceData(*bucketOf(i + ahead)), 2)
+// Cursor is one goroutine's way through the keys of some changes. It can be used again and again.
+type Cursor[V any] struct {
+	batch  *Batch
+	keys   []changeKey // that are yet to be looked up
+	room   []changeKey // for the keys of a range
+	found  []V
+	passed []V
+	passes Sampler
+}
+
+// Done reports whether all the keys have been looked up.
+func (c *Cursor[V]) Done() bool { return len(c.keys) == 0 }
+
+// Start puts a cursor before the changes of a batch that are not set apart, whose keys it makes. It returns its work.
+func (x *Index[V]) Start(c *Cursor[V], b *Batch) (work int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.makeKeys(x.isRegistered)
+	c.batch, c.keys = b, b.keys
+	return len(c.keys)
+}
+
+// StartApart is Start for those changes in a range that are in some of the tables that are set apart.
+func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from, to int) (work int) {
+	c.room = b.appendKeys(c.room[:0], selection{from, to, tables, b.templates}, x.isRegistered)
+	c.batch, c.keys = b, c.room
+	return len(c.keys)
+}
+
+// Match tells the watcher of every view that has one of a cursor's keys, in the order of the changes. It stops after about
+// so much work, of which a lookup and a hit are one unit each, and returns how much it has done.
+func (x *Index[V]) Match(c *Cursor[V], w Watcher[V], most int) (work int) {
+	const ahead = 8 // The index is far larger than the processor's cache, so later buckets are fetched meanwhile.
+	for ; !c.Done() && work < most; c.keys = c.keys[1:] {
+		if ahead < len(c.keys) {
+			later, _ := x.bucketOf(c.keys[ahead].key)
+			mapped.Prefetch(later, 1)
 		}
-		bucket, removed := bucketOf(i), 0
-		for _, r := range *bucket {
-			if r.check != uint32(k.key>>32) {
+		work += 1 + x.lookUp(c, &c.keys[0])/16 + len(c.found)
+		for _, view := range c.found {
+			w.Hit(view, int(c.keys[0].change))
+		}
+		for _, view := range c.passed {
+			w.Passed(view)
+		}
+		clear(c.found)
+		clear(c.passed)
+		c.found, c.passed = c.found[:0], c.passed[:0]
+	}
+	if c.Done() {
+		c.batch, c.keys = nil, nil
+	}
+	return work
+}
+
+// lookUp lists the views that have a key, and returns how many it has looked at.
+func (x *Index[V]) lookUp(c *Cursor[V], k *changeKey) (met int) {
+	bucket, guard := x.bucketOf(k.key)
+	guard.Lock()
+	defer guard.Unlock()
+	removed := 0
+	for _, r := range *bucket {
+		if r.check != uint32(k.key>>32) {
+			continue
+		}
+		// The sieve costs about as much as judging the change for one view, so it is asked only once there are two.
+		if met++; met == 2 && c.batch.sieves(k) {
+			clear(c.found)
+			c.found = c.found[:0]
+			break
+		}
+		present, o := x.at(r.owner)
+		list := &c.found
+		if present.Load() != uint32(r.owner) {
+			removed++
+			continue
+		} else if k.ranged && !k.within(Range{o.low.Load(), o.high.Load()}) {
+			if list = &c.passed; !c.passes.Draws(PassedLot) {
 				continue
 			}
-			switch o := &x.owners[r.owner.slot()]; {
-			case !x.isLive(r.owner) || !o.used:
-				removed++
-			case k.within(o.bounds):
-				w.Hit(o.view, int(k.change))
-			default:
-				if o.passed++; o.passed%PassedLot == 0 {
-					w.Passed(o.view)
-				}
-			}
 		}
-		if removed > len(*bucket)/4 {
-			x.makeRoom(bucket) // or every later change would pass over them, and nobody would pay for that
+		if view, isLive := x.view(r.owner); isLive {
+			*list = append(*list, view)
 		}
 	}
+	if removed > len(*bucket)/4 {
+		x.makeRoom(bucket) // or every later change would pass over them, and nobody would pay for that
+	}
+	return met
+}
+
+// Route begins a batch of which no change is set apart, and matches all of it.
+func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
+	var c Cursor[V]
+	x.Begin(b)
+	x.Start(&c, b)
+	x.Match(&c, w, math.MaxInt)
+}
+
+// Sampler draws some of many events, so that those can be counted for each view without writing to any. Its gaps vary, or
+// views that take turns would not be drawn alike. The zero Sampler is ready, and always draws the same.
+type Sampler struct {
+	left   int
+	random rand.PCG
+}
+
+// Draws reports true for one call in so many, on average.
+func (s *Sampler) Draws(every int) bool {
+	if s.left == 0 {
+		s.left = 1 + int(s.random.Uint64()%uint64(2*every-1))
+	}
+	s.left--
+	return s.left == 0
 }

@@ -5,7 +5,8 @@
 // it cares about, such as "issue.project_id = 7". For each change, the index computes the key of every template of that
 // table and looks it up. It may return a view that turns out not to care, but it never misses one.
 //
-// One goroutine at a time may use an Index. Templates never change, and any goroutine may use them.
+// Any number of goroutines may use an Index at once. A view that adds keys while a batch is being matched may be found or not.
+// So it first adds them, and then asks Missed about every batch that has been begun. Templates never change.
 package route
 
 import (
@@ -15,6 +16,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
 )
 
 // Key is the hash of a template and the values of its columns.
@@ -41,6 +43,10 @@ type Template struct {
 	// Order, if set, gives each row a Point. A view is then told only of the rows whose points are in its Range, so
 	// that a top-50 list does not hear of changes far below its last row.
 	Order []row.Sort
+
+	// Sieve, if set, reports false for a change that can concern no view that has this template, whatever its values. It
+	// plays no part in the keys, so templates that differ only in it cost one lookup.
+	Sieve func(*store.Change) bool
 
 	name string // equal for templates that give the same keys and points
 	salt uint64

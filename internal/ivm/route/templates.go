@@ -1,0 +1,86 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// templates is those under which changes are looked up.
+type templates struct {
+	mu      sync.Mutex
+	byTable map[*row.Table][]*templateUse // never changed, only replaced: a Batch keeps the one that it was begun with
+}
+
+// templateUse is the templates of one name. It never changes.
+type templateUse struct {
+	*Template
+	all []*Template // one for each time that it was added
+}
+
+// sieves reports whether a change can concern none of the plans that have the template.
+func (u *templateUse) sieves(c *store.Change) bool {
+	const mostAsked = 16
+	passes := func(t *Template) bool { return t.Sieve == nil || t.Sieve(c) }
+	return len(u.all) <= mostAsked && !slices.ContainsFunc(u.all, passes)
+}
+
+func placeOf(uses []*templateUse, t *Template) int {
+	return slices.IndexFunc(uses, func(u *templateUse) bool { return u.salt == t.salt && u.name == t.name })
+}
+
+// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table.
+const maxTemplates = 96
+
+// AddTemplates has changes looked up under a plan's templates. It adds none, and reports false, if one of their tables
+// has too many already.
+func (ts *templates) AddTemplates(added []*Template) bool {
+	return ts.edit(added, func(uses []*templateUse, i int, t *Template) []*templateUse {
+		if i < 0 {
+			return append(uses, &templateUse{t, []*Template{t}})
+		}
+		uses[i] = &templateUse{uses[i].Template, append(slices.Clip(uses[i].all), t)}
+		return uses
+	})
+}
+
+// RemoveTemplates undoes AddTemplates.
+func (ts *templates) RemoveTemplates(removed []*Template) {
+	ts.edit(removed, func(uses []*templateUse, i int, t *Template) []*templateUse {
+		all := slices.Clone(uses[i].all)
+		place := slices.Index(all, t)
+		if all = slices.Delete(all, place, place+1); len(all) == 0 {
+			return slices.Delete(uses, i, i+1)
+		}
+		uses[i] = &templateUse{all[0], all}
+		return uses
+	})
+}
+
+// edit calls a function with a copy of the uses of each template's table, and the place of that template's name among them.
+func (ts *templates) edit(list []*Template, edit func([]*templateUse, int, *Template) []*templateUse) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	byTable := make(map[*row.Table][]*templateUse, len(ts.byTable))
+	maps.Copy(byTable, ts.byTable)
+	for _, t := range list {
+		uses := edit(slices.Clone(byTable[t.Table]), placeOf(byTable[t.Table], t), t)
+		if byTable[t.Table] = uses; len(uses) == 0 {
+			delete(byTable, t.Table)
+		} else if len(uses) > maxTemplates {
+			return false
+		}
+	}
+	ts.byTable = byTable
+	return true
+}
+
+// Begin fixes the templates under which a batch is matched. A later one may need a table that its snapshot lacks.
+func (ts *templates) Begin(b *Batch) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	b.templates = ts.byTable
+}
