@@ -148,6 +148,7 @@ func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 func (r *Registry) Close() {
 	r.freezer.finish()
 	r.ticks.close()
+	r.index.Close()
 }
 
 // Err returns the first failed read of the copy. No result that was published since can be trusted.

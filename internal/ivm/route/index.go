@@ -8,14 +8,16 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // Index maps keys to the views, of type V, that have registered them.
 type Index[V any] struct {
 	owners[V]
 	templates
-	buckets [][]registration // by the low bits of a key; their number is fixed, so nothing is ever rehashed
-	stripes [256]stripe      // each guards the buckets whose numbers end like its own
+	heap    *slab.Heap
+	buckets []bucket    // by the low bits of a key; their number is fixed, so nothing is ever rehashed
+	stripes [256]stripe // each guards the buckets whose numbers end like its own
 }
 
 type stripe struct {
@@ -28,12 +30,23 @@ type registration struct {
 	owner Owner
 }
 
-// NewIndex returns an empty index with the given number of buckets, which must be a power of two.
-func NewIndex[V any](buckets int) *Index[V] {
-	return &Index[V]{buckets: make([][]registration, buckets)}
+// bucket is a list of registrations outside Go's heap.
+type bucket struct {
+	block  slab.Block
+	length uint32
 }
 
-func (x *Index[V]) bucketOf(key Key) (*[]registration, *stripe) {
+func (b *bucket) all() []registration { return slab.Slice[registration](b.block)[:b.length] }
+
+// NewIndex returns an empty index with the given number of buckets, which must be a power of two. It is to be closed.
+func NewIndex[V any](buckets int) *Index[V] {
+	return &Index[V]{heap: slab.New(nil), buckets: make([]bucket, buckets)}
+}
+
+// Close frees the index's memory.
+func (x *Index[V]) Close() { x.heap.Close() }
+
+func (x *Index[V]) bucketOf(key Key) (*bucket, *stripe) {
 	i := int(key) & (len(x.buckets) - 1)
 	return &x.buckets[i], &x.stripes[i%len(x.stripes)]
 }
@@ -46,28 +59,32 @@ func (x *Index[V]) Add(o Owner, keys []Key) {
 	}
 	for _, key := range keys {
 		bucket, guard := x.bucketOf(key)
-		if guard.Lock(); len(*bucket) == cap(*bucket) {
+		if guard.Lock(); len(bucket.all()) == cap(bucket.all()) {
 			x.makeRoom(bucket)
 		}
-		*bucket = append(*bucket, registration{uint32(key >> 32), o})
+		bucket.length++
+		bucket.all()[bucket.length-1] = registration{uint32(key >> 32), o}
 		guard.Unlock()
 	}
 }
 
 // makeRoom clears out removed owners, and leaves a quarter free so that the cost of this is spread over many additions.
-func (x *Index[V]) makeRoom(bucket *[]registration) {
-	live := slices.DeleteFunc(*bucket, func(r registration) bool { return !x.isLive(r.owner) })
+func (x *Index[V]) makeRoom(b *bucket) {
+	live := slices.DeleteFunc(b.all(), func(r registration) bool { return !x.isLive(r.owner) })
+	b.length = uint32(len(live))
 	if want := len(live) + len(live)/4 + 4; cap(live) < want-len(live)/8 || cap(live) > 3*want {
-		live = append(slices.Grow([]registration(nil), want), live...)
+		old := b.block
+		b.block = x.heap.Alloc(slab.SizeOf[registration](want))
+		copy(b.all(), live)
+		x.heap.Free(old)
 	}
-	*bucket = live
 }
 
 func (x *Index[V]) isRegistered(key Key) bool {
 	bucket, guard := x.bucketOf(key)
 	guard.Lock()
 	defer guard.Unlock()
-	return slices.ContainsFunc(*bucket, func(r registration) bool { return r.check == uint32(key>>32) && x.isLive(r.owner) })
+	return slices.ContainsFunc(bucket.all(), func(r registration) bool { return r.check == uint32(key>>32) && x.isLive(r.owner) })
 }
 
 // Watcher receives what an Index finds.
@@ -142,7 +159,7 @@ func (x *Index[V]) lookUp(c *Cursor[V], k *changeKey) (met int) {
 	guard.Lock()
 	defer guard.Unlock()
 	removed := 0
-	for _, r := range *bucket {
+	for _, r := range bucket.all() {
 		if r.check != uint32(k.key>>32) {
 			continue
 		}
@@ -166,7 +183,7 @@ func (x *Index[V]) lookUp(c *Cursor[V], k *changeKey) (met int) {
 			*list = append(*list, view)
 		}
 	}
-	if removed > len(*bucket)/4 {
+	if removed > int(bucket.length/4) {
 		x.makeRoom(bucket) // or every later change would pass over them, and nobody would pay for that
 	}
 	return met

@@ -86,8 +86,8 @@ func TestAChangeDoesNotKeepPassingOverViewsThatHaveGone(t *testing.T) {
 		x.RemoveOwner(o)
 	}
 	var got hits
-	if x.Route(change(post, nil, storetest.IntRow(1)), &got); len(got) != 1 || len(x.buckets[0]) != 1 {
-		t.Errorf("the change reached %d views, and the next would look at %d", len(got), len(x.buckets[0]))
+	if x.Route(change(post, nil, storetest.IntRow(1)), &got); len(got) != 1 || x.buckets[0].length != 1 {
+		t.Errorf("the change reached %d views, and the next would look at %d", len(got), x.buckets[0].length)
 	}
 }
 
