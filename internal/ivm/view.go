@@ -70,9 +70,9 @@ type View struct {
 // its next run, so whoever keeps a Result must Hold it.
 type Result struct {
 	Rows     rows.Set   // that a client needs; none for a gate
+	Mentions rows.Set   // of a common view: the users for whom its rows may be wrong
 	Exports  []rows.Set // the join values that personal parts need, by query.Query.Feed
 	Fact     query.Fact // of a gate; Holds for a common view that has given up
-	Mentions rows.Set   // of a common view: the users for whom its rows may be wrong
 }
 
 // Input is what one run of a view is given.

@@ -11,11 +11,21 @@ import (
 //
 // Invariant: each subscription's Use has that subscription's place.
 type audience struct {
+	only  [1]subscription // unless it has a crowd; most views never have a second
+	crowd *crowd
+}
+
+type crowd struct {
 	subscribers []subscription
-	payer       int32 // the subscriber that paid last
-	unpaid      int32 // how many subscribers in a row could not pay for routing
-	// first is the room for the first subscriber, since most views never have a second.
-	first [1]subscription
+	payer       int // the subscriber that paid last
+	unpaid      int // how many subscribers in a row could not pay for routing
+}
+
+func (a *audience) subscribers() []subscription {
+	if a.crowd != nil {
+		return a.crowd.subscribers
+	}
+	return a.only[:bit(a.only[0].use != nil)]
 }
 
 // subscription is the view's side of a Use. It is not a client's query, as package hub's type of that name is.
@@ -26,29 +36,35 @@ type subscription struct {
 }
 
 func (a *audience) join(s Subscriber, u *Use) {
-	if a.subscribers == nil {
-		a.subscribers = a.first[:0]
+	u.place = int32(len(a.subscribers()))
+	if u.place == 0 {
+		a.only[0] = subscription{Subscriber: s, use: u}
+		return
+	} else if a.crowd == nil {
+		a.crowd, a.only[0] = &crowd{subscribers: append(make([]subscription, 0, 2), a.only[0])}, subscription{}
 	}
-	u.place = int32(len(a.subscribers))
-	if a.subscribers = append(a.subscribers, subscription{Subscriber: s, use: u}); cap(a.subscribers) > len(a.first) {
-		clear(a.first[:]) // or it would keep that subscriber alive
-	}
+	a.crowd.subscribers = append(a.crowd.subscribers, subscription{Subscriber: s, use: u})
 }
 
 func (a *audience) leave(u *Use) {
-	last := len(a.subscribers) - 1
-	a.subscribers[u.place] = a.subscribers[last]
-	a.subscribers[u.place].use.place = u.place
-	a.subscribers[last], a.subscribers = subscription{}, a.subscribers[:last]
+	all := a.subscribers()
+	last := len(all) - 1
+	all[u.place] = all[last]
+	all[u.place].use.place = u.place
+	if all[last] = (subscription{}); last == 1 {
+		a.only[0], a.crowd = all[0], nil
+	} else if last > 1 {
+		a.crowd.subscribers = all[:last]
+	}
 }
 
 // Users returns how many different users subscribe to the view, which takes a look at each subscriber.
 func (a *audience) Users() int {
-	if len(a.subscribers) == 1 {
+	if len(a.subscribers()) == 1 {
 		return 1
 	}
 	users := map[*sched.Account]bool{}
-	for _, s := range a.subscribers {
+	for _, s := range a.subscribers() {
 		users[s.Payer(sched.Opening).Account] = true
 	}
 	return len(users)
@@ -57,14 +73,16 @@ func (a *audience) Users() int {
 // account returns who pays for the view's next task: the subscriber that paid last, until that is in debt.
 func (a *audience) account(class sched.Class, now time.Duration) *sched.Client {
 	const mostAsked = 64
-	count := len(a.subscribers)
+	if a.crowd == nil {
+		return a.only[0].Payer(class)
+	}
 	var best *sched.Client
-	for range min(count, mostAsked) {
-		c := a.subscribers[int(a.payer)%count].Payer(class)
+	for range min(len(a.subscribers()), mostAsked) {
+		c := a.crowd.paying().Payer(class)
 		if c.Debt(now) == 0 {
 			return c
 		}
-		if a.payer = (a.payer + 1) % int32(count); best == nil || c.Debt(now) < best.Debt(now) {
+		if a.crowd.payer++; best == nil || c.Debt(now) < best.Debt(now) {
 			best = c
 		}
 	}
@@ -81,23 +99,31 @@ const (
 // payForHits reports false once all the subscribers in a row have been unable to pay for routing.
 func (a *audience) payForHits(hits, now time.Duration) bool {
 	const mostAsked = 4 // at once; the others are asked at the next charges
-	for range min(len(a.subscribers), mostAsked) {
-		payer := a.subscribers[int(a.payer)%len(a.subscribers)].Payer(sched.Upkeep)
-		if payer.Routing.Take(now, hits*hitEvery, hitBurst*hitEvery) {
-			a.unpaid = 0
+	pays := func(s Subscriber) bool {
+		return s.Payer(sched.Upkeep).Routing.Take(now, hits*hitEvery, hitBurst*hitEvery)
+	}
+	c := a.crowd
+	if c == nil {
+		return pays(a.only[0].Subscriber)
+	}
+	for range min(len(c.subscribers), mostAsked) {
+		if pays(c.paying()) {
+			c.unpaid = 0
 			return true
 		}
-		a.payer, a.unpaid = (a.payer+1)%int32(len(a.subscribers)), a.unpaid+1
+		c.payer, c.unpaid = c.payer+1, c.unpaid+1
 	}
-	if int(a.unpaid) < len(a.subscribers) {
+	if c.unpaid < len(c.subscribers) {
 		return true
 	}
-	a.unpaid = 0
+	c.unpaid = 0
 	return false
 }
 
+func (c *crowd) paying() Subscriber { return c.subscribers[c.payer%len(c.subscribers)].Subscriber }
+
 func (a *audience) tellStateChanged() {
-	for _, s := range a.subscribers {
+	for _, s := range a.subscribers() {
 		s.StateChanged()
 	}
 }
@@ -105,7 +131,7 @@ func (a *audience) tellStateChanged() {
 // tellRowsChanged fetches each subscriber, and then its account, while it tells earlier ones. They are far apart in memory.
 func (a *audience) tellRowsChanged(id ID, news News, arrived time.Duration) {
 	const ahead, subscriberLines = 3, 6
-	for i, all := -2*ahead, a.subscribers; i < len(all); i++ {
+	for i, all := -2*ahead, a.subscribers(); i < len(all); i++ {
 		if next := i + 2*ahead; next < len(all) {
 			mapped.PrefetchBehind(all[next].Subscriber, subscriberLines)
 		}

@@ -84,7 +84,7 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 
 // Hurry says that ordinary news waits for the view's next repair.
 func (v *View) Hurry() {
-	if base := v.key.base; base != nil && base.through <= v.through {
+	if base := v.base; base != nil && base.through <= v.through {
 		base.Hurry()
 	}
 	v.goOn()
@@ -94,7 +94,7 @@ func (v *View) Hurry() {
 // catches up while it is in the processor's cache, and its clients get one patch for all those ticks.
 func (v *View) goOn() {
 	if v.state == behind && v.waitsInBulk() {
-		q := v.registry.queue
+		q := v.plan.registry.queue
 		q.Add(&v.task, v.account(sched.Upkeep, q.Now), sched.Awaited, q.Now)
 	}
 }

@@ -2,7 +2,10 @@ package registry
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
 )
 
 // Check panics unless the registry's invariants hold. It takes the number of uses that the caller knows each view to have,
@@ -12,8 +15,8 @@ func (r *Registry) Check(uses map[*View]int) {
 	var counted Stats
 	pins, planViews := map[*tick]int{}, map[*plan]int64{}
 	for v := range r.views.all() {
-		require(r.View(v.id) == v && r.views.find(v.key) == v, "a view is not where the registry looks for it")
-		require(len(v.subscribers) > 0 && len(v.subscribers) == uses[v], "a view's subscribers are not those who use it")
+		require(r.View(v.id) == v && r.views.find(r.keyOf(query.Form{Key: v.Key()}, v.base, v.subscribers()[0].Subscriber)) == v, "a view is not where the registry looks for it")
+		require(len(v.subscribers()) > 0 && len(v.subscribers()) == uses[v], "a view's subscribers are not those who use it")
 		v.check()
 		pins[v.pinned]++
 		planViews[v.plan]++
@@ -24,9 +27,10 @@ func (r *Registry) Check(uses map[*View]int) {
 	kept := Stats{
 		Views: r.Stats.Views, Polled: r.Stats.Polled, Hydrating: r.Stats.Hydrating, Rows: r.Stats.Rows, Memory: r.Stats.Memory,
 	}
-	if counted != kept || int64(len(r.views.byHash)) > counted.Views {
+	if counted != kept || int64(r.views.keys) != counted.Views {
 		panic(fmt.Sprintf("registry: it has %+v, but says %+v", counted, kept))
 	}
+	require(reflect.DeepEqual(r.resting, activity{backlog: backlog{through: never}}), "a resting view has been given work")
 	for p, views := range planViews {
 		require(p.Views == views, "a plan has miscounted its views")
 	}
@@ -42,14 +46,14 @@ func (r *Registry) Check(uses map[*View]int) {
 }
 
 func (v *View) check() {
-	for i, s := range v.subscribers {
+	for i, s := range v.subscribers() {
 		require(s.use.View == v && int(s.use.place) == i, "a use does not lead back to its view")
 	}
-	require(v.registry.views.isCurrent(v.id) == (v.state == current), "a view's bit does not say whether it is current")
-	base := v.key.base
+	require(v.plan.registry.views.isCurrent(v.id) == (v.state == current), "a view's bit does not say whether it is current")
+	base := v.base
 	require(base == nil || base.extra().dependents[v.basePlace] == v, "a personal part is unknown to its base")
 	require(slices.IsSortedFunc(v.hits, compareHits), "a view's hits are out of order")
-	for _, older := range v.older {
+	for _, older := range v.older() {
 		require(older.from < v.newest.from, "a view's results are out of order")
 	}
 	if v.task.Begun() {
@@ -61,7 +65,7 @@ func (v *View) check() {
 	case behind:
 		require(v.pinned == v.hits[0].tick && v.through == v.pinned.number-1, "a view claims a tick that it has not taken in")
 	default:
-		require(v.state != ended && v.since > v.through, "a view that is not hydrated claims a result")
+		require(v.state != ended && v.through == 0 && v.past == nil, "a view that is not hydrated claims a result")
 	}
 	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
 	require(v.state == current || v.task.Busy() || base != nil || v.lists&onHeld != 0 || v.warmth == freezing || v.awaitsCommit(), "a view has work, but no task")

@@ -26,7 +26,7 @@ func (r *Registry) Watch(w *Watch, c *query.Common, s Subscriber, class sched.Cl
 	}
 	r.Acquire(&w.Use, form, nil, s, class)
 	ids, listed := c.Tokens()
-	w.tokens, w.subscribers[w.place].watch = r.appendHashes(r.appendHashes(nil, ids), listed), w
+	w.tokens, w.subscribers()[w.place].watch = r.appendHashes(r.appendHashes(nil, ids), listed), w
 	return true
 }
 
@@ -99,9 +99,9 @@ func (v *View) tellMentioned(before, after rows.Set) {
 	var changed []uint32
 	rows.Diff(before, after, func(old, new rows.Row) {
 		if old.IsZero() {
-			changed = append(changed, v.registry.config.Env.Hasher.Key(0, new.KeyCells()))
+			changed = append(changed, v.plan.registry.config.Env.Hasher.Key(0, new.KeyCells()))
 		} else if new.IsZero() {
-			changed = append(changed, v.registry.config.Env.Hasher.Key(0, old.KeyCells()))
+			changed = append(changed, v.plan.registry.config.Env.Hasher.Key(0, old.KeyCells()))
 		}
 	})
 	slices.Sort(changed)
@@ -109,19 +109,19 @@ func (v *View) tellMentioned(before, after rows.Set) {
 		_, found := slices.BinarySearch(changed, token)
 		return found
 	}
-	for i := 0; i < len(v.subscribers) && len(changed) > 0; i++ {
-		if w := v.subscribers[i].watch; w != nil && slices.ContainsFunc(w.tokens, hasChanged) {
+	for i := 0; i < len(v.subscribers()) && len(changed) > 0; i++ {
+		if w := v.subscribers()[i].watch; w != nil && slices.ContainsFunc(w.tokens, hasChanged) {
 			w.mentions++
-			v.subscribers[i].StateChanged()
+			v.subscribers()[i].StateChanged()
 		}
 	}
 }
 
 // Revision returns a number that grows whenever a gate's fact changes.
-func (u *Use) Revision() uint32 { return u.revision }
+func (u *Use) Revision() uint32 { return u.extra().revision }
 
 // Revision returns a number that grows whenever the Watch may have to be judged again.
-func (w *Watch) Revision() uint32 { return w.revision + w.mentions }
+func (w *Watch) Revision() uint32 { return w.extra().revision + w.mentions }
 
 // IsCommon reports whether the view is the first part of a query.Common.
 func (v *View) IsCommon() bool { return v.plan.Form.Kind == query.CommonRows }
@@ -129,6 +129,6 @@ func (v *View) IsCommon() bool { return v.plan.Form.Kind == query.CommonRows }
 // Shared reports whether the view has any other subscriber.
 func (w *Watch) Shared() bool {
 	const mostOwn = 2 // a subscription watches the view that it shares
-	own := w.subscribers[w.place].Subscriber
-	return len(w.subscribers) > mostOwn || slices.ContainsFunc(w.subscribers, func(s subscription) bool { return s.Subscriber != own })
+	own := w.subscribers()[w.place].Subscriber
+	return len(w.subscribers()) > mostOwn || slices.ContainsFunc(w.subscribers(), func(s subscription) bool { return s.Subscriber != own })
 }

@@ -3,17 +3,17 @@ package registry
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm"
 )
 
 // history is the recent results of one view.
 //
-// Invariant: the results are in the order of their ticks, and the oldest is from since or before. It has a hold on each.
+// Invariant: the results are in the order of their ticks. It has a hold on each.
 type history struct {
-	since  int64 // the first tick at which a result may be used, or never
 	newest result
-	older  []pastResult // the oldest first
+	past   *[]pastResult // the oldest first; nil if there are none
 }
 
 const never = math.MaxInt64
@@ -38,10 +38,17 @@ type gap struct {
 
 func (g gap) has(tick int64) bool { return g.last.Tick < tick && tick < g.next }
 
+func (h *history) older() []pastResult {
+	if h.past == nil {
+		return nil
+	}
+	return *h.past
+}
+
 func (h *history) resultAt(tick int64) *result {
 	found := &h.newest
-	for i := len(h.older) - 1; found.from > tick; i-- {
-		found = &h.older[i].result
+	for i := len(h.older()) - 1; found.from > tick; i-- {
+		found = &h.older()[i].result
 	}
 	return found
 }
@@ -50,27 +57,40 @@ func (h *history) resultAt(tick int64) *result {
 func (h *history) begin(first result) {
 	first.Hold()
 	h.clear()
-	h.since, h.newest = first.from, first
+	h.newest = first
 }
+
+var spareResults = sync.Pool{New: func() any { return new([]pastResult) }}
 
 // add takes a result of a later tick.
 func (h *history) add(next result, before gap) {
 	next.Hold()
-	h.older, h.newest = append(h.older, pastResult{h.newest, before}), next
+	if h.past == nil {
+		h.past = spareResults.Get().(*[]pastResult)
+	}
+	*h.past, h.newest = append(*h.past, pastResult{h.newest, before}), next
 }
 
-// outdate leaves no result that may be used. The newest is kept, to be compared with the next.
-func (h *history) outdate() {
-	h.dropOlder(len(h.older))
-	h.since = never
+// outdate is for a view whose results may no longer be used. The newest is kept, to be compared with the next.
+func (h *history) outdate() { h.dropOlder(len(h.older())) }
+
+// since returns the tick of the oldest result.
+func (h *history) since() int64 {
+	if h.past != nil {
+		return h.older()[0].from
+	}
+	return h.newest.from
 }
 
 func (h *history) dropOlder(n int) {
 	for i := range n {
-		h.older[i].Release()
+		h.older()[i].Release()
 	}
-	if h.older = slices.Delete(h.older, 0, n); len(h.older) == 0 {
-		h.older = nil
+	if n == 0 {
+		return
+	} else if *h.past = slices.Delete(*h.past, 0, n); len(*h.past) == 0 {
+		spareResults.Put(h.past)
+		h.past = nil
 	}
 }
 
@@ -83,15 +103,9 @@ func (h *history) clear() {
 
 // forgetBefore drops the results that had been replaced by a tick.
 func (h *history) forgetBefore(tick int64) {
-	switch {
-	case len(h.older) == 0:
-	case h.newest.from <= tick:
-		h.dropOlder(len(h.older))
-		h.since = h.newest.from
-	default:
-		for len(h.older) > 1 && h.older[1].from <= tick {
-			h.dropOlder(1)
-		}
-		h.since = h.older[0].from
+	older, n := h.older(), 0
+	for n < len(older) && (h.newest.from <= tick || n+1 < len(older) && older[n+1].from <= tick) {
+		n++
 	}
+	h.dropOlder(n)
 }

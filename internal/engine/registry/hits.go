@@ -28,7 +28,7 @@ func compareHits(a, b hit) int {
 
 // backlog is what one view has yet to take in.
 type backlog struct {
-	reached int64 // the tick of its latest step
+	reached int64 // the tick of its latest step, or 0 if it has rested since
 	through int64 // the last tick at which the view has a result: the one before its first hit, or never if it has none
 	hits    []hit // sorted by tick and then by change
 	pinned  *tick // the first tick that it has yet to finish, if any; that and all later ones are kept for it
@@ -99,6 +99,7 @@ func (b *backlog) upTo(last *tick) int {
 
 // hitAndSchedule is addHit for a view that may have had nothing to do.
 func (v *View) hitAndSchedule(h hit, class sched.Class) {
+	v.plan.registry.rouse(v)
 	if v.addHit(h); !v.task.Begun() && v.isHydrated() {
 		v.settle()
 		v.scheduleAs(class)
@@ -114,3 +115,6 @@ func classOf(viewsBefore int) sched.Class {
 	}
 	return sched.Bulk
 }
+
+// latestStep returns the tick of the view's latest step, or an earlier one if all between had been matched by then.
+func (v *View) latestStep() int64 { return max(v.reached, v.newest.from) }

@@ -102,8 +102,8 @@ func (r *Registry) rangeSize() int { return cmp.Or(r.config.LargeTick, changesAt
 
 // heldBy returns the first large tick that may yet have hits for a hydrated view, or nil.
 func (v *View) heldBy() *largeTick {
-	for _, l := range v.registry.large {
-		if l.number > v.reached && (l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)) {
+	for _, l := range v.plan.registry.large {
+		if l.number > v.latestStep() && (l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)) {
 			return l
 		}
 	}

@@ -15,7 +15,7 @@ type payerReview struct {
 }
 
 func (p *payerReview) add(v *View) {
-	if len(v.subscribers) > 1 && v.lists.enter(onReview) {
+	if len(v.subscribers()) > 1 && v.lists.enter(onReview) {
 		p.views = append(p.views, v)
 	}
 }

@@ -26,6 +26,7 @@ type Cost struct {
 
 // plan is what all views of one shape have in common.
 type plan struct {
+	registry *Registry
 	Cost
 	// build makes the ivm.Plan. The first hydration calls it, so that planning is paid for and needs no lock.
 	build func() *ivm.Plan
@@ -58,10 +59,10 @@ type plans struct {
 
 const mostUnusedPlans = 512
 
-func (ps *plans) use(form query.Form) *plan {
+func (ps *plans) use(form query.Form, r *Registry) *plan {
 	p := ps.byShape[form.Key.Shape]
 	if p == nil {
-		p = &plan{Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
+		p = &plan{registry: r, Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
 		ps.byShape[form.Key.Shape] = p
 	}
 	if p.Views++; p.Views == 1 {

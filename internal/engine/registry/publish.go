@@ -11,7 +11,7 @@ import (
 
 // publish adds the step's result to the view, and tells whoever depends on it.
 func (s *step) publish() {
-	v, r, at, out, class := s.view, s.view.registry, s.tick, &s.out, s.class
+	v, r, at, out, class := s.view, s.view.plan.registry, s.tick, &s.out, s.class
 	first, passed := v.state == empty, s.passedOver()
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
@@ -27,7 +27,10 @@ func (s *step) publish() {
 	}
 
 	news := NoNews
-	if v.revision += uint32(bit(factChanged)); first || factChanged {
+	if factChanged && !first {
+		v.extend().revision++
+	}
+	if first || factChanged {
 		v.tellStateChanged()
 	} else if out.RowsChanged && class == sched.Bulk {
 		news = BulkNews
@@ -65,10 +68,10 @@ func feedDependents(v *View, at *tick, change *ivm.FeedChange, class sched.Class
 // feedAfter gives a personal part that is being hydrated at a tick the exports that its base has found since. It hears of
 // those that the base has yet to find from feedDependents.
 func feedAfter(v *View, at *tick) {
-	base := v.key.base
-	for _, later := range append(slices.Clip(base.older), pastResult{result: base.newest}) {
+	base := v.base
+	for _, later := range append(slices.Clip(base.older()), pastResult{result: base.newest}) {
 		if later.from > at.number {
-			t := v.registry.ticks.at(later.from)
+			t := v.plan.registry.ticks.at(later.from)
 			v.addHit(hit{t, newFeeds, t.keepFeeds(&later.Result)})
 		}
 	}
@@ -83,5 +86,5 @@ const (
 
 func changesTooOften(v *View, out *ivm.Output) bool {
 	return v.plan.Form.Kind == query.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
-		!v.extend().facts.Take(v.registry.queue.Now, factEvery, factBurst*factEvery)
+		!v.extend().facts.Take(v.plan.registry.queue.Now, factEvery, factBurst*factEvery)
 }

@@ -17,7 +17,7 @@ type registration struct {
 // register adds the routes that the step has found, and then looks through the ticks that were staged without them. It
 // needs no lock.
 func (s *step) register() {
-	v, r, routes := s.view, s.view.registry, &s.out.Routes
+	v, r, routes := s.view, s.view.plan.registry, &s.out.Routes
 	if s.polls = s.polls || !r.routes(v.plan); s.polls {
 		return
 	}
@@ -41,13 +41,13 @@ func (s *step) register() {
 func (s *step) recheck(t *tick) {
 	defer t.letGo()
 	plan, routes := s.view.plan.build(), &s.out.Routes
-	if s.view.hasEnded.Load() {
+	if s.view.takesAll.Load() == hasEnded {
 		return
 	} else if slices.ContainsFunc(t.Apart, plan.Reads) {
 		s.missed = append(s.missed, hit{tick: t, change: allChanges})
 		return
 	}
-	s.view.registry.index.Missed(&t.Batch, plan.Templates, routes.Recheck, routes.Range, func(change int) {
+	s.view.plan.registry.index.Missed(&t.Batch, plan.Templates, routes.Recheck, routes.Range, func(change int) {
 		s.missed = append(s.missed, hit{tick: t, change: int32(change)})
 	})
 	s.damage = cmp.Or(s.damage, t.Err())
@@ -55,7 +55,7 @@ func (s *step) recheck(t *tick) {
 
 // follow has changes reach a view whose step has succeeded, and gives it the hits that it has missed meanwhile.
 func (s *step) follow() {
-	v, r := s.view, s.view.registry
+	v, r := s.view, s.view.plan.registry
 	if s.polls || v.way == polled {
 		r.router.setWay(v, polled)
 		r.router.poll(v, s.tick)

@@ -67,15 +67,17 @@ type Registry struct {
 	helpers         []*helper
 	held, spareHeld []heldView // until the next whole tick
 
-	aging    []agingResult // results that have been replaced, in the order in which that happened
-	waiters  []Waiter      // for the next whole tick
-	reported time.Duration // when subscribers were last told of views that lag
-	merged   time.Duration // when a view last passed over a whole tick
-	freezer  freezer
-	payers   payerReview
-	router   router
-	steps    []*step // spare ones
-	damage   error
+	aging      []agingResult // results that have been replaced, in the order in which that happened
+	waiters    []Waiter      // for the next whole tick
+	reported   time.Duration // when subscribers were last told of views that lag
+	merged     time.Duration // when a view last passed over a whole tick
+	freezer    freezer
+	payers     payerReview
+	router     router
+	resting    activity
+	activities []*activity // spare ones
+	steps      []*step     // spare ones
+	damage     error
 }
 
 // Stats counts what a Registry has done.
@@ -138,6 +140,7 @@ func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 		config: config, queue: queue, index: route.NewIndex[*View](config.Buckets), views: newViewTable(),
 		plans: plans{byShape: map[unique.Handle[string]]*plan{}},
 	}
+	r.resting.through = never
 	r.router.Registry, r.config.Kept = r, config.Kept.withDefaults()
 	r.matcher.registry, r.ticks.published = r, newTick(first, config.Env.Hasher, queue.Now)
 	r.ticks.add(r.ticks.published)
@@ -165,7 +168,7 @@ func (r *Registry) Acquire(u *Use, form query.Form, base *View, s Subscriber, cl
 	*u = Use{View: v}
 	v.join(s, u)
 	if v.class = min(v.class, class); u.place == 0 {
-		v.setSize(v.size)
+		v.setSize(v.Size())
 	}
 	if v.state != current {
 		r.queue.Foreground(&v.task, s.Payer(class), class)
@@ -187,11 +190,11 @@ func (r *Registry) Release(u *Use) {
 	if v == nil {
 		return
 	}
-	if v.leave(u); len(v.subscribers) == 0 {
+	if v.leave(u); len(v.subscribers()) == 0 {
 		v.end(sched.ErrCancelled)
 		r.views.removeID(v)
 	} else if u.place == 0 {
-		v.setSize(v.size)
+		v.setSize(v.Size())
 	}
 	*u = Use{}
 }
@@ -199,7 +202,7 @@ func (r *Registry) Release(u *Use) {
 // Move hands a Use over to another address.
 func (r *Registry) Move(to, from *Use) {
 	if *to, *from = *from, (Use{}); to.View != nil {
-		to.subscribers[to.place].use = to
+		to.subscribers()[to.place].use = to
 	}
 }
 
@@ -243,7 +246,7 @@ func (r *Registry) Retire(gone func(t *row.Table, column int) bool) {
 // Subscribers returns how many uses the view of a shared part or a gate has.
 func (r *Registry) Subscribers(key query.Key) int {
 	if v := r.views.find(viewKey{Key: key}); v != nil {
-		return len(v.subscribers)
+		return len(v.subscribers())
 	}
 	return 0
 }
@@ -258,8 +261,8 @@ func (r *Registry) reportLag() {
 	}
 	r.reported = now
 	for v := range r.views.all() {
-		for i := 0; v.Lags() && i < len(v.subscribers); i++ {
-			v.subscribers[i].RowsChanged(v.id, OwnNews, v.BehindSince())
+		for i := 0; v.Lags() && i < len(v.subscribers()); i++ {
+			v.subscribers()[i].RowsChanged(v.id, OwnNews, v.BehindSince())
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
@@ -195,7 +196,7 @@ func TestAViewKeepsOlderResultsForOneThatIsBehindButOnlyForAWhile(t *testing.T) 
 
 	f.queue.Now += keepResults
 	latest := f.commit()
-	f.expect("their common tick later on, and the older results", []any{f.cut(slow, quick), len(quick.older)}, []int{0, 0})
+	f.expect("their common tick later on, and the older results", []any{f.cut(slow, quick), len(quick.older())}, []int{0, 0})
 	f.finish(stuck)
 	f.expect("once the slow view has caught up", []any{f.cut(slow, quick), quick.rowsAt(latest)}, []any{latest, 4})
 	f.commit()
@@ -215,7 +216,7 @@ func TestNoCutIsInsideATransaction(t *testing.T) {
 	late := f.open(`["id", ">", 0]`)
 	f.work()
 	f.expect("the cut, the rows there, and wake-ups", []any{f.cut(r), r.rowsAt(before), r.wakeUp}, []any{before, 1, 0})
-	f.expect("results kept from inside it, and the cut of a view hydrated there", []any{len(r.older), f.cut(late)}, []int{0, 0})
+	f.expect("results kept from inside it, and the cut of a view hydrated there", []any{len(r.older()), f.cut(late)}, []int{0, 0})
 	whole := f.commit()
 	f.work()
 	f.expect("once it is whole", []any{f.cut(r, late), r.rowsAt(whole), r.wakeUp}, []any{whole, 9, 1})
@@ -326,4 +327,19 @@ func TestTheRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
 	f.work()
 	f.commit(ops...)
 	f.expect("upkeep and bulk", []int{f.queue.Waiting(sched.Upkeep), f.queue.Waiting(sched.Bulk)}, []int{0, 4 * bulkViews})
+}
+
+func TestAViewAtRestIsOneSmallObject(t *testing.T) {
+	f := newFixture(t)
+	r := f.board(1)
+	f.commit(f.post(1, 1))
+	f.work()
+	f.commit(f.post(2, 1))
+	f.work()
+	f.commit()
+	f.expect("its activity, crowd, past results and extras are none",
+		[]bool{r.activity == &f.resting, r.crowd == nil, r.past == nil, r.extras == nil}, []bool{true, true, true, true})
+	if size := unsafe.Sizeof(*r.View); size > 224 {
+		t.Errorf("it has %d bytes", size)
+	}
 }

@@ -23,14 +23,14 @@ type repair struct {
 
 // mostChanges is how many changes cost about as much as hydrating the view again.
 func (v *View) mostChanges() int {
-	return cmp.Or(v.registry.config.Env.Tuning.Slack, 64+2*int(v.hydrationWork))
+	return cmp.Or(v.plan.registry.config.Env.Tuning.Slack, 64+2*int(v.hydrationWork))
 }
 
 // takeHits chooses the tick of a repair, and moves the hits up to there from the view to the step.
 func (s *step) takeHits() {
-	v, ticks := s.view, &s.view.registry.ticks
+	v, ticks := s.view, &s.view.plan.registry.ticks
 	last := v.horizon()
-	if base := v.key.base; base != nil {
+	if base := v.base; base != nil {
 		last = min(last, base.known())
 	}
 	stop := ticks.stop(v.pinned.end, ticks.at(ticks.wholeAt(last).Tick))
@@ -46,12 +46,12 @@ func (s *step) takeHits() {
 		}
 	}
 	s.hits = v.take(s.hits, stop)
-	for i := len(s.hits) - 1; v.key.base != nil && i >= 0 && s.in.Feeds == nil; i-- {
+	for i := len(s.hits) - 1; v.base != nil && i >= 0 && s.in.Feeds == nil; i-- {
 		if s.hits[i].change == newFeeds {
 			s.in.Feeds = s.hits[i].feeds.Exports
 		}
 	}
-	s.tick, s.most, s.turnedAway = s.hits[len(s.hits)-1].tick.end, v.mostChanges(), int(v.turnedAway/2)
+	s.tick, s.most, s.turnedAway = s.hits[len(s.hits)-1].tick.end, v.mostChanges(), int(v.turnedAway)*hitLot/2
 	if s.polls = v.way == polled; s.class == sched.Bulk && haveOrdinaryWork(s.hits, v.way) {
 		s.class = sched.Upkeep
 	}
@@ -64,7 +64,7 @@ func (p *plan) endsMerge(h hit) bool {
 
 // takeIn repairs the view, or hydrates it again if that is cheaper or some change is not known. It needs no lock.
 func (s *step) takeIn(body *ivm.View) {
-	env := &s.view.registry.config.Env
+	env := &s.view.plan.registry.config.Env
 	hits := s.dropVain(body)
 	if len(hits) == 0 {
 		return
@@ -83,10 +83,10 @@ func (s *step) takeIn(body *ivm.View) {
 // dropVain returns the step's hits from the first tick on in which one may concern the view.
 func (s *step) dropVain(body *ivm.View) []hit {
 	v, first := s.view, 0
-	if v.registry.config.Unfiltered {
+	if v.plan.registry.config.Unfiltered {
 		return s.hits
 	}
-	s.filter.Hasher = v.registry.config.Env.Hasher
+	s.filter.Hasher = v.plan.registry.config.Env.Hasher
 	for i, h := range s.hits {
 		if h.tick != s.hits[first].tick {
 			first = i
@@ -94,7 +94,7 @@ func (s *step) dropVain(body *ivm.View) []hit {
 		switch {
 		case h.change == review && body.TurnAway(s.turnedAway):
 		case h.change < 0, i >= s.most, !s.run.Spend(sched.ReadPrice),
-			s.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), body, &h.tick.Changes[h.change]), !body.TurnAway(1):
+			s.filter.MayConcern(v.plan.build(), v.Key().ArgsRow(), body, &h.tick.Changes[h.change]), !body.TurnAway(1):
 			return s.hits[first:]
 		}
 	}
@@ -126,7 +126,7 @@ func (s *step) passedOver() gap {
 	if s.from == nil || s.from.end == s.tick {
 		return gap{}
 	}
-	r := s.view.registry
+	r := s.view.plan.registry
 	r.Stats.Merges, r.merged = r.Stats.Merges+1, r.queue.Now
 	return gap{r.ticks.wholeAt(s.from.number - 1), s.tick.number}
 }

@@ -12,16 +12,20 @@ import (
 
 // routing is how changes reach one view.
 type routing struct {
-	way way
-	// unpaidHits and turnedAway count hits: those since its routing was last charged, and those that were in vain.
-	unpaidHits uint8
-	turnedAway uint32
-	owner      route.Owner // it belongs to the view's step while that has begun
-	// takesAll is the low bits of a tick that the view looks at as a whole, so that matching may pass it by.
+	owner route.Owner // it belongs to the view's step while that has begun
+	// takesAll is read without the lock. It names a tick that the view looks at as a whole, so that matching may pass it by.
+	// Or it tells a step that is still running that the view has ended, so that later ticks may lack its tables.
 	takesAll atomic.Uint32
-	// hasEnded tells a step that is still running. The ticks that are staged from then on may lack the view's tables.
-	hasEnded atomic.Bool
+	// turnedAway and unpaidHits count hits: the lots that were in vain, and those since its routing was last charged.
+	turnedAway uint16
+	unpaidHits uint8
+	way        way
 }
+
+const hasEnded = 1
+
+// mark is what takesAll names a tick by.
+func (t *tick) mark() uint32 { return uint32(t.number) << 1 }
 
 type way uint8
 
@@ -67,18 +71,18 @@ func (r *router) take(m *matcher) {
 // needs reports whether the view has to be told of a tick's changes. Matching may have found it by routes that it has
 // since given up, or that it has registered for a later snapshot.
 func (v *View) needs(t *tick) bool {
-	return t.number > v.reached && (v.isHydrated() || v.state != ended && v.task.Begun())
+	return t.number > v.latestStep() && (v.isHydrated() || v.state != ended && v.task.Begun())
 }
 
 func (r *router) hit(v *View, t *tick, change int32) {
 	if !t.IsApart(int(change)) {
-		if r.reach[change] += 1 + len(v.subscribers); v.waitsInBulk() && v.hits[len(v.hits)-1].tick != t {
+		if r.reach[change] += 1 + len(v.subscribers()); v.waitsInBulk() && v.hits[len(v.hits)-1].tick != t {
 			r.blocked = append(r.blocked, v)
 		}
 	}
 	// A view that much of a tick hits looks at all of that tick, so that its hits take little memory.
 	if most := max(64, min(len(t.Changes)/8, v.mostChanges())); v.gather(t, most) {
-		v.takesAll.Store(uint32(t.number))
+		v.takesAll.Store(t.mark())
 		change = allChanges
 	}
 	v.hitAndSchedule(hit{tick: t, change: change}, sched.Upkeep)
@@ -86,9 +90,9 @@ func (r *router) hit(v *View, t *tick, change int32) {
 
 // turnAway counts a lot of hits that were in vain. Each time that those have doubled, the view may look for narrower routes.
 func (r *router) turnAway(v *View, t *tick) {
-	const firstReview = 4 * hitLot
-	v.turnedAway += hitLot
-	if v.turnedAway >= firstReview && bits.OnesCount32(v.turnedAway) == 1 && v.plan.build().MayNarrow() {
+	const firstReview = 4
+	v.turnedAway++
+	if v.turnedAway >= firstReview && bits.OnesCount16(v.turnedAway) == 1 && v.plan.build().MayNarrow() {
 		v.hitAndSchedule(hit{tick: t, change: review}, sched.Upkeep)
 	}
 }

@@ -17,15 +17,17 @@ func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.p
 
 // Narrow leaves the ticks at which the view has a result. For a personal part, it must be given the shared part too.
 func (s *Span) Narrow(v *View) {
-	through := v.through
-	if len(v.registry.large) > 0 {
+	since, through := v.since(), v.through
+	if !v.isHydrated() {
+		since, through = never, 0
+	} else if len(v.plan.registry.large) > 0 {
 		through = v.known()
 	}
-	if s.From = max(s.From, v.since); through < s.To {
+	if s.From = max(s.From, since); through < s.To {
 		s.To, s.Slowest = through, v
 	}
-	for i := range v.older {
-		if g := v.older[i].gap; g.next > s.From && g.last.Tick < s.To {
+	for i := range v.older() {
+		if g := v.older()[i].gap; g.next > s.From && g.last.Tick < s.To {
 			s.gaps = append(slices.Clip(s.gaps), g) // a Span may have been copied
 		}
 	}

@@ -91,8 +91,8 @@ func (m *matcher) match() int {
 func (m *matcher) Hit(v *View, change int) {
 	m.hits++
 	switch c := &m.tick.Changes[change]; {
-	case v.takesAll.Load() != uint32(m.tick.number) &&
-		(m.registry.config.Unfiltered || m.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), nil, c)):
+	case v.takesAll.Load() != m.tick.mark() &&
+		(m.registry.config.Unfiltered || m.filter.MayConcern(v.plan.build(), v.Key().ArgsRow(), nil, c)):
 		m.found = append(m.found, match{v, int32(change)})
 	case m.vain.Draws(hitLot):
 		m.found = append(m.found, match{v, vainLot})
@@ -113,7 +113,7 @@ func (v *View) horizon() int64 {
 	if l := v.heldBy(); l != nil {
 		return l.number - 1
 	}
-	return max(v.reached, v.registry.ticks.published.number)
+	return max(v.latestStep(), v.plan.registry.ticks.published.number)
 }
 
 // known returns the last tick at which the view has a result.

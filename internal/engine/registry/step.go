@@ -36,7 +36,7 @@ type step struct {
 
 // Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
 func (v *View) Start() sched.Step {
-	r, base := v.registry, v.key.base
+	r, base := v.plan.registry, v.base
 	if v.awaitsCommit() {
 		r.Await(nil, v)
 		return nil
@@ -75,14 +75,16 @@ func (v *View) Start() sched.Step {
 
 // hydrationTick returns the latest tick, or for a personal part the one that its base has reached.
 func (r *Registry) hydrationTick(v *View) *tick {
-	if base := v.key.base; base != nil && v.state != behind && base.isHydrated() {
+	if base := v.base; base != nil && v.state != behind && base.isHydrated() {
 		return r.ticks.at(base.known())
 	}
 	return r.ticks.latest()
 }
 
 // awaitsCommit reports whether the view has outgrown its budget inside a transaction that has yet to end.
-func (v *View) awaitsCommit() bool { return v.extra().outgrewAt > v.registry.ticks.latest().whole.Tick }
+func (v *View) awaitsCommit() bool {
+	return v.extra().outgrewAt > v.plan.registry.ticks.latest().whole.Tick
+}
 
 func (r *Registry) newStep() *step {
 	if n := len(r.steps) - 1; n >= 0 {
@@ -109,15 +111,15 @@ func (s *step) recycle(r *Registry) {
 func (s *step) price(work int) time.Duration {
 	more := work - s.counted
 	s.counted = work
-	return time.Duration(more) * cmp.Or(s.view.registry.config.ReadPrice, sched.ReadPrice)
+	return time.Duration(more) * cmp.Or(s.view.plan.registry.config.ReadPrice, sched.ReadPrice)
 }
 
 // Run implements sched.Step.
 func (s *step) Run(run *sched.Run) {
-	v, plan, env := s.view, s.view.plan.build(), &s.view.registry.config.Env
+	v, plan, env := s.view, s.view.plan.build(), &s.view.plan.registry.config.Env
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
 	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
-	switch args := v.key.ArgsRow(); {
+	switch args := v.Key().ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()
 	case s.hydrates:
@@ -142,13 +144,13 @@ func (v *View) SliceEnded() {
 	if v.task.Begun() && v.state != ended && v.body.running != nil {
 		size := v.body.running.Size()
 		v.task.Holds(size)
-		v.setSize(max(v.size, size+viewSize))
+		v.setSize(max(v.Size(), size+viewSize))
 	}
 }
 
 // Finish implements sched.Step.
 func (s *step) Finish(err error) {
-	v, r := s.view, s.view.registry
+	v, r := s.view, s.view.plan.registry
 	defer s.recycle(r)
 	s.tick.Snapshot.Release()
 	ivm.ReleaseAll(s.in.Feeds)
@@ -188,8 +190,8 @@ func (s *step) apply() {
 	if changesTooOften(v, out) {
 		*out = v.body.running.GiveUp()
 		s.size = v.body.running.Size()
-		v.registry.index.RemoveOwner(v.owner)
-		v.owner = v.registry.index.NewOwner(v)
+		v.plan.registry.index.RemoveOwner(v.owner)
+		v.owner = v.plan.registry.index.NewOwner(v)
 	}
 	if s.first {
 		v.plan.gathered(out.Fact)
@@ -202,16 +204,17 @@ func (s *step) apply() {
 func (s *step) goOn() {
 	v := s.view
 	s.follow()
-	v.registry.isAhead = v.registry.isAhead || s.tick.number > v.registry.ticks.published.number
-	v.registry.freezer.add(v)
+	v.plan.registry.isAhead = v.plan.registry.isAhead || s.tick.number > v.plan.registry.ticks.published.number
+	v.plan.registry.freezer.add(v)
 	v.settle()
 	v.schedule()
 	v.goOn()
 	v.wakeWaiters()
+	v.plan.registry.rest(v)
 }
 
 func (s *step) count() {
-	v, stats, cost, work := s.view, &s.view.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
+	v, stats, cost, work := s.view, &s.view.plan.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
 	if s.skips {
 		stats.Skips, stats.Rehydrations = stats.Skips+1, stats.Rehydrations+1
 	}

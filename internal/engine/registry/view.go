@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -18,33 +19,61 @@ import (
 //   - It is behind if and only if it has hits. It then pins the tick of the first.
 //   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base or for a commit, or
 //     it is held until a tick has been published.
+//
+// A node has hundreds of thousands of views, and nearly all are current. So a View has only what those need.
 type View struct {
+	*activity // the registry's resting one while the view is current
 	history
-	backlog
 	audience
-	routing
-	body body
-	task sched.Task
+	body   body
+	plan   *plan
+	args   string
+	base   *View          // of a personal part
+	extras *extras        // nil until one of them is set
+	holder *sched.Account // to which size is charged
 
-	id     ID
+	routing
+	id            ID
+	sameHash      ID    // the next in the viewTable
+	basePlace     int32 // among its base's dependents
+	hydrationWork int32 // of its latest hydration
+	size          int32 // in bytes
+
 	state  state
 	class  sched.Class // of its hydration
 	warmth warmth
 	lists  lists
 	judged bool // some user has been looked for among its mentions
+}
 
-	registry *Registry
-	plan     *plan
-	key      viewKey
-	created  int64   // the latest whole tick when it was first asked for
-	extras   *extras // nil until one of them is set
+// activity is the part of a view that it needs only while it has work. Nothing may write to the one that resting views share.
+type activity struct {
+	backlog
+	task    sched.Task
+	created int64 // the latest whole tick when the view was first asked for
+}
 
-	revision      uint32         // counts the facts of a gate
-	sameHash      ID             // the next in the viewTable
-	basePlace     int32          // among its base's dependents
-	hydrationWork int32          // of its latest hydration
-	size          int            // in bytes
-	holder        *sched.Account // to which size is charged
+// rouse gives a view an activity of its own, unless it has one.
+func (r *Registry) rouse(v *View) {
+	if v.activity != &r.resting {
+		return
+	} else if n := len(r.activities) - 1; n >= 0 {
+		v.activity, r.activities = r.activities[n], r.activities[:n]
+	} else {
+		v.activity = new(activity)
+	}
+	*v.activity = activity{backlog: backlog{through: never, hits: v.hits[:0]}, task: sched.Task{Job: v}}
+}
+
+// rest takes the activity of a view that is current.
+func (r *Registry) rest(v *View) {
+	const mostSpare = 1024
+	if v.state != current || v.task.Busy() {
+		return
+	} else if v.task = (sched.Task{}); len(r.activities) < mostSpare {
+		r.activities = append(r.activities, v.activity)
+	}
+	v.activity = &r.resting
 }
 
 // lists says which of the registry's lists have a view, so that none has it twice.
@@ -71,6 +100,7 @@ type extras struct {
 	failedAt   int64         // the tick of the step that failed
 	outgrewAt  int64         // the last tick inside a transaction at which it was over its budget
 	staleSince time.Duration // while it is stale: when the first tick that it had yet to take in arrived
+	revision   uint32        // counts the facts of a gate, after its first
 	facts      sched.Bucket  // limits how often a ValueSet's fact may change
 }
 
@@ -97,7 +127,7 @@ func (v *View) wakeWaiters() {
 }
 
 // viewSize is the memory of a View with its places in the registry.
-const viewSize = int(unsafe.Sizeof(View{})) + 128
+const viewSize = int(unsafe.Sizeof(View{})) + 64
 
 type state uint8
 
@@ -115,10 +145,11 @@ const (
 )
 
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
-	v := &View{registry: r, key: key, plan: r.plans.use(form), class: class}
-	v.since = never
-	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().whole.Tick
-	r.views.add(v)
+	v := &View{activity: &r.resting, plan: r.plans.use(form, r), args: key.Args, base: key.base, class: class}
+	r.rouse(v)
+	v.through = 0
+	v.size, v.created = int32(viewSize+len(key.Args)), r.ticks.latest().whole.Tick
+	r.views.add(v, key)
 	if key.base != nil {
 		base := key.base.extend()
 		v.basePlace, base.dependents = int32(len(base.dependents)), append(base.dependents, v)
@@ -145,7 +176,7 @@ func (v *View) isHydrated() bool { return v.state == current || v.state == behin
 // Lags reports whether the view is further behind than a busy node's views are in passing.
 func (v *View) Lags() bool {
 	const inPassing = 250 * time.Millisecond
-	return v.state == stale || v.registry.queue.Now-v.BehindSince() > inPassing
+	return v.state == stale || v.plan.registry.queue.Now-v.BehindSince() > inPassing
 }
 
 // BehindSince returns when the first commit that a hydrated view has yet to take in arrived, or else the present.
@@ -156,7 +187,7 @@ func (v *View) BehindSince() time.Duration {
 	case v.state == stale:
 		return v.extra().staleSince
 	}
-	return v.registry.queue.Now
+	return v.plan.registry.queue.Now
 }
 
 // Ran returns for how long the hydration or repair that is under way has had a core.
@@ -169,7 +200,7 @@ func (v *View) Err() error { return v.extra().err }
 func (v *View) FailedAt() int64 { return v.extra().failedAt }
 
 // Key returns the name of the view's form.
-func (v *View) Key() query.Key { return v.key.Key }
+func (v *View) Key() query.Key { return query.Key{Shape: v.plan.Form.Key.Shape, Args: v.args} }
 
 // Fact returns a gate's latest fact. The gate has no result from before that began to hold.
 func (v *View) Fact() query.Fact { return v.newest.Fact }
@@ -177,23 +208,23 @@ func (v *View) Fact() query.Fact { return v.newest.Fact }
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.
 func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {
 	if invariants.Enabled {
-		passed := slices.ContainsFunc(v.older, func(p pastResult) bool { return p.gap.has(tick) })
+		passed := slices.ContainsFunc(v.older(), func(p pastResult) bool { return p.gap.has(tick) })
 		require(!passed, "a view is asked for its rows at a tick that it has passed over")
 	}
 	return v.resultAt(tick).Rows, v.newest.from > tick
 }
 
 // Size returns the bytes that the view holds.
-func (v *View) Size() int { return v.size }
+func (v *View) Size() int { return int(v.size) }
 
 // IsChargedTo reports whether the view's size counts as an account's memory.
 func (v *View) IsChargedTo(a *sched.Account) bool { return v.holder == a }
 
 func (v *View) setState(s state) {
 	count := func(s state) int64 { return bit(s == empty || s == stale) }
-	v.registry.Stats.Hydrating += count(s) - count(v.state)
+	v.plan.registry.Stats.Hydrating += count(s) - count(v.state)
 	v.state = s
-	v.registry.views.mark(v.id, s == current)
+	v.plan.registry.views.mark(v.id, s == current)
 }
 
 func bit(set bool) int64 {
@@ -209,18 +240,19 @@ func (v *View) setSize(size int) {
 		if v.holder != nil {
 			v.holder.Memory += bytes
 			v.plan.Memory += int64(bytes)
-			v.registry.Stats.Memory += int64(bytes)
+			v.plan.registry.Stats.Memory += int64(bytes)
 		}
 	}
-	before, holder := v.size, v.holder
+	size = min(size, math.MaxInt32)
+	before, holder := v.Size(), v.holder
 	charge(-before)
-	if v.size, v.holder = size, nil; v.state != ended {
-		v.holder = v.subscribers[0].Payer(sched.Opening).Account
+	if v.size, v.holder = int32(size), nil; v.state != ended {
+		v.holder = v.subscribers()[0].Payer(sched.Opening).Account
 	}
 	if charge(size); v.holder != holder {
 		before = 0
 	}
-	v.registry.Stats.Charged += int64(max(size-before, 0))
+	v.plan.registry.Stats.Charged += int64(max(size-before, 0))
 }
 
 // settle derives the state of a hydrated view that is not running from its hits.
@@ -240,15 +272,15 @@ func (v *View) settle() {
 func (v *View) schedule() { v.scheduleAs(sched.Upkeep) }
 
 func (v *View) scheduleAs(class sched.Class) {
-	q := v.registry.queue
-	v.registry.payers.add(v)
+	q := v.plan.registry.queue
+	v.plan.registry.payers.add(v)
 	switch {
 	case v.task.Begun(), v.warmth == freezing:
 	case v.state == empty || v.state == stale:
 		q.Add(&v.task, v.account(v.class, q.Now), v.class, q.Now)
 	case v.state != behind || v.task.Busy():
 	case v.pinned.end == nil || v.pinned.end.number > v.horizon():
-		v.registry.hold(v, class)
+		v.plan.registry.hold(v, class)
 	default:
 		if areBulkWork(v.hits, v.way) {
 			class = sched.Bulk
@@ -263,7 +295,7 @@ func (v *View) Wake() { v.scheduleAs(sched.Bulk) }
 // restart has the view hydrated again, even if a step of it has begun.
 func (v *View) restart() {
 	v.discard()
-	v.registry.queue.Cancel(&v.task)
+	v.plan.registry.queue.Cancel(&v.task)
 	v.schedule()
 }
 
@@ -273,35 +305,37 @@ func (v *View) discard() {
 		v.extend().staleSince = v.BehindSince()
 		v.setState(stale)
 		v.class = sched.Bulk
-		v.registry.Stats.Rehydrations++
+		v.plan.registry.Stats.Rehydrations++
 	}
 	v.outdate()
 	v.drop()
-	v.registry.router.setWay(v, unreached)
+	v.plan.registry.router.setWay(v, unreached)
 }
 
 // end takes the view out of the registry. Its subscribers, if it has any, learn the reason from Err.
 func (v *View) end(reason error) {
-	r := v.registry
+	r := v.plan.registry
 	if v.state == ended {
 		return
 	}
 	v.setState(ended)
-	v.hasEnded.Store(true)
+	v.takesAll.Store(hasEnded)
 	r.Stats.Rows -= int64(v.newest.Rows.Len())
-	if len(v.subscribers) > 0 {
+	if len(v.subscribers()) > 0 {
 		v.extend().err = reason
 	}
-	v.clear()
-	v.drop()
 	v.setSize(0)
-	if r.queue.Cancel(&v.task); !v.task.Begun() && v.warmth != freezing {
+	if v.clear(); v.activity != &r.resting {
+		v.drop()
+		r.queue.Cancel(&v.task)
+	}
+	if !v.task.Begun() && v.warmth != freezing {
 		v.body.release()
 	}
 	r.router.setWay(v, unreached)
 	r.views.removeKey(v)
-	if v.key.base != nil {
-		base := v.key.base.extras
+	if v.base != nil {
+		base := v.base.extras
 		base.dependents = removeAt(base.dependents, v.basePlace, func(moved *View) { moved.basePlace = v.basePlace })
 	}
 	r.releasePlan(v.plan)
