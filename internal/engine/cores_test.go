@@ -42,6 +42,7 @@ func newBoards(b *testing.B) *boards {
 	schema := row.NewSchema([]*row.Table{row.Ledger(), card})
 	schema.Rules = []byte(`{"card": {"read": true}}`)
 	f := &boards{copy: storetest.Open(b, schema)}
+	b.Setenv("GOMAXPROCS", fmt.Sprint(runtime.GOMAXPROCS(0))) // or Govern would use more cores than -cpu says
 	go cores.Govern(b.Context())
 	f.Engine = begin(b, Config{Hold: time.Nanosecond, Workers: runtime.GOMAXPROCS(0)},
 		row.Epoch{ID: "test", Schema: schema}, f.commit(b, row.Insert, cardsPerBoard))
