@@ -119,6 +119,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 			return worked
 		} else if alone {
 			s.aloneUntil = time.Now().Add(aloneTime)
+			return 0
 		}
 	}
 	for range 1 + mostActiveTables {
@@ -129,7 +130,9 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 		if rejection != nil || ctx.Err() != nil {
 			break
 		}
-		r := w.runPaced(ctx, b.ticket, attempt{statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user()})
+		r := w.runPaced(ctx, b.ticket, attempt{
+			statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user(), hopeful: true,
+		})
 		if r.err == nil {
 			return r.took
 		} else if !noteActive(policy, statements, r) {

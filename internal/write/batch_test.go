@@ -231,3 +231,16 @@ func TestWaitingMutatorsShareARequestIfTheBackendTakesThem(t *testing.T) {
 		})
 	}
 }
+
+func TestATriggerForWhichABatchHasWaitedIsNoticed(t *testing.T) {
+	f := newFixture(t, "CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'")
+	commit := f.begin("CREATE TRIGGER skip BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION skip()")
+	var running sync.WaitGroup
+	running.Go(func() { f.runAll(f.node(Config{}), "a", testSchema, event(1), event(2)) })
+	f.until("the batch waits", func() bool {
+		return f.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()") == "1"
+	})
+	commit()
+	running.Wait()
+	f.want(ledgered, "2 [1, 2]")
+}

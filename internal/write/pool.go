@@ -58,6 +58,7 @@ type attempt struct {
 	user       string               // whose it is, if it is a client's
 	history    uint64               // if set, the only run of Postgres in which it means anything
 	silences   int                  // how often it has been cut off as silent
+	hopeful    bool                 // nobody asks why it has failed
 	lingers    bool                 // it may wait long for a lock
 	wears      bool                 // it may make a temporary trigger, whose compiled function its connection keeps for good
 	admit      func(*attempt) error // if set, may complete it or turn it away when it has its turn
@@ -225,7 +226,7 @@ func (p *pool) runOn(ctx context.Context, idle *conn, a attempt) result {
 	}
 	if c.IsClosed() {
 		p.closeIdle(time.Now()) // whatever ended this one has probably ended them all
-	} else if r.stale = c.stale(ctx, r); r.stale && c == idle {
+	} else if r.stale = !a.hopeful && c.stale(ctx, r); r.stale && c == idle {
 		c.close()
 	}
 	return r

@@ -52,7 +52,7 @@ func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (wo
 	g, leads := w.sharing.join(member{b, ctx}, policy)
 	if leads {
 		var statements []sqlgen.Statement
-		r := w.pool.run(ctx, attempt{user: sharers, schema: policy.Of, admit: func(a *attempt) (err error) {
+		r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: policy.Of, admit: func(a *attempt) (err error) {
 			w.sharing.close(g)
 			statements, err = g.compile()
 			a.statements = runnable(statements...)

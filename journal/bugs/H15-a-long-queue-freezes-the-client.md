@@ -20,3 +20,6 @@ With 10,000 writes on a busy machine, and the backend in the client's process, 3
 
 **Still open.** A node runs one client's writes one at a time, and a mutator takes a request and several round trips to Postgres. So 10,000 mutators still take far over 30 s (`h15.known.ts`).
 Writes that each wait for an id still replay the queue once for each. Replaying only the writes that a patch can affect was not tried.
+
+**Later.** Row writes are saved [in batches](../1072-writes-that-share-a-transaction.md), and mutators share a request. The test stays open: its 10,000 mutators each wait 5 ms, so only running them side by side could pass it.
+We did not build that. A mutator could then call another service before the write ahead of it had been saved, or for a write that had been saved long ago.

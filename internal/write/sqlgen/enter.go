@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -70,8 +69,7 @@ func enterSQL(tables []*row.Table, e entry) string {
 		b.add(" AS again")
 	}
 	if e.inert {
-		b.add(", CASE WHEN NOT levada.is_inert(", b.arg([]byte(names[0])), "::pg_catalog.regclass, ", strconv.FormatBool(e.deletes),
-			") THEN levada.expect('", VerdictActive, "') END")
+		b.add(", ", use{tables[0], e.deletes}.expectInert())
 	}
 	if e.owns {
 		b.add(`, levada.expect((SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END

@@ -3,6 +3,7 @@ package sqlgen
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -10,7 +11,7 @@ import (
 
 // A table is inert if writing it runs none of the app's code, and changes no other table: see levada.is_inert. Nothing can
 // then skip or alter the row, defer work to the commit, or notice that a transaction has several users' writes.
-// A hopeful attempt takes each table to be inert until Postgres has said otherwise, and has that checked as it enters.
+// A hopeful attempt takes each table to be inert until Postgres has said otherwise, and has that checked before and after.
 
 // VerdictActive says that a table is not inert.
 const VerdictActive = "active"
@@ -19,6 +20,17 @@ const VerdictActive = "active"
 type use struct {
 	table   *row.Table
 	deletes bool
+}
+
+// expectInert returns the SQL of a test that costs nothing once it is planned.
+func (u use) expectInert() string {
+	return "CASE WHEN NOT levada.is_inert(" + literal([]byte(tableName(u.table))) + "::pg_catalog.regclass, " +
+		strconv.FormatBool(u.deletes) + ") THEN levada.expect('" + VerdictActive + "') END"
+}
+
+// confirmInert returns the statement that tests a table again after its changes. Only their lock keeps out a new trigger.
+func (u use) confirmInert() Statement {
+	return Statement{SQL: "SELECT" + mark + u.expectInert(), assumes: &u}
 }
 
 func (p *Policy) seemsInert(t *row.Table, deletes bool) bool {

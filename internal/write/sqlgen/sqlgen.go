@@ -143,6 +143,9 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 			t.statements, results = append(t.statements, report(w.Client, results)), nil
 		}
 	}
+	for _, u := range t.inert {
+		t.statements = append(t.statements, u.confirmInert())
+	}
 	statements := t.grants.appendEnd(t.statements)
 	if invariants.Enabled {
 		mustBeQualified(statements[1:])
@@ -158,6 +161,7 @@ type transaction struct {
 	statements []Statement
 	last       *operation
 	entered    []*row.Table // nil while the search path is the trusted one
+	inert      []use        // that the statements take to be so
 	ranApp     bool         // the latest write may have run the app's code
 }
 
@@ -192,6 +196,9 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
 		if tables := o.tables(); !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
 			t.statements, t.entered = append(t.statements, p.enter(o, tables, t.entered == nil)), tables
+		}
+		if u := (use{o.table, o.verb == remove}); o.inert && !slices.Contains(t.inert, u) {
+			t.inert = append(t.inert, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
 	}
