@@ -11,7 +11,6 @@ package group
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -27,51 +26,40 @@ type Maker struct {
 
 	changes       table
 	unsure        []int32 // the changes whose row may also be in a set that has not been compared
-	looks         []look
-	directory     *Directory // during a Diff
-	place         int        // of the set that is being compared
-	came, went    []listing  // in the sets that the directory lists
+	counts        *Counts // during a Diff
+	counted       bool    // the set that is being compared is
+	moves         []move
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
 }
 
-// listing is a row's entry in a Directory.
-type listing struct {
-	hash  uint32
-	place int32
+type move struct {
+	key  rows.Key
+	came bool
 }
 
-// look is a set that may have the row of a change.
-type look struct {
-	set    rows.Set
-	change *change
-}
-
-// Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
-// and the directory must be those of the first union, and become those of the second. Diff returns how many keys come or go.
-//
-// The sets of each side are all of one version. The patch is valid until the Maker's next call.
-func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Directory) (moved int) {
+// Diff gives a patch the rows that take a replica from the union of some sets to the union of others.
+func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Counts) (moved int) {
 	m.changes.reset()
-	m.directory, m.came, m.went = d, m.came[:0], m.went[:0]
+	m.counts, m.moves = d, m.moves[:0]
 	resized := false
 	for _, r := range sets.Replaced {
-		m.place, resized = r.Place, resized || isLarge(r.Old) != isLarge(sets.After[r.Place])
+		m.counted, resized = !isLarge(r.Old), resized || isLarge(r.Old) != isLarge(sets.After[r.Place])
 		rows.Diff(r.Old, sets.After[r.Place], m.note)
 	}
 	m.lookFor(sets, before)
-	if resized || !d.fits(len(m.came)-len(m.went)) {
+	if resized || !d.fits(len(m.moves)) {
 		m.List(d, sets.After)
 	} else {
-		for _, l := range m.went {
-			d.remove(l.hash, int(l.place))
-		}
-		for _, l := range m.came {
-			d.add(l.hash, int(l.place))
+		for _, l := range m.moves {
+			if l.came {
+				d.add(l.key)
+			} else {
+				d.remove(l.key)
+			}
 		}
 	}
 	m.lookFor(sets, after)
-	m.directory = nil
 	return m.fill(p)
 }
 
@@ -79,62 +67,33 @@ func (m *Maker) note(old, new rows.Row) {
 	if m.count(1, 0); !old.IsZero() && !new.IsZero() && old.SameCells(new) {
 		return
 	}
-	hash := uint32(cmp.Or(old, new).Key)
-	c := m.changes.entry(hash, cmp.Or(old, new))
+	either := cmp.Or(old, new)
+	c := m.changes.entry(uint32(either.Key), either)
 	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); !old.IsZero() && !new.IsZero() {
 		return
 	}
-	m.directory.prefetch(hash)
-	switch l := (listing{hash, int32(m.place)}); {
-	case !m.directory.lists(m.place):
-	case old.IsZero():
-		m.came = append(m.came, l)
-	default:
-		m.went = append(m.went, l)
+	m.counts.prefetch(either.Key)
+	if either.Prefetch(); m.counted {
+		m.moves = append(m.moves, move{either.Key, old.IsZero()})
 	}
 }
 
 // lookFor fills in one side of each change that lacks it, if any of that side's sets has the row.
 func (m *Maker) lookFor(sets *Sets, side side) {
-	m.unsure, m.looks = m.unsure[:0], m.looks[:0]
+	m.unsure = m.unsure[:0]
 	for i := range m.changes.list {
-		c := &m.changes.list[i]
-		if !c.on(side).IsZero() {
-			continue
-		}
-		m.unsure = append(m.unsure, int32(i))
-		for found := m.directory.find(c.hash); found != 0; found &= found - 1 {
-			for place := bits.TrailingZeros64(found); place < len(sets.After); place += columns {
-				if set := sets.toLookIn(place, side); set.Len() > 0 {
-					m.looks = append(m.looks, look{set, c})
-				}
-			}
-		}
-		if len(m.looks) >= 32 {
-			m.takeLooks(side)
+		if c := &m.changes.list[i]; !c.on(side).IsZero() {
+		} else if m.counts.has(c.row().Key) {
+			*c.on(side) = c.row()
+		} else {
+			m.unsure = append(m.unsure, int32(i))
 		}
 	}
-	m.takeLooks(side)
-	for place := 0; place < len(sets.After) && m.directory.unlisted != 0 && len(m.unsure) > 0; place++ {
-		if set := sets.toLookIn(place, side); set.Len() > 0 && !m.directory.lists(place) {
+	for place := 0; place < len(sets.After) && m.counts.large && len(m.unsure) > 0; place++ {
+		if set := sets.toLookIn(place, side); isLarge(set) {
 			m.lookThrough(set, side)
 		}
 	}
-}
-
-// takeLooks goes over the looks twice. A node has far more sets than its caches hold, and so the waits for memory overlap.
-func (m *Maker) takeLooks(side side) {
-	for _, l := range m.looks {
-		l.set.Prefetch()
-	}
-	for _, l := range m.looks {
-		if c := l.change; c.on(side).IsZero() {
-			*c.on(side) = l.set.Version(c.row())
-		}
-	}
-	m.count(len(m.looks), 0)
-	clear(m.looks)
-	m.looks = m.looks[:0]
 }
 
 // lookThrough looks for all the unsure changes in one set, or for the set's rows among the changes if those are fewer.
