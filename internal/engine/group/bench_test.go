@@ -42,10 +42,9 @@ func BenchmarkDiff(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var m Maker
 			var p protocol.Patch
-			order, directories := rand.Perm(clients), make([]Directory, clients)
+			order := rand.Perm(clients)
 			for c := range all {
 				all[c] = append(all[c][:setsEach], shared)
-				m.List(&directories[c], all[c])
 			}
 			sets := Sets{Replaced: []Replaced{{Place: setsEach}}}
 			for i := 0; b.Loop(); i++ {
@@ -54,7 +53,7 @@ func BenchmarkDiff(b *testing.B) {
 					from, to = to, from
 				}
 				sets.After, sets.Replaced[0].Old, all[c][setsEach] = all[c], from, to
-				m.Diff(&p, &sets, &directories[c])
+				m.Diff(&p, &sets)
 			}
 		})
 	}

@@ -3,8 +3,7 @@
 // A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
 // row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
 // looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
-// needed, and a client of a shared list of 10,000 rows costs the node one pointer. A Directory of a few kilobytes says in
-// which sets to look.
+// needed, and a client of a shared list of 10,000 rows costs the node four bytes.
 //
 // Everything here is a function of its arguments. One goroutine at a time may use a Maker.
 package group
@@ -26,40 +25,21 @@ type Maker struct {
 
 	changes       table
 	unsure        []int32 // the changes whose row may also be in a set that has not been compared
-	counts        *Counts // during a Diff
-	counted       bool    // the set that is being compared is
-	moves         []move
+	searched      []rows.Row
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
 }
 
-type move struct {
-	key  rows.Key
-	came bool
-}
-
-// Diff gives a patch the rows that take a replica from the union of some sets to the union of others.
-func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Counts) (moved int) {
+// Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
+// must be that of the first union, and becomes that of the second. Diff returns how many keys come or go.
+//
+// The sets of each side are all of one version. The patch is valid until the Maker's next call.
+func (m *Maker) Diff(p *protocol.Patch, sets *Sets) (moved int) {
 	m.changes.reset()
-	m.counts, m.moves = d, m.moves[:0]
-	resized := false
 	for _, r := range sets.Replaced {
-		m.counted, resized = !isLarge(r.Old), resized || isLarge(r.Old) != isLarge(sets.After[r.Place])
 		rows.Diff(r.Old, sets.After[r.Place], m.note)
 	}
-	m.lookFor(sets, before)
-	if resized || !d.fits(len(m.moves)) {
-		m.List(d, sets.After)
-	} else {
-		for _, l := range m.moves {
-			if l.came {
-				d.add(l.key)
-			} else {
-				d.remove(l.key)
-			}
-		}
-	}
-	m.lookFor(sets, after)
+	m.lookInOthers(sets)
 	return m.fill(p)
 }
 
@@ -68,50 +48,70 @@ func (m *Maker) note(old, new rows.Row) {
 		return
 	}
 	either := cmp.Or(old, new)
-	c := m.changes.entry(uint32(either.Key), either)
-	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); !old.IsZero() && !new.IsZero() {
-		return
-	}
-	m.counts.prefetch(either.Key)
-	if either.Prefetch(); m.counted {
-		m.moves = append(m.moves, move{either.Key, old.IsZero()})
-	}
+	either.Prefetch()
+	c := m.changes.entry(either)
+	c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new)
 }
 
-// lookFor fills in one side of each change that lacks it, if any of that side's sets has the row.
-func (m *Maker) lookFor(sets *Sets, side side) {
+// lookInOthers completes each change that has only one side, if some set has its row both before and after the patch.
+// It goes over the sets three times. A node has far more of them than its caches hold, and so the waits for memory overlap.
+func (m *Maker) lookInOthers(sets *Sets) {
 	m.unsure = m.unsure[:0]
-	for i := range m.changes.list {
-		if c := &m.changes.list[i]; !c.on(side).IsZero() {
-		} else if m.counts.has(c.row().Key) {
-			*c.on(side) = c.row()
-		} else {
+	for i, c := range m.changes.list {
+		if c.isOneSided() {
 			m.unsure = append(m.unsure, int32(i))
 		}
 	}
-	for place := 0; place < len(sets.After) && m.counts.large && len(m.unsure) > 0; place++ {
-		if set := sets.toLookIn(place, side); isLarge(set) {
-			m.lookThrough(set, side)
+	if len(m.unsure) == 0 {
+		return
+	}
+	for _, set := range sets.After {
+		set.Prefetch()
+	}
+	var tables uint64
+	for _, i := range m.unsure {
+		tables |= rows.TableBit(m.changes.list[i].row().Table())
+	}
+	for _, set := range sets.After {
+		if set.Tables()&tables != 0 {
+			set.PrefetchRows()
+		}
+	}
+	for place, set := range sets.After {
+		if set.Tables()&tables != 0 {
+			m.lookIn(sets.before(place), set)
 		}
 	}
 }
 
-// lookThrough looks for all the unsure changes in one set, or for the set's rows among the changes if those are fewer.
-func (m *Maker) lookThrough(set rows.Set, side side) {
-	if 2*set.Len() < len(m.unsure) {
-		m.count(set.Len(), 0)
-		for member := range set.All() {
-			if c := m.changes.find(uint32(member.Key), member.Row); c != nil && c.on(side).IsZero() {
-				*c.on(side) = member.Row
+// lookIn looks for the unsure changes in the sets of one place, or for the rows among the changes if those are fewer.
+func (m *Maker) lookIn(before, after rows.Set) {
+	stays := func(c *change, r rows.Row) {
+		if !c.isOneSided() {
+			return
+		}
+		if old, ok := before.Has(r.Key); ok {
+			c.old, c.new = old, r
+		}
+	}
+	switch {
+	case before.Len() == 0:
+	case after.Len() < 2*len(m.unsure):
+		m.searched = after.AppendRows(m.searched[:0])
+		for _, r := range m.searched {
+			if c := m.changes.find(r); c != nil {
+				stays(c, r)
 			}
 		}
-		return
-	}
-	m.count(len(m.unsure), 0)
-	for _, place := range m.unsure {
-		if c := &m.changes.list[place]; c.on(side).IsZero() && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
-			*c.on(side) = set.Version(c.row())
+		m.count(after.Len(), 0)
+	default:
+		for _, i := range m.unsure {
+			c := &m.changes.list[i]
+			if r, ok := after.Has(c.row().Key); ok {
+				stays(c, r)
+			}
 		}
+		m.count(len(m.unsure), 0)
 	}
 }
 
@@ -149,10 +149,9 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 	m.gather(sets.After)
 	p.Digest = 0
 	for place := range sets.After {
-		set, _ := sets.at(place)
-		for member := range set.All() {
+		for member := range sets.before(place).All() {
 			if m.count(1, 0); kept(member.Row.Table()) {
-				m.changes.entry(uint32(member.Key), member.Row).old = member.Row
+				m.changes.entry(member.Row).old = member.Row
 			}
 		}
 	}
@@ -193,7 +192,7 @@ func (m *Maker) gather(sets []rows.Set) {
 	m.changes.reset()
 	for _, set := range sets {
 		for member := range set.All() {
-			c := m.changes.entry(uint32(member.Key), member.Row)
+			c := m.changes.entry(member.Row)
 			c.new, c.count = member.Row, c.count+uint32(member.Count)
 			m.count(1, 0)
 		}

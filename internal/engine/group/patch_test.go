@@ -138,16 +138,15 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		w.hasher = rows.Hasher{Seed: seed, Distinct: []uint64{0, 0, 1, 5}[w.IntN(4)]}
 		w.db, w.views = make([]rows.Row, 2+w.IntN(150)), make([]rows.Set, 1+w.IntN(6))
 		switch seed % 20 {
-		case 0: // sets that grow too large for the directory, and shrink again
-			w.hasher.Distinct, w.db = 0, make([]rows.Row, 3*largestListed)
-		case 1: // more sets than the directory has columns, and more rows than it lists
-			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 250), make([]rows.Set, 3*columns)
+		case 0: // sets that grow to several pages, and shrink again
+			w.hasher.Distinct, w.db = 0, make([]rows.Row, 1536)
+		case 1: // many sets
+			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 250), make([]rows.Set, 192)
 		}
 		w.cache = rows.NewTable(w.hasher)
 		for i := range w.db {
 			w.write(i)
 		}
-		directory := new(Directory)
 		for range 40 {
 			before, version := w.views, w.version
 			for range 1 + w.IntN(3) {
@@ -156,7 +155,7 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 			from, to := union(before), union(w.views)
 
 			p := &protocol.Patch{Digest: from.digest()}
-			check(t, "a change", p, m.Diff(p, between(before, w.views), directory), from, to, nil)
+			check(t, "a change", p, m.Diff(p, between(before, w.views)), from, to, nil)
 
 			var record Record
 			m.Keys(&record, before)
@@ -208,13 +207,11 @@ func TestAChangeAmongLargeViewsLooksAtFewRowsAndALargePatchPauses(t *testing.T) 
 
 	pauses := 0
 	m := Maker{Pause: func(int, int) { pauses++ }}
-	directory := new(Directory)
-	new(Maker).List(directory, before)
-	m.Diff(new(protocol.Patch), between(before, after), directory)
+	m.Diff(new(protocol.Patch), between(before, after))
 	if looked, _ := m.Reset(); looked > 1+views || pauses > 0 {
 		t.Errorf("one new row took %d looks and %d pauses", looked, pauses)
 	}
-	if m.Diff(new(protocol.Patch), between(make([]rows.Set, views), after), new(Directory)); pauses < views*size/4096 {
+	if m.Diff(new(protocol.Patch), between(make([]rows.Set, views), after)); pauses < views*size/4096 {
 		t.Errorf("a patch of %d rows paused %d times", views*size, pauses)
 	}
 }

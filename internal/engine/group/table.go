@@ -5,9 +5,11 @@ import "github.com/levada-sync/levada/internal/ivm/rows"
 // change is one row as the client has it, and as it should have it. Either may be zero, but not both.
 type change struct {
 	old, new rows.Row
-	hash     uint32
+	key      rows.Key
 	count    uint32 // of the places in the group's views that need the row; only for a record
 }
+
+func (c *change) isOneSided() bool { return c.old.IsZero() || c.new.IsZero() }
 
 func (c *change) row() rows.Row {
 	if !c.new.IsZero() {
@@ -16,16 +18,8 @@ func (c *change) row() rows.Row {
 	return c.old
 }
 
-// on returns the place for the row's version on one side of the patch.
-func (c *change) on(s side) *rows.Row {
-	if s == before {
-		return &c.old
-	}
-	return &c.new
-}
-
-// table finds the change of a row by its key. It is an open-addressing hash table on the hashes that the sets already
-// have, and keeps the order of arrival, so that a simulation repeats exactly.
+// table finds the change of a row by its key. It is an open-addressing hash table on the keys, which are evenly
+// spread, and keeps the order of arrival, so that a simulation repeats exactly.
 type table struct {
 	list  []change
 	slots []int32 // places in list, plus one; a power of two of them, and at most half in use
@@ -46,7 +40,7 @@ func (t *table) resize(slots int) {
 	t.slots = t.slots[:slots]
 	clear(t.slots)
 	for i := range t.list {
-		at := int(t.list[i].hash) & (slots - 1)
+		at := int(t.list[i].key) & (slots - 1)
 		for t.slots[at] != 0 {
 			at = (at + 1) & (slots - 1)
 		}
@@ -55,30 +49,30 @@ func (t *table) resize(slots int) {
 }
 
 // probe returns the slot that has a row's change, or else the empty slot for it.
-func (t *table) probe(hash uint32, r rows.Row) *int32 {
-	for at := int(hash); ; at++ {
+func (t *table) probe(r rows.Row) *int32 {
+	for at := int(r.Key); ; at++ {
 		slot := &t.slots[at&(len(t.slots)-1)]
-		if *slot == 0 || t.list[*slot-1].hash == hash && t.list[*slot-1].row().SameKey(r) {
+		if *slot == 0 || t.list[*slot-1].key == r.Key {
 			return slot
 		}
 	}
 }
 
-func (t *table) find(hash uint32, r rows.Row) *change {
-	if slot := t.probe(hash, r); *slot != 0 {
+func (t *table) find(r rows.Row) *change {
+	if slot := t.probe(r); *slot != 0 {
 		return &t.list[*slot-1]
 	}
 	return nil
 }
 
 // entry returns a row's change, valid until the next call. If the change is new, the caller must give it a row.
-func (t *table) entry(hash uint32, r rows.Row) *change {
+func (t *table) entry(r rows.Row) *change {
 	if 2*len(t.list) >= len(t.slots) {
 		t.resize(4 * len(t.slots))
 	}
-	slot := t.probe(hash, r)
+	slot := t.probe(r)
 	if *slot == 0 {
-		t.list = append(t.list, change{hash: hash})
+		t.list = append(t.list, change{key: r.Key})
 		*slot = int32(len(t.list))
 	}
 	return &t.list[*slot-1]

@@ -74,8 +74,8 @@ func TestAGroupMovesThoughItsOldViewNeverCatchesUp(t *testing.T) {
 	n.expect("it is current, and its refusals", []any{d.isCurrent(), n.Stats.Refusals}, []any{true, 0})
 }
 
-// The patch that brings the news from before the change also ends an earlier query. The other's list is too long for the
-// replica's directory, so the patch has to look in the list itself whether the client had the new row.
+// The patch that brings the news from before the change also ends an earlier query. So that patch has to look in
+// the other's earlier list, to see whether the client had the new row.
 func TestAHeldGroupGetsANewRowInThePatchThatEndsAnotherQuery(t *testing.T) {
 	const long = 600
 	n := newNode(t, roomForLongLists)

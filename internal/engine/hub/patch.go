@@ -14,11 +14,10 @@ import (
 
 // replica is what the node knows of the client's replica, once that has applied every patch that was sent.
 type replica struct {
-	position  protocol.Position
-	digest    uint32
-	directory group.Directory // only the group's patchStep reads or changes it
-	rows      int             // about how many it has; one that several views need counts for each
-	churn     int             // keys gained and lost since the last record
+	position protocol.Position
+	digest   uint32
+	rows     int // about how many it has; one that several views need counts for each
+	churn    int // keys gained and lost since the last record
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	schema, announced string
 	// What the replica's schema describes, once this socket has had a patch. It moves on with no patch if the text is the same.
@@ -144,12 +143,10 @@ func (p *patchStep) addRows(migrates bool) {
 			held.Forget(kept)
 		}
 		p.replica.churn += p.maker.Resume(&p.patch, held, p.schema.Whole, p.sets.After)
-		p.maker.List(&p.replica.directory, p.sets.After)
 	case migrates && !p.patch.First && slices.ContainsFunc(p.replica.told.Left.Tables, emptied):
 		p.replica.churn += p.maker.Migrate(&p.patch, &p.sets, kept)
-		p.maker.List(&p.replica.directory, p.sets.After)
 	default:
-		p.replica.churn += p.maker.Diff(&p.patch, &p.sets, &p.replica.directory)
+		p.replica.churn += p.maker.Diff(&p.patch, &p.sets)
 		p.patch.Reset = p.patch.First
 	}
 }
@@ -195,8 +192,7 @@ func (p *patchStep) Finish(err error) {
 		h.Stats.countPatch(&p.patch, p.bytes)
 		g.recorder.plan(g)
 	default:
-		g.patcher.replica.silentlyAt, g.patcher.replica.directory = p.patch.Version, p.replica.directory
-		g.patcher.replica.told = p.schema
+		g.patcher.replica.silentlyAt, g.patcher.replica.told = p.patch.Version, p.schema
 	}
 	if g.recorder.isDue(h.now()) {
 		g.enqueue(sched.Bulk)

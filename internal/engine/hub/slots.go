@@ -11,8 +11,7 @@ import (
 
 // slots has the views of a group's complete subscriptions, and the rows that the client was last sent for each.
 //
-// A slot is one place in three parallel lists, so that a patch reads only two of them. It keeps its place, which
-// the replica's group.Directory refers to.
+// A slot is one place in three parallel lists, so that a patch reads only two of them.
 //
 // Invariant: the replica's rows are the union of the sent sets. A slot's sent set is its view's newest result, unless the
 // view is not current or its ID is among the changed. While a subscription is being bound to other views, its slots may have

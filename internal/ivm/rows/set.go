@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
@@ -181,7 +182,14 @@ func (s Set) Find(table uint32, key []byte) Row {
 }
 
 // Prefetch starts to fetch the start of the set's memory.
-func (s Set) Prefetch() { s.block.Prefetch(2) }
+func (s Set) Prefetch() { s.block.Prefetch(1) }
+
+
+// PrefetchRows follows Prefetch, for a set that is about to be searched.
+func (s Set) PrefetchRows() {
+	const mostLines = 8
+	s.block.Prefetch(min(1+(headerSize+slab.SizeOf[Row](s.Len()))/mapped.Line, mostLines))
+}
 
 // Hold keeps the set and its rows until a Release, and returns it. The caller must know of another hold.
 func (s Set) Hold() Set {
