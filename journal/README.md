@@ -630,6 +630,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1010](1010-what-a-delivery-costs-under-the-lock.md) What a delivery costs under the lock
 - [1011](1011-one-pacer.md) One pacer
+- [1012](1012-reference-counts-again.md) Reference counts, again
 - [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
 - [1000](1000-rows-outside-the-heap.md) Rows outside Go's heap
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values

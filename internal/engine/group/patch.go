@@ -24,7 +24,8 @@ type Maker struct {
 	Pause func(rows, bytes int)
 
 	changes       table
-	unsure        []int32 // the changes whose row may also be in a set that has not been compared
+	unsure        []int32    // the changes whose row may also be in a set that has not been compared
+	mayBe         [64]uint64 // a Bloom filter of their keys
 	searched      []rows.Row
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
@@ -69,8 +70,11 @@ func (m *Maker) lookInOthers(sets *Sets) {
 		set.Prefetch()
 	}
 	var tables uint64
+	clear(m.mayBe[:])
 	for _, i := range m.unsure {
-		tables |= rows.TableBit(m.changes.list[i].row().Table())
+		c := &m.changes.list[i]
+		tables |= rows.TableBit(c.row().Table())
+		m.mayBe[c.key/64%64] |= 1 << (c.key % 64)
 	}
 	for _, set := range sets.After {
 		if set.Tables()&tables != 0 {
@@ -99,6 +103,9 @@ func (m *Maker) lookIn(before, after rows.Set) {
 	case after.Len() < 2*len(m.unsure):
 		m.searched = after.AppendRows(m.searched[:0])
 		for _, r := range m.searched {
+			if m.mayBe[r.Key/64%64]&(1<<(r.Key%64)) == 0 {
+				continue
+			}
 			if c := m.changes.find(r); c != nil {
 				stays(c, r)
 			}
@@ -107,7 +114,7 @@ func (m *Maker) lookIn(before, after rows.Set) {
 	default:
 		for _, i := range m.unsure {
 			c := &m.changes.list[i]
-			if r, ok := after.Has(c.row().Key); ok {
+			if r, ok := after.Has(c.key); ok {
 				stays(c, r)
 			}
 		}

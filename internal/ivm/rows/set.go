@@ -184,7 +184,6 @@ func (s Set) Find(table uint32, key []byte) Row {
 // Prefetch starts to fetch the start of the set's memory.
 func (s Set) Prefetch() { s.block.Prefetch(1) }
 
-
 // PrefetchRows follows Prefetch, for a set that is about to be searched.
 func (s Set) PrefetchRows() {
 	const mostLines = 8
@@ -214,22 +213,14 @@ func (s Set) Release() {
 // Diff calls yield for each row that is not the very same in both sets, in the order of their keys. Old or new is zero for
 // a row that one set lacks. If both are given, they can still have the same cells.
 func Diff(from, to Set, yield func(old, new Row)) {
-	differences(from, to, func(old, new Row) bool { yield(old, new); return true })
-}
-
-// differences is Diff, but stops and returns false once yield has.
-func differences(from, to Set, yield func(old, new Row) bool) bool {
 	a, b := cursor{set: from}, cursor{set: to}
 	width := max(headerOf(from.block).width, headerOf(to.block).width)
 	for i := 0; from != to && i < 1<<width; i++ {
 		if from.pages() == to.pages() && from.page(i) == to.page(i) {
 			continue
 		}
-		if !diffSorted(a.part(i, width), b.part(i, width), yield) {
-			return false
-		}
+		diffSorted(a.part(i, width), b.part(i, width), yield)
 	}
-	return true
 }
 
 // cursor reads a set as if it had more pages.
@@ -254,7 +245,7 @@ func (c *cursor) part(i int, width uint8) (rows []Row) {
 	return rows
 }
 
-func diffSorted(from, to []Row, yield func(old, new Row) bool) bool {
+func diffSorted(from, to []Row, yield func(old, new Row)) {
 	for i, j := 0, 0; i < len(from) || j < len(to); {
 		var old, new Row
 		switch {
@@ -265,9 +256,11 @@ func diffSorted(from, to []Row, yield func(old, new Row) bool) bool {
 		default:
 			old, new, i, j = from[i], to[j], i+1, j+1
 		}
-		if old != new && !yield(old, new) {
-			return false
+		if old != new {
+			yield(old, new)
+		}
+		for i < len(from) && j < len(to) && from[i] == to[j] {
+			i, j = i+1, j+1
 		}
 	}
-	return true
 }

@@ -3,7 +3,6 @@ package rows
 import (
 	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -235,30 +234,4 @@ func TestARowCanBeNeededInVeryManyPlaces(t *testing.T) {
 		}
 	}
 	set.Release()
-}
-
-func TestADeltaHasWhatAClientMustBeSent(t *testing.T) {
-	table := newTable(t, Hasher{})
-	from := setOf(table, 4)
-	old := func(id int) Row { return from.Find(pairs[0].ID, storetest.IntRow(id)) }
-	changed, silent, entered := table.Intern(pairs[0], storetest.IntRow(0, 5), 1), table.Intern(pairs[0], storetest.IntRow(1, 0), 1),
-		table.Intern(pairs[0], storetest.IntRow(9, 0), 1)
-	to, _ := table.Apply(from, []Member{{old(0), -1}, {changed, 1}, {old(1), -1}, {silent, 1}, {old(2), -1}, {entered, 1}})
-	table.Release(changed, silent, entered)
-	defer from.Release()
-	defer to.Release()
-
-	var d Delta
-	if d.Between(from, to, 2, 1<<20) || d.Between(from, to, 100, 2) || !d.Between(from, to, 4, 1<<20) {
-		t.Fatal("it does not give up exactly when it is too large")
-	}
-	want := [][]Term{
-		{{changed.Key, old(0), changed, old(0).Sum(), changed.Sum(), changed.AppendPut(nil)}},
-		{{Key: entered.Key, New: entered, NewSum: entered.Sum(), Item: entered.AppendPut(nil)}},
-		{{Key: old(2).Key, Old: old(2), OldSum: old(2).Sum(), Item: old(2).AppendDelete(nil)}},
-	}
-	if !reflect.DeepEqual([][]Term{d.Changed, d.Entered, d.Left}, want) || string(d.ChangedPuts) != string(want[0][0].Item) ||
-		d.ChangedSum != changed.Sum()-old(0).Sum() {
-		t.Errorf("got %+v, want %+v", d, want)
-	}
 }
