@@ -145,7 +145,9 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 }
 
 // send posts a request once it has a place, under the watchdog's eyes.
-func (b *backend) send(ctx context.Context, p pending, body mutator.Request, patient bool) (answer mutator.Answer, took time.Duration, err error) {
+func (b *backend) send(
+	ctx context.Context, p pending, body mutator.Request, patient bool,
+) (answer mutator.Answer, took time.Duration, err error) {
 	if p.earlier.hung {
 		leave, err := b.hanging.take(ctx, p.user(), false)
 		if err != nil {

@@ -39,6 +39,7 @@ type Queue struct {
 	mu      sync.Mutex
 	waiting []pending
 	bytes   int
+	settled uint64             // the most that any write has acknowledged
 	cancel  context.CancelFunc // set while a goroutine is running the writes
 	full    bool
 	closed  bool
@@ -91,7 +92,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	if q.closed || q.full {
 		return
 	}
-	q.waiting, q.bytes = append(q.waiting, p), q.bytes+p.bytes
+	q.waiting, q.bytes, q.settled = append(q.waiting, p), q.bytes+p.bytes, max(q.settled, write.Settled)
 	q.writer.queued.Add(1)
 	q.writer.queuedBytes.Add(int64(p.bytes))
 	if q.cancel == nil {
@@ -163,7 +164,7 @@ func (q *Queue) run(ctx context.Context) {
 	}
 }
 
-// next takes the first write, and those that can go with it. If there is none, the goroutine must end.
+// next takes the first write, and names those that can go with it. If there is none, the goroutine must end.
 func (q *Queue) next() (*batch, *protocol.Error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -175,12 +176,22 @@ func (q *Queue) next() (*batch, *protocol.Error) {
 		}
 		return nil, nil
 	}
-	b := newBatch(q.writer.ticketOf(q.socket, q.waiting[0].write), q.waiting, int(q.reach))
-	clear(q.waiting[:len(b.writes)])
-	q.waiting, q.bytes = q.waiting[len(b.writes):], q.bytes-b.bytes
-	q.writer.queued.Add(-int64(len(b.writes)))
-	q.writer.queuedBytes.Add(-int64(b.bytes))
+	t := q.writer.ticketOf(q.socket, q.waiting[0].write)
+	t.Settled = max(t.Settled, min(q.settled, t.ID-1)) // which keeps the ledger's row short while a long queue drains
+	b := newBatch(t, q.waiting, int(q.reach))
+	q.drop(1)
 	return b, nil
+}
+
+// drop takes writes off the queue, unless closing it has. The caller holds mu.
+func (q *Queue) drop(n int) {
+	for ; n > 0 && !q.closed; n-- {
+		bytes := q.waiting[0].bytes
+		q.waiting[0] = pending{}
+		q.waiting, q.bytes = q.waiting[1:], q.bytes-bytes
+		q.writer.queued.Add(-1)
+		q.writer.queuedBytes.Add(-int64(bytes))
+	}
 }
 
 // settleAll settles one by one the writes that are not saved together.
@@ -190,9 +201,12 @@ func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
 	if saved > 0 {
 		q.finish(b.writes[saved-1].write.ID, history)
 	}
-	for _, p := range b.writes[saved:] {
-		if ctx.Err() != nil {
-			break
+	for i, p := range b.writes {
+		q.mu.Lock()
+		q.drop(min(i, 1)) // next has taken the first
+		q.mu.Unlock()
+		if i < saved || ctx.Err() != nil {
+			continue
 		} else if refusal := q.settle(ctx, p); refusal != nil {
 			return refusal
 		}

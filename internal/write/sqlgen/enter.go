@@ -62,7 +62,8 @@ func enterSQL(tables []*row.Table, e entry) string {
 	typesJSON, _ := json.Marshal(types) // neither can fail
 	namesJSON, _ := json.Marshal(names)
 	b := sqlBuilder{inline: true}
-	b.add("WITH", mark, strings.Join(probes, ", "), " SELECT CASE WHEN ", strings.Join(secured, " OR "), " THEN levada.expect('row_security') END,",
+	b.add("WITH", mark, strings.Join(probes, ", "),
+		" SELECT CASE WHEN ", strings.Join(secured, " OR "), " THEN levada.expect('row_security') END,",
 		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END,",
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")
 	if !e.first {
