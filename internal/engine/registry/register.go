@@ -25,7 +25,7 @@ func (s *step) register() {
 	if routes.Replace {
 		old, v.owner = v.owner, r.index.NewOwner(v)
 	}
-	r.index.SetRange(v.owner, routes.Range)
+	r.index.SetRange(v.owner, routes.Range, routes.Recheck...)
 	r.index.Add(v.owner, routes.Keys)
 	r.index.RemoveOwner(old) // only now, so that a tick which is being matched finds the one or the other
 	if len(routes.Recheck) == 0 {

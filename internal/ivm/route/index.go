@@ -22,7 +22,8 @@ type Index[V any] struct {
 
 type stripe struct {
 	sync.Mutex
-	_ [56]byte // so that each has a cache line
+	crowds map[*bucket]*crowd
+	_      [48]byte // so that each has a cache line
 }
 
 type registration struct {
@@ -60,7 +61,7 @@ func (x *Index[V]) Add(o Owner, keys []Key) {
 	for _, key := range keys {
 		bucket, guard := x.bucketOf(key)
 		if guard.Lock(); len(bucket.all()) == cap(bucket.all()) {
-			x.makeRoom(bucket)
+			x.makeRoom(bucket, guard)
 		}
 		bucket.length++
 		bucket.all()[bucket.length-1] = registration{uint32(key >> 32), o}
@@ -69,7 +70,8 @@ func (x *Index[V]) Add(o Owner, keys []Key) {
 }
 
 // makeRoom clears out removed owners, and leaves a quarter free so that the cost of this is spread over many additions.
-func (x *Index[V]) makeRoom(b *bucket) {
+func (x *Index[V]) makeRoom(b *bucket, s *stripe) {
+	delete(s.crowds, b)
 	live := slices.DeleteFunc(b.all(), func(r registration) bool { return !x.isLive(r.owner) })
 	b.length = uint32(len(live))
 	if want := len(live) + len(live)/4 + 4; cap(live) < want-len(live)/8 || cap(live) > 3*want {
@@ -158,35 +160,51 @@ func (x *Index[V]) lookUp(c *Cursor[V], k *changeKey) (met int) {
 	bucket, guard := x.bucketOf(k.key)
 	guard.Lock()
 	defer guard.Unlock()
-	removed := 0
-	for _, r := range bucket.all() {
+	var t tally
+	for part := range guard.crowds[bucket].parts(bucket.all(), k) {
+		if !x.scan(c, k, part, &t) {
+			break
+		}
+	}
+	if t.removed > int(bucket.length/4) {
+		x.makeRoom(bucket, guard) // or every later change would pass over them, and nobody would pay for that
+	} else {
+		x.regret(bucket, guard, t.passed+t.removed)
+	}
+	return t.met
+}
+
+// tally counts the registrations that have one key.
+type tally struct{ met, passed, removed int }
+
+// scan reports false if the change can concern no view.
+func (x *Index[V]) scan(c *Cursor[V], k *changeKey, part []registration, t *tally) bool {
+	for _, r := range part {
 		if r.check != uint32(k.key>>32) {
 			continue
 		}
 		// The sieve costs about as much as judging the change for one view, so it is asked only once there are two.
-		if met++; met == 2 && c.batch.sieves(k) {
+		if t.met++; t.met == 2 && c.batch.sieves(k) {
 			clear(c.found)
 			c.found = c.found[:0]
-			break
+			return false
 		}
 		present, o := x.at(r.owner)
 		list := &c.found
 		if present.Load() != uint32(r.owner) {
-			removed++
+			t.removed++
 			continue
-		} else if k.ranged && !k.within(Range{o.low.Load(), o.high.Load()}) {
-			if list = &c.passed; !c.passes.Draws(PassedLot) {
+		} else if k.ranged && !k.within(o.bounds()) {
+			if t.passed++; !c.passes.Draws(PassedLot) {
 				continue
 			}
+			list = &c.passed
 		}
 		if view, isLive := x.view(r.owner); isLive {
 			*list = append(*list, view)
 		}
 	}
-	if removed > int(bucket.length/4) {
-		x.makeRoom(bucket) // or every later change would pass over them, and nobody would pay for that
-	}
-	return met
+	return true
 }
 
 // Route begins a batch of which no change is set apart, and matches all of it.

@@ -58,7 +58,7 @@ func (os *owners[V]) NewOwner(view V) (o Owner) {
 	}
 	os.mu.Unlock()
 	present, record := os.at(o)
-	os.SetRange(o, Everything)
+	record.setBounds(Everything)
 	record.view.Store(view)
 	present.Store(uint32(o))
 	return o
@@ -84,11 +84,11 @@ func (os *owners[V]) Owners() int {
 	return int(os.slots) - len(os.free)
 }
 
-// SetRange says which points concern a view, under the templates that have an Order.
-func (os *owners[V]) SetRange(o Owner, bounds Range) {
-	_, record := os.at(o)
-	record.low.Store(bounds.Low)
-	record.high.Store(bounds.High)
+func (o *owner) bounds() Range { return Range{o.low.Load(), o.high.Load()} }
+
+func (o *owner) setBounds(r Range) {
+	o.low.Store(r.Low)
+	o.high.Store(r.High)
 }
 
 // view reports false if the owner has been removed.
