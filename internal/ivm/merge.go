@@ -9,11 +9,12 @@ import (
 
 // A view that is behind takes several ticks in one repair, which reads only the last snapshot. It is given the changes that
 // matched the routes it had before the first of those ticks. That is enough, since its state rests only on what those
-// routes cover, and all else is read afresh. But the operators need each row's net change, and three things are in the way:
+// routes cover, and all else is read afresh. But the operators need each row's net change, and four things are in the way:
 //
 //   - A row may have changed again after it left the routes. So its last version is read from the snapshot.
 //   - A row whose subqueries are routed through it may have left the routes and come back. Their changes meanwhile went
 //     unheard, so it is taken out and judged anew.
+//   - A key may have come back in another spelling, as 1.0 for 1.00. To a client that is another row, so it is two changes.
 //   - A row that is routed by its children is no longer heard of once they are gone, although the view may still hold it.
 //     So no repair goes past the tick of such a change: see EndsMerge.
 
@@ -70,7 +71,8 @@ func (r *run) mergeChanges() {
 		}
 		switch {
 		case c.Old.Row == nil && c.New.Row == nil:
-		case c.bounced && c.Old.Row != nil && c.New.Row != nil && slices.Contains(r.plan.parentTables, c.Table):
+		case c.bounced && c.Old.Row != nil && c.New.Row != nil &&
+			(slices.Contains(r.plan.parentTables, c.Table) || !store.SameKeyBytes(c.Table, c.Old.Row, c.New.Row)):
 			merged = append(merged, &store.Change{Table: c.Table, Old: c.Old}, &store.Change{Table: c.Table, New: c.New})
 		default:
 			merged = append(merged, &c.Change)

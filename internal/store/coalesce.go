@@ -203,7 +203,7 @@ func (c *coalescer) changes() []Change {
 	for _, e := range c.edits {
 		switch {
 		case e.Old.Row == nil && e.New.Row == nil, e.Table.Hidden, slices.Contains(c.truncated, e.Table):
-		case e.Old.Row == nil || e.New.Row == nil || sameKeyBytes(e.Table, e.Old.Row, e.New.Row):
+		case e.Old.Row == nil || e.New.Row == nil || SameKeyBytes(e.Table, e.Old.Row, e.New.Row):
 			changes = append(changes, e)
 		default: // 1.0 became 1.00, and clients know a row by its key's bytes
 			changes = append(changes, Change{Table: e.Table, Old: e.Old}, Change{Table: e.Table, New: e.New})
@@ -212,6 +212,7 @@ func (c *coalescer) changes() []Change {
 	return changes
 }
 
-func sameKeyBytes(t *row.Table, a, b row.Row) bool {
+// SameKeyBytes reports whether two rows with equal keys also spell them alike.
+func SameKeyBytes(t *row.Table, a, b row.Row) bool {
 	return !slices.ContainsFunc(t.Key, func(column int) bool { return !bytes.Equal(a.Cell(column), b.Cell(column)) })
 }

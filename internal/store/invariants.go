@@ -41,7 +41,7 @@ func checkChange(r Reader, c Change) error {
 	if c.New.Row == nil {
 		// Another change may have put a row there whose key is equal but spelled differently, as 1.0 and 1.00 are.
 		found, ok := r.Get(t, t.Indexes[0].AppendSortKey(nil, c.Old.Row))
-		if ok && sameKeyBytes(t, found.Row, c.Old.Row) {
+		if ok && SameKeyBytes(t, found.Row, c.Old.Row) {
 			return fmt.Errorf("a deleted row of %s is still in the snapshot", t.Name)
 		}
 		return nil
