@@ -54,6 +54,19 @@ A backfill of 500,000 narrow rows ran at its default limit, 19,000 rows a second
 With a limit of 100,000, four chunks on their way, and no function call for a row that is not too long, it ran at 69,000 to 77,000, under a load of 70 to 85. Adding up a row's sizes before searching for its longest value took a chunk from 9.5 to 8.1 ms.
 So Postgres's one process allows about 120,000, which is now the limit.
 
+## Partitions that go
+
+Dropping the oldest of 30 partitions emptied a list of the newest rows for 50 s, since the copy did not know which rows had gone and the table was backfilled. Now the list is never empty.
+A partition's column is always part of the key, so its bounds name its rows. The tailer sends those bounds as one op. We weighed three ways for a node to apply that, and built the last.
+
+| way | why not |
+|---|---|
+| Find the rows, and delete them as a commit does | No index need begin with that column. The scan and some 10 µs a row would hold up every client. |
+| A new schema, whose cast drops the rows | Clients of other tables would be told that the table was gone until they had moved, and one key could be alive in two layers. |
+| Each run keeps the bounds with a tick, and tests a row when it comes to it | Chosen. Everything above the run sees those rows as dead. The next merge drops them. |
+
+The price is one rewrite of the table's runs for each drop, and slower scans until then. Only a note from the migration's own transaction counts: after a late one, a default partition could already have new rows within the same bounds.
+
 ## What is left
 
 - With 1,000 tables a node answered after 23 s, under a load of 70. With 5,000, the first copy ran out of Postgres's lock table, since each worker locks every table at once.

@@ -75,7 +75,7 @@ func parseTransaction(encoded []byte) (row.Transaction, error) {
 	}
 	for i := range t.Ops {
 		op := &t.Ops[i]
-		op.Kind, op.Table = row.OpKind(d.number(uint64(row.Migrate))), uint32(d.number(math.MaxUint32))
+		op.Kind, op.Table = row.OpKind(d.number(uint64(row.Prune))), uint32(d.number(math.MaxUint32))
 		op.Key, op.Row = d.row(), d.row()
 		for range d.number(uint64(len(d.rest))) {
 			op.Kept = append(op.Kept, int(d.number(math.MaxInt16)))

@@ -37,6 +37,7 @@ const (
 	Truncate
 	Backfill // puts Row in a hidden table, whether or not that has its key
 	Migrate  // Row amends the schema from here on; see Schema.Amended
+	Prune    // deletes the rows of the Portion whose text is Row
 )
 
 // Op is one change as Postgres reports it: without the old row, and perhaps without large values that stayed the same.

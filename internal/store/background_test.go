@@ -23,6 +23,7 @@ func TestReadersAndCheckpointsRunBesideTicks(t *testing.T) {
 			for step := range 200 {
 				w.advance(t, s, 1)
 				history[w.version] = w.rows.clone()
+				w.maybePrune(t, s, func(Tick) { history[w.version] = w.rows.clone() })
 				if step%25 == 0 {
 					specs := w.localSpecs()
 					others.Go(func() { s.Want(specs) })

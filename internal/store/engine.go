@@ -246,6 +246,11 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 	if err != nil {
 		return Tick{}, err
 	}
+	transactions, pruned, err := e.prune(transactions)
+	if err != nil {
+		e.fail(err)
+		return Tick{}, err
+	}
 	before := &reader{snapshot: e.current, smallestFirst: true}
 	e.coalescer.schema = e.current.layout.schema
 	var tick Tick
@@ -261,7 +266,7 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		err = run.Guard(func() error { e.write(e.coalescer.truncated, e.coalescer.edits); return nil })
 	}
 	if err != nil {
-		if errors.Is(err, ErrDamaged) || schema != nil {
+		if errors.Is(err, ErrDamaged) || schema != nil || pruned != nil {
 			e.fail(err)
 		}
 		return Tick{}, err
@@ -277,6 +282,7 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		}
 	}
 	tick.Snapshot, tick.Schema = e.snapshot(), schema
+	tick.notePruned(pruned)
 	checkTick(tick)
 	return tick, nil
 }

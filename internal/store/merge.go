@@ -30,7 +30,7 @@ func (c *compactor) nextMerge(large bool) *compaction {
 }
 
 // pick returns the runs of a table that are worth merging now, or nil. They are its smallest runs, up to the last one
-// that is either a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
+// that is pruned, a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
 // geometrically, and a table has few runs.
 func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	e := c.engine
@@ -41,7 +41,7 @@ func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {
-		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || 3*r.Dead() > r.Rows()
+		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || 3*r.Dead() > r.Rows() || r.Pruned()
 		if smaller += liveBytes(r); worthIt && large == (smaller > e.smallMerge) {
 			picked = runs[:i+1]
 		}

@@ -8,13 +8,13 @@ import (
 	"github.com/levada-sync/levada/internal/store/memtable"
 )
 
-// Cut splits transactions into those for the next Apply and the rest. A migration's commit is kept apart from earlier
+// Cut splits transactions into those for the next Apply and the rest. A commit that migrates or prunes is kept apart from earlier
 // ones, so that the version before it is whole in some tick.
 func Cut(all []row.Transaction) (next, rest []row.Transaction) {
 	for i, t := range all {
 		for j := range t.Ops {
 			switch {
-			case t.Ops[j].Kind != row.Migrate || i+j == 0:
+			case t.Ops[j].Kind != row.Migrate && t.Ops[j].Kind != row.Prune || i+j == 0:
 			case i > 0:
 				return all[:i], all[i:]
 			default:
@@ -35,17 +35,25 @@ func cutBefore(all []row.Transaction, number, op int) (head, rest []row.Transact
 	return head, rest
 }
 
+// cutFirst returns the very first op if it is of a kind, and the transactions without it.
+func cutFirst(transactions []row.Transaction, kind row.OpKind) (op *row.Op, rest []row.Transaction) {
+	if len(transactions) == 0 || len(transactions[0].Ops) == 0 || transactions[0].Ops[0].Kind != kind {
+		return nil, nil
+	}
+	rest = slices.Clone(transactions)
+	op, rest[0].Ops = &rest[0].Ops[0], rest[0].Ops[1:]
+	return op, rest
+}
+
 // migrate takes a Migrate off the front of the transactions and makes it, or else brings built indexes into use. It
 // returns the schema if that changed. No stored row is touched, so it takes as long for any size of table.
 func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *row.Schema, error) {
-	if len(transactions) > 0 && len(transactions[0].Ops) > 0 && transactions[0].Ops[0].Kind == row.Migrate {
-		if err := e.enterSchema(transactions[0].Ops[0].Row); err != nil {
+	if op, rest := cutFirst(transactions, row.Migrate); op != nil {
+		if err := e.enterSchema(op.Row); err != nil {
 			e.fail(err)
 			return nil, nil, err
 		}
-		transactions = slices.Clone(transactions)
-		transactions[0].Ops = transactions[0].Ops[1:]
-		return transactions, e.current.layout.schema, nil
+		return rest, e.current.layout.schema, nil
 	}
 	if !e.building {
 		return transactions, nil, nil

@@ -140,6 +140,7 @@ func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
 			}
 			for unbuilt := true; unbuilt || s.Stats()["copy_outdated_bytes"] > 0; {
 				applyAll(t, s, w.transaction(), func(Tick) {})
+				w.maybePrune(t, s, func(Tick) {})
 				unbuilt = slices.ContainsFunc(s.Origin().Epoch.Schema.Tables, func(t *row.Table) bool {
 					return slices.ContainsFunc(t.Indexes, func(x *row.Index) bool { return x.Unbuilt })
 				})

@@ -236,7 +236,7 @@ func (s *Store) Stats() map[string]int64 {
 }
 
 // Apply makes one tick of transactions that follow the copy's version, all or nothing. The tick shares their rows.
-// A Migrate may only be the very first op; Cut makes it so. The caller must apply the tick's Rest next.
+// A Migrate or a Prune may only be the very first op; Cut makes it so. The caller must apply the tick's Rest next.
 // It does not wait for the disk: after a crash the copy opens at an earlier version, which is always a whole one.
 //
 // If the disk refuses to take the copy, every Apply fails until a Rollback or a restart.

@@ -48,6 +48,7 @@ func runTicks(t *testing.T, w *world, s *Store) {
 	replica := w.replica()
 	var later []func()
 	for range 40 {
+		w.maybePrune(t, s, func(tick Tick) { follow(t, replica, tick) })
 		var pieces []row.Transaction
 		for range 1 + w.IntN(4) {
 			pieces = append(pieces, w.transaction()...)

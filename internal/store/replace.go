@@ -134,6 +134,9 @@ func (e *engine) swap(r *replacement) {
 		return replaced
 	})
 	if r.run != nil {
+		if source, isRun := r.sources[0].(*run.Run); isRun { // all the sources have had the same
+			r.run.PruneLike(source, r.tick)
+		}
 		t.runs = append(t.runs, r.run)
 	}
 	e.publish(l, e.current.tick)

@@ -86,8 +86,9 @@ type leafShape struct {
 	Cells    map[string]cellShape // by column
 
 	// Of a partition, which the stream leaves out while it is detached or unlogged.
-	Trace     string // the transactions that attached it and its ancestors
-	Unwatched bool   // no event trigger need have seen it, so a new file is the only sign that it has been unlogged
+	Bounds    []boundShape `json:",omitempty"` // its own and its ancestors'
+	Trace     string       // the transactions that attached it and its ancestors
+	Unwatched bool         // no event trigger need have seen it, so a new file is the only sign that it has been unlogged
 }
 
 type cellShape struct {

@@ -193,6 +193,11 @@ func (c rows) insert(t *row.Table, r row.Row) error {
 
 // apply is strict, so that a commit that is missed, or is both in a copy and after its version, shows.
 func (c rows) apply(t *row.Table, op row.Op) error {
+	if op.Kind == row.Prune {
+		portion, err := row.ParsePortion(t, op.Row)
+		maps.DeleteFunc(c, func(id rowID, r row.Row) bool { return id.table == storage(t) && portion.Has(t, r) })
+		return err
+	}
 	switch op.Kind {
 	case row.Truncate:
 		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == storage(t) })

@@ -35,7 +35,14 @@ func (s *state) take(name string, next note) {
 			e.Doubted = append(e.Doubted, next.Shape.named(column).Number)
 		}
 	}
-	s.migrate(e, next, sameRows(&e.Note, &next))
+	was := e.Note
+	if next.Exact { // or rows that came later, as into a default partition, could be within the bounds too
+		stays := func(l leafShape) bool { return next.Shape.leaf(l.OID) != nil }
+		if gone := slices.DeleteFunc(slices.Clone(was.Shape.Leaves), stays); s.prune(name, gone) {
+			was.Shape.Leaves = slices.DeleteFunc(slices.Clone(was.Shape.Leaves), func(l leafShape) bool { return !stays(l) })
+		}
+	}
+	s.migrate(e, next, sameRows(&was, &next))
 	e.Outrun = false
 	switch {
 	case e.Shadow == nil || e.Shadow.Birth != next.Filled:
@@ -54,6 +61,12 @@ func (s *state) doubt(name string, columns []string) {
 		e.Doubted = append(e.Doubted, e.Note.Shape.named(column).Number)
 	}
 	s.migrate(e, e.Note, true)
+}
+
+// empty takes the rows of some leaves out of a table, if need be by giving up all its rows.
+func (s *state) empty(name string, leaves []leafShape) {
+	pruned := s.prune(name, leaves)
+	s.migrate(s.Entries[name], s.Entries[name].Note, pruned)
 }
 
 // refill gives up a table's rows.

@@ -70,8 +70,8 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 	{"truncate t2a", "t", "", "id part v"},
 	{"create table t3 (like t); insert into t3 values (99, 3); alter table t attach partition t3 for values in (3)",
 		"t", "", "id part v"},
-	{"alter table t detach partition t1", "t", "", "id part v"},
-	{"drop table t3", "t", "", "id part v"},
+	{"alter table t detach partition t1", "t", "id part v", ""},
+	{"drop table t3", "t", "id part v", ""},
 	{"drop table m", "m", "", ""},
 }
 
@@ -86,9 +86,11 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 			if m.sql != "drop table m" {
 				f.exec("update m set v = 'x' where id % 3 = 0")
 			}
-			for triggered && m.sql != "vacuum full m" && !strings.HasPrefix(m.sql, "create table t4") && f.schema == before {
-				_, err := f.step()
+			pruned := false
+			for triggered && m.sql != "vacuum full m" && !strings.HasPrefix(m.sql, "create table t4") && f.schema == before && !pruned {
+				tx, err := f.step()
 				f.must(err)
+				pruned = slices.ContainsFunc(tx.Ops, func(op row.Op) bool { return op.Kind == row.Prune })
 			}
 			if got := columnsOf(f.schema.Table(m.table)); triggered && got != m.atOnce {
 				f.Fatalf("at once, %q are served; want %q", got, m.atOnce)

@@ -34,10 +34,16 @@ func (d *decoder) settle() error {
 	}
 	was := d.state.schema
 	d.state, d.draft, d.migrated = d.draft, nil, true
-	if !changed {
-		return nil
+	ops := d.state.pruneOps()
+	if changed {
+		ops = slices.Insert(ops, 0, row.Op{Kind: row.Migrate, Row: d.state.schema.TextAfter(was)})
 	}
-	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.TextAfter(was)})
+	for _, op := range ops {
+		if err := d.spool.add(op); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ownChange reads a change of one of our tables. Only its first two columns are read.
@@ -193,7 +199,6 @@ func (d *decoder) misfit(t *row.Table, column int, err error) error {
 	return nil
 }
 
-// truncate has a table backfilled anew if only some of its partitions were truncated: the copy does not know their rows.
 func (d *decoder) truncate(w *stream.Reader) error {
 	if err := d.settle(); err != nil {
 		return err
@@ -208,12 +213,11 @@ func (d *decoder) truncate(w *stream.Reader) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.state.Entries)) {
 		e := d.state.Entries[name]
-		spared := slices.Clone(e.Note.Shape.Leaves)
-		spared = slices.DeleteFunc(spared, func(l leafShape) bool { return truncated[l.OID] })
+		emptied := slices.DeleteFunc(slices.Clone(e.Note.Shape.Leaves), func(l leafShape) bool { return !truncated[l.OID] })
 		switch {
-		case len(spared) == len(e.Note.Shape.Leaves):
-		case len(spared) > 0:
-			d.drafted().refill(name)
+		case len(emptied) == 0:
+		case len(emptied) < len(e.Note.Shape.Leaves):
+			d.drafted().empty(name, emptied)
 		default:
 			for _, t := range e.tables() {
 				if err := d.spool.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {

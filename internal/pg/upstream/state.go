@@ -66,6 +66,7 @@ type state struct {
 	schema *row.Schema
 	texts  *configuredTexts    // nil until they are needed
 	edited map[string]*entry   // in a draft, the entries that it has replaced by its own; nil for a new one
+	pruned []pruning           // by a draft
 	byLeaf map[uint32][]string // see namesOf
 }
 

@@ -96,7 +96,7 @@ func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64
 		return 0, false
 	}
 	position, at, ok := x.find(x.locate(key), key)
-	if !ok || !x.marks.markDead(position, tick) {
+	if !ok || r.prunedAt(at, tick) || !x.marks.markDead(position, tick) {
 		return 0, false
 	}
 	r.dead, p.tick = r.dead+1, tick

@@ -46,8 +46,8 @@ func (x *Index) rank(key []byte) int {
 // countDead returns how many of a set of entries of a leaf are dead at a tick.
 func (x *Index) countDead(number int, entries uint32, tick uint64) int {
 	var l leaf
-	if x.side && x.run.indexes[0].marks.some.Load() {
+	if x.side && x.run.indexes[0].marks.some.Load() || x.run.Pruned() {
 		x.read(&l, number)
 	}
-	return bits.OnesCount32(x.deadAmong(&l, number, entries, tick))
+	return bits.OnesCount32(entries &^ x.run.unpruned(&l, entries&^x.deadAmong(&l, number, entries, tick), tick))
 }

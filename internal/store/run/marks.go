@@ -144,6 +144,7 @@ func (r *Run) TrimDeaths(tick uint64) (kept int) {
 }
 
 // AppendMarks adds to dst which rows are dead at a tick: for each index, the leaves that have any, and then a 0.
+// The pruned portions follow.
 func (r *Run) AppendMarks(dst []byte, tick uint64) []byte {
 	for i := range r.indexes {
 		m, previous := &r.indexes[i].marks, -1
@@ -154,7 +155,7 @@ func (r *Run) AppendMarks(dst []byte, tick uint64) []byte {
 		}
 		dst = append(dst, 0)
 	}
-	return dst
+	return r.appendPrunes(dst, tick)
 }
 
 // SetMarks reads what AppendMarks wrote, into a run that nobody uses yet.
@@ -176,6 +177,6 @@ func (r *Run) SetMarks(src []byte) error {
 				}
 			}
 		}
-		return nil
+		return r.setPrunes(src[at:])
 	})
 }

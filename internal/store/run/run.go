@@ -68,6 +68,7 @@ type Run struct {
 	wholeKeys bool  // its filters cannot be asked for the start of a key
 	dead      int
 	doomed    atomic.Int32 // how many sets of its rows are open
+	pruning   atomic.Pointer[[]prune]
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -186,7 +187,7 @@ func (r *Run) Locate(key []byte, hash filter.Hash, tick uint64) (position int, a
 		return 0, 0, false
 	}
 	position, at, ok = x.find(x.locate(key), key)
-	if !ok || x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0 {
+	if !ok || x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0 || r.prunedAt(at, tick) {
 		return 0, 0, false
 	}
 	mapped.Prefetch(&r.data[at], r.rowLines)

@@ -71,7 +71,7 @@ func (s *Scan) enter(entries uint32) {
 	} else {
 		entries, s.last = entries&before, i < s.leaf.entries || s.number == s.x.leaves-1
 	}
-	s.left = entries &^ s.x.deadAmong(&s.leaf, s.number, entries, s.tick)
+	s.left = s.x.run.unpruned(&s.leaf, entries&^s.x.deadAmong(&s.leaf, s.number, entries, s.tick), s.tick)
 	s.cold = s.left
 	if s.x.primary && !s.reverse { // the rows then lie in the order of the scan, and the processor prefetches them itself
 		s.cold = 0

@@ -181,7 +181,11 @@ func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int
 		}
 		for i, entries := range s.matches {
 			if number := int(c.firstLeaf) + i; entries != 0 {
-				if entries &^= primary.marks.deadAt(number, tick); entries != 0 {
+				if entries &^= primary.marks.deadAt(number, tick); side.run.Pruned() {
+					primary.read(&s.scan.leaf, number)
+					entries = side.run.unpruned(&s.scan.leaf, entries, tick)
+				}
+				if entries != 0 {
 					s.found, rows = append(s.found, candidates{uint32(number), entries}), rows+bits.OnesCount32(entries)
 				}
 			}

@@ -1,3 +1,18 @@
+-- A partition's bound within its parent, as boundShape in partitions.go. Printed with no relation, it takes no lock.
+create or replace function levada.bound(partition oid, parent oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
+  set standard_conforming_strings = on as $$
+begin
+  return coalesce((
+    select jsonb_build_object('column', attname, 'text', pg_get_expr(relpartbound, 0))
+    from pg_class c, pg_partitioned_table join pg_attribute on (attrelid, attnum) = (partrelid, partattrs[0])
+    where c.oid = partition and partrelid = parent and partnatts = 1
+      and (select opcdefault from pg_opclass where oid = partclass[0])
+      and (atttypid = any ('{int2,int4,int8,numeric,date,timestamp,timestamptz,uuid}'::regtype[])
+        or atttypid = any ('{text,varchar}'::regtype[]) and partstrat = 'l'
+          and (select collisdeterministic from pg_collation where oid = partcollation[0]))), '{}');
+end $$;
+
 -- The relations that hold a table's rows: itself, or its partitions.
 --
 -- A partition can be written unseen while it is detached or unlogged, and that can be undone before anybody looks. But
@@ -6,16 +21,17 @@ create or replace function levada.leaves(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (
-    with recursive tree(oid, links) as (
-      select root, null::text
-      union select inhrelid, concat(links, i.xmin, ' ') from pg_inherits i join tree on inhparent = tree.oid
-      where not inhdetachpending)
+    with recursive tree(oid, links, bounds) as (
+      select root, null::text, '[]'::jsonb
+      union select inhrelid, concat(links, i.xmin, ' '), bounds || levada.bound(inhrelid, inhparent)
+      from pg_inherits i join tree on inhparent = tree.oid where not inhdetachpending)
     select coalesce(jsonb_agg(jsonb_build_object(
       'oid', c.oid::bigint,
       'name', format('%I.%I', n.nspname, c.relname),
       'logged', c.relkind = 'r' and c.relpersistence = 'p',
       'file', c.relfilenode::bigint,
       'trace', links,
+      'bounds', bounds,
       'unwatched', links is not null and (levada.avoidable() or not levada.triggered()),
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',

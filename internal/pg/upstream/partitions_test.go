@@ -1,0 +1,49 @@
+package upstream
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		kind, by, first, second, values string
+		backfilled                      bool
+	}{
+		"numbers":  {"int", "range", "from (minvalue) to (-1)", "from (-1) to (5)", "(-9), (-2), (-1), (4), (5)", false},
+		"decimals": {"numeric", "range", "from (0.5) to (1.50)", "from (1.5) to (maxvalue)", "(0.5), (1.49), (1.500), ('NaN'), (0)", false},
+		"times": {"timestamptz", "range", "from ('0044-03-15 BC') to ('2026-01-01 00:00+02')", "from ('2026-01-01 00:00+02') to ('infinity')",
+			"('2025-12-31 21:59:59.999999Z'), ('2025-12-31 22:00Z'), ('infinity'), ('-infinity')", false},
+		"days":           {"date", "range", "from ('2026-01-01') to ('2026-01-02')", "from ('2026-01-02') to ('2026-02-01')", "('2026-01-01'), ('2026-01-02'), ('2027-01-01')", false},
+		"labels":         {"text", "list", `in ('it''s, (a)', '', 'NULL', null, 'a\b')`, "in ('É')", `('it''s, (a)'), (''), ('NULL'), ('a\b'), ('É'), ('é')`, false},
+		"ranges of text": {"text", "range", "from ('a') to ('C')", "from ('C') to ('x')", "('B'), ('b'), ('d'), ('z')", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fill := fmt.Sprintf("insert into m select id, k::%s from generate_series(1, 4) id, (values %s) v(k) on conflict do nothing", c.kind, c.values)
+			f := follow(t, pgtest.Database(t, fmt.Sprintf(`create table m (id int, k %s, primary key (id, k)) partition by %s (k);
+				create table a partition of m for values %s; create table b partition of m for values %s partition by list (id);
+				create table b1 partition of b for values in (1, 2); create table b2 partition of b for values in (3, 4);
+				create table rest partition of m default;`, c.kind, c.by, c.first, c.second)+fill), tables("m"))
+			for _, ddl := range []string{
+				"truncate a; " + fill, "truncate b1", "alter table m rename k to j; alter table m detach partition a; " + fill,
+				"drop table b2", "drop table b; " + fill,
+			} {
+				birth, prunes := f.schema.Table("m").Birth, 0
+				f.exec(ddl)
+				for _, op := range f.catchUp() {
+					if op.Kind == row.Prune {
+						prunes++
+					}
+				}
+				if f.verify(); (f.schema.Table("m").Birth != birth) != c.backfilled || (prunes == 0) != c.backfilled {
+					t.Fatalf("after %q, there were %d prunes, and the table's birth went from %d to %d", ddl, prunes, birth, f.schema.Table("m").Birth)
+				}
+			}
+		})
+	}
+}
