@@ -112,6 +112,9 @@ func (r *run) checkList(n *Node, shows func(rows.Row)) {
 		if w.dirty || w.parents <= 0 || !w.complete && (limit < 0 || passing < limit) || i > 0 && l.windows[i-1].hash > w.hash {
 			panic(fmt.Sprintf("ivm: a window is not settled: %+v", *w))
 		}
+		if n.unjoined != nil && (w.parents != 1 || from == to) {
+			panic("ivm: a pinned list has a window that it does not need")
+		}
 		entries += to - from
 	}
 	if entries != len(l.entries) {

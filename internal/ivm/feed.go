@@ -1,7 +1,6 @@
 package ivm
 
 import (
-	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -9,10 +8,8 @@ import (
 
 // feed is the operator that gives a root of a personal part its parents: the join values that the shared part exports.
 //
-// If the root is pinned to the user, as "my vote" is, it keeps windows only for the parents that have such a row. Its
-// one route, "vote.person_id = me", tells it of every row that could start another. So a user with 3 votes on a shared
-// list of 1,000 posts costs 3 windows. And a post that enters or leaves the list concerns only the users who have voted for
-// it, which the registry can tell without running the view (ownjoins.go).
+// If the root is pinned to the user (pinned.go), a post that enters or leaves the list concerns only the users who have voted
+// for it, which the registry can tell without running the view (ownjoins.go).
 type feed struct{}
 
 func (feed) apply(s *stage, changes []*store.Change) {
@@ -37,33 +34,10 @@ func (r *run) hashOf(export rows.Row) uint32 { return r.env.Hasher.Key(0, export
 // those are fewer, and otherwise through the parents.
 func (s *stage) startFeed() {
 	parents := s.feeds[s.node.Query.Feed]
-	if own := s.node.unjoined; own != nil && parents.Len() > 0 {
-		request := access.Request{Source: own, Want: access.All, Most: 2*parents.Len() + 4}
-		if s.Each(request, func(found store.Stored) bool { s.feedRow(found.Row); return true }) != access.GaveUp {
-			return
+	if !s.eachOwnRow(parents.Len(), s.openWindowFor) {
+		for m := range parents.All() {
+			s.openWindow(s.hashOf(m.Row), m.Row)
 		}
-		s.Regret(own, 3*parents.Len())
-	}
-	for m := range parents.All() {
-		s.feedParent(s.hashOf(m.Row), m.Row)
-	}
-}
-
-// feedRow makes the window for a row that has none, if its list leaves out empty windows and the row has a parent.
-func (s *stage) feedRow(cells row.Row) {
-	if s.node.unjoined == nil {
-		return
-	}
-	if hash, ok := s.hashJoin(s.node, cells, false); ok {
-		if parent := s.feeds[s.node.Query.Feed].Find(0, s.key); !parent.IsZero() {
-			s.feedParent(hash, parent)
-		}
-	}
-}
-
-func (s *stage) feedParent(hash uint32, parent rows.Row) {
-	if i, found := s.findParent(hash, parent.Cells()); !found {
-		s.addWindow(i, hash, parent).parents = 1
 	}
 }
 

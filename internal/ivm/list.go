@@ -30,6 +30,7 @@ type stage struct {
 	reopened    bool           // the empty windows are to be read again
 	reread      bool           // too many may, so every window is to be read again
 
+	orphaned    bool     // some window is to be dropped
 	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
 	read        []candidate
 	unkept      []store.Stored // the rows of the last of those, which have yet to be copied
@@ -73,6 +74,9 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 		s.forget()
 		s.start()
 	default:
+		if n.isSparse() {
+			s.followParents() // first, since a change may look for its parent in the list above
+		}
 		for _, c := range changes {
 			if c.Table == n.Query.Table {
 				s.change(c)
@@ -86,15 +90,18 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 	for _, w := range s.unsettled {
 		s.settle(l.place(w.hash, w.id))
 	}
+	s.dropWindows()
 	if s.fresh || s.reread {
 		l.fillWork = int32(min(s.Work-began, access.All))
 	}
 	clear(s.rejudge)
 }
 
-// start gives a root the windows that it has from the start.
+// start gives a list the windows that do not follow from the demands of the list above.
 func (s *stage) start() {
 	switch {
+	case s.node.isSparse():
+		s.startSparse()
 	case s.node.Parent != nil:
 	case s.plan.Kind == query.PersonalRows:
 		s.startFeed()
@@ -154,8 +161,8 @@ func (s *stage) change(c *store.Change) {
 // judgeAgain gives a row of the snapshot, which passes the node's own tests, the entry that it should now have.
 func (s *stage) judgeAgain(found store.Stored) {
 	w := s.windowOf(found.Row)
-	if w == nil {
-		s.feedRow(found.Row)
+	if w == nil || w.parents == 0 {
+		s.openWindowFor(found.Row)
 		return
 	}
 	at := s.locate(s.node, w, found.Row)
@@ -301,13 +308,15 @@ func (s *stage) followParents() {
 	for _, d := range demands {
 		i, found := s.findParent(d.hash, d.parent.Cells())
 		if !found && d.count < 0 {
-			continue // only a feed leaves out a parent's window, when that would be empty
+			continue // only a pinned list leaves out a parent's window, when that would be empty
 		} else if !found {
 			s.addWindow(i, d.hash, d.parent)
 		}
 		w := &s.windows[i]
-		if w.parents += d.count; w.parents == 0 {
+		if w.parents = max(w.parents+d.count, 0); w.parents == 0 {
 			s.unsettle(w)
+		} else if s.node.isSparse() && (s.fresh || s.reread) {
+			w.parents = 1 // however many of its rows have asked
 		}
 	}
 	s.Spend(len(demands) / 4)
@@ -374,8 +383,17 @@ func (s *stage) settle(place int) {
 		}
 	}
 	s.delete(end, to)
-	if w.parents == 0 || from == end && s.node.unjoined != nil {
-		s.windows = closeGap(s.windows, place, place+1)
+	if from == end && s.node.unjoined != nil {
+		w.parents = 0
+	}
+	s.orphaned = s.orphaned || w.parents == 0
+}
+
+// dropWindows drops those that settle has left without a parent, in one pass.
+func (s *stage) dropWindows() {
+	if s.orphaned {
+		kept := len(slices.DeleteFunc(s.windows, func(w window) bool { return w.parents == 0 }))
+		s.windows = closeGap(s.windows, kept, len(s.windows))
 	}
 }
 

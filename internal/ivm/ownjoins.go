@@ -38,7 +38,7 @@ func (o *ownJoins) size() int {
 // with about as much work as they have taken, so a user with very many rows costs at most twice what no filter would.
 func (r *run) learnOwnJoins() {
 	const leastWork, workOfARepair = 64, 16
-	if !slices.ContainsFunc(r.plan.Lists, func(n *Node) bool { return n.unjoined != nil }) {
+	if !slices.ContainsFunc(r.plan.Lists, func(n *Node) bool { return n.Parent == nil && n.unjoined != nil }) {
 		return
 	}
 	if r.own == nil {
@@ -56,7 +56,7 @@ func (r *run) learnOwnJoins() {
 			}
 			return true
 		}
-		if n.unjoined != nil && r.Each(access.Request{Source: n.unjoined, Want: access.All, Most: most}, add) == access.GaveUp {
+		if n.Parent == nil && n.unjoined != nil && r.Each(access.Request{Source: n.unjoined, Want: access.All, Most: most}, add) == access.GaveUp {
 			return
 		}
 	}

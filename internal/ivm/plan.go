@@ -63,7 +63,7 @@ type Node struct {
 	decides []int      // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
 	reads    []int          // those, and the columns of the tests
-	unjoined *access.Source // of a root of a personal part, if it is pinned: all the user's rows
+	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
 	// Of a subquery:
 	reverse        *access.Source // the parent's rows that one of its rows joins to
@@ -121,8 +121,11 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 		n.reads = append(n.reads, p.gather)
 	}
 	n.decides, n.reads = append(n.decides, q.Aggregate.Columns()...), append(n.reads, q.Aggregate.Columns()...)
-	if p.Kind == query.PersonalRows && parent == nil && n.isPinned() && q.Aggregate == nil {
-		n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret)
+	fed, byKey := parent == nil && p.Kind == query.PersonalRows, parent != nil && query.NamesKey(q.On, parent.Query.Table)
+	if (fed || byKey) && n.isPinned() && q.Aggregate == nil {
+		if n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret); byKey {
+			p.planReversal(n)
+		}
 	}
 	for _, r := range q.Related {
 		n.Related = append(n.Related, p.addList(r.Query, n))

@@ -6,14 +6,16 @@ import (
 
 	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // Request is a client's query in the least memory from which it can be compiled again.
 type Request struct {
 	template *Template
-	params   row.Row // the JSON of each of template.Params
-	weight   int
+	params   string // a row of the JSON of each of template.Params
 }
+
+func (r Request) cells() row.Row { return raw.Bytes(r.params) }
 
 // ExplainSize adds to the error of a query that needs too many rows what a limit cannot do for it. That depends on the
 // query alone, so it tells nothing of hidden rows.
@@ -83,22 +85,31 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 		template.compiler = c
 		c.templates.put(text, template, len(text), cacheBytes)
 	}
-	r := Request{template: template}
-	used := 0 // a param is read again at each use
+	cells, used := make(row.Row, 0, 128), 0 // a param is read again at each use
 	for i, name := range template.Params {
 		used += len(params[name]) * template.uses[i]
-		if len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
+		if len(cells)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
 			return Request{}, fmt.Errorf("%w: its params are over %d bytes, or %d with their repeats",
 				ErrShape, 2*MaxBytes, 4*MaxBytes)
 		}
-		r.params = r.params.Append(row.Cell(params[name]))
+		cells = cells.Append(row.Cell(params[name]))
 	}
-	r.weight = template.weight + 3*used
-	return r, nil
+	return Request{template, string(cells)}, nil
 }
 
 // Weight is about the bytes that the query takes while it is open, apart from its rows.
-func (r Request) Weight() int { return r.weight }
+func (r Request) Weight() int {
+	if r.template == nil {
+		return 0
+	}
+	weight, rest := r.template.weight, r.cells()
+	for _, uses := range r.template.uses {
+		var text row.Cell
+		text, rest = rest.Next()
+		weight += 3 * uses * len(text)
+	}
+	return weight
+}
 
 // Tables returns those that the query names.
 func (r Request) Tables() []*row.Table { return r.template.tables }

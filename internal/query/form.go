@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 	"unique"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // Kind says what a view is for.
@@ -31,7 +31,7 @@ type Key struct {
 }
 
 // ArgsRow returns Args without copying it. Nothing may write to the result.
-func (k Key) ArgsRow() row.Row { return unsafe.Slice(unsafe.StringData(k.Args), len(k.Args)) }
+func (k Key) ArgsRow() row.Row { return raw.Bytes(k.Args) }
 
 // Form is a query in canonical form, with its rules applied.
 type Form struct {

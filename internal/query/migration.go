@@ -102,12 +102,12 @@ func unparsed(text []byte, params Values, reason error) (Request, error) {
 	if !errors.Is(reason, row.ErrMigrating) {
 		return Request{}, reason
 	}
-	r := Request{template: &Template{text: bytes.Clone(text), Params: slices.Sorted(maps.Keys(params))}}
-	r.weight = baseWeight + len(text)
-	for _, name := range r.template.Params {
-		r.params, r.weight = r.params.Append(row.Cell(params[name])), r.weight+partWeight+len(name)+len(params[name])
+	t := &Template{text: bytes.Clone(text), Params: slices.Sorted(maps.Keys(params)), weight: baseWeight + len(text)}
+	var cells row.Row
+	for _, name := range t.Params {
+		cells, t.weight = cells.Append(row.Cell(params[name])), t.weight+partWeight+len(name)+len(params[name])
 	}
-	return r, reason
+	return Request{t, string(cells)}, reason
 }
 
 // Renew returns a request that was made under any schema as one under the compiler's.
@@ -148,7 +148,7 @@ func (c *Compiler) findsAll(t *Template, in *row.Schema) bool {
 
 // values adds the request's params to a map, and returns that.
 func (r Request) values(params Values) Values {
-	rest := r.params
+	rest := r.cells()
 	for _, name := range r.template.Params {
 		var text row.Cell
 		if text, rest = rest.Next(); text != nil {

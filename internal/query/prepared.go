@@ -95,7 +95,7 @@ func (u *User) Views(r Request, facts []Fact) (Views, error) {
 	if r.template == nil || r.template.root == nil {
 		return Views{}, errors.New("no query")
 	}
-	u.in = inputs{params: r.params, claims: &u.claims, facts: facts}
+	u.in = inputs{params: r.cells(), claims: &u.claims, facts: facts}
 	values := frames.Get().(*traced.Frame)
 	defer frames.Put(values)
 	if o, found := u.prepared.find(r.template, values, &u.in); found {

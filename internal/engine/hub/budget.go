@@ -268,7 +268,7 @@ func (u *user) takeFromLargest(g *Group, measure func(*Group) int, more int, rea
 	if measure(other) <= 2*(measure(g)+more) || len(other.queries.all) == 0 {
 		return false
 	}
-	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return a.weight + a.bytes - b.weight - b.bytes })
+	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return int(a.weight-b.weight) + a.bytes - b.bytes })
 	if u.forgetRows(largest); largest.expires != 0 {
 		largest.drop()
 	} else {

@@ -25,8 +25,8 @@ func (h *Hub) check() {
 			for _, s := range g.queries.all {
 				s.views(func(v *registry.View) { uses[v]++ })
 				s.common.views(func(v *registry.View) { uses[v]++ })
-				weight += s.weight
-				userBytes[g.user] += s.weight * int(bit(!g.usage.waived))
+				weight += int(s.weight)
+				userBytes[g.user] += int(s.weight) * int(bit(!g.usage.waived))
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func (g *Group) startCompiling() sched.Step {
 				c.facts[i], c.revisions = s.gates[i].Fact(), c.revisions+s.gates[i].Revision()
 			}
 		}
-		step.queries, weight = append(step.queries, c), weight+s.weight
+		step.queries, weight = append(step.queries, c), weight+int(s.weight)
 	}
 	return step
 }

@@ -23,9 +23,11 @@ import (
 // end, or become dormant.
 // It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated again.
 type subscription struct {
-	group *Group
-	id    uint32
-	state subscriptionState
+	group     *Group
+	id        uint32
+	revisions uint32 // the sum of the gates' revisions when the parts were chosen
+	weight    int32  // the bytes that it is charged for, apart from its views
+	state     subscriptionState
 	// complete says that the client has been told that the query is complete. Only such a subscription has slots.
 	// It is independent of the state: a complete query whose gate changes is unready again, and the client is not told.
 	complete bool
@@ -35,14 +37,12 @@ type subscription struct {
 	text    *protocol.Query // until it has been parsed
 	request query.Request
 
-	gates     []registry.Use
-	revisions uint32          // the sum of the gates' revisions when the parts were chosen
-	common    *commonUse      // if it may share a common view
-	parts     [2]registry.Use // the shared part and the personal part; either may have no view
-	overlap   *rows.Overlap   // of their rows when those were last counted, if they have a table in common
+	gates   []registry.Use
+	common  *commonUse      // if it may share a common view
+	parts   [2]registry.Use // the shared part and the personal part; either may have no view
+	overlap *rows.Overlap   // of their rows when those were last counted, if they have a table in common
 
-	weight int // the bytes that it is charged for, apart from its views
-	bytes  int // for which its rows counted at the last audit
+	bytes int // for which its rows counted at the last audit
 	// passedOver is when a patch first left it unanswered although it was ready, or 0.
 	passedOver time.Duration
 	waits      time.Duration // since when it has not been ready
@@ -305,8 +305,8 @@ func (s *subscription) release() {
 }
 
 func (s *subscription) setWeight(weight int) {
-	g, more := s.group, weight-s.weight
-	s.weight = weight
+	g, more := s.group, weight-int(s.weight)
+	s.weight = int32(weight)
 	g.user.Memory += more
 	g.hub.users.weight += more
 	if !g.usage.waived {

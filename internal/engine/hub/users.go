@@ -146,7 +146,7 @@ func (u *user) shed(bytes int, sizeOf func(*registry.View) int, reason error) {
 			g.hub.migrator.moveSoon(g)
 		}
 		for _, s := range g.queries.all {
-			v := victim{s, s.weight}
+			v := victim{s, int(s.weight)}
 			s.views(func(view *registry.View) { v.size += sizeOf(view) })
 			victims = append(victims, v)
 		}

@@ -1,4 +1,4 @@
-// Package raw reaches below the standard library, where its own ways cost too much for each socket.
+// Package raw reaches below the standard library, where its own ways cost too much for each socket or query.
 package raw
 
 import (
