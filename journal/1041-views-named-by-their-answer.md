@@ -41,6 +41,10 @@ Where few users are exceptions, the second option has none. Where all are, as in
 **What it costs, and what bounds that.** A user may wait for up to three views in turn. To spare the usual case its second, the first is granted the user's tokens that equal a value which the query asks for: the replies in channel 7 need "channel 7".
 Any grant is right, so this needs no proof. Each plan keeps a balance of users who joined against views that served one, for the first round and for the later ones, and stops trying while that is negative.
 
+**The private views that remain** kept a window for each row's "my mark", nearly all empty: 16 KB of each Grantham client, and a lookup for each row. A personal part already left those out. Now any relation does that is pinned to the user
+and joins by its parent's key. By itself, that cut the rows that Grantham's hydrations read from 8.45 to 6.41 million, and a client from 213 to 203 KB (one run each, with 1,200 clients, so the node's fixed memory is much of that).
+The random cases missed three of five bugs that we planted in this, so it has tests of its own, in `hub/pinned_test.go`.
+
 **What stays out.**
 
 - A root that only a list narrows, such as "all issues of my projects". Without the list, the view would read the whole table.

@@ -636,6 +636,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
+- [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much

@@ -58,3 +58,14 @@ func TestMarksFollowTheTasksOfAPrivateList(t *testing.T) {
 		n.expect("rows", d.rows(), want)
 	}
 }
+
+// The task is hidden, shown in its new version, and hidden again, all before its marks have their turn.
+func TestATaskThatIsMarkedAsItLeavesAPrivateListBringsNoMark(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", 3, func(i int) []int { return []int{i, 7, i} })
+	d := n.connect(7)
+	d.open(myTasksWithMyMarks, 0)
+	n.wait(0)
+	n.commit(n.op(row.Update, "task", 0, 7, 0), n.op(row.Insert, "task", 3, 7, 3), n.op(row.Insert, "tag", 0, 7))
+	n.expect("rows", d.rows(), 3)
+}
