@@ -40,6 +40,8 @@ Where few users are exceptions, the second option has none. Where all are, as in
 
 **What it costs, and what bounds that.** A user may wait for up to three views in turn. To spare the usual case its second, the first is granted the user's tokens that equal a value which the query asks for: the replies in channel 7 need "channel 7".
 Any grant is right, so this needs no proof. Each plan keeps a balance of users who joined against views that served one, for the first round and for the later ones, and stops trying while that is negative.
+Silverfold showed that this was too patient. Its `shared_albums` has `owner != me`, so it now gets a common view, which reads the table until it gives up: 35% more reads for all of a short run's hydrations.
+Most of that was the 64 tries that a plan starts with. But one try in 33 after those would have nearly doubled that query's cost for good, so the gap now doubles, up to 512.
 
 **The private views that remain** kept a window for each row's "my mark", nearly all empty: 16 KB of each Grantham client, and a lookup for each row. A personal part already left those out. Now any relation does that is pinned to the user
 and joins by its parent's key. By itself, that cut the rows that Grantham's hydrations read from 8.45 to 6.41 million, and a client from 213 to 203 KB (one run each, with 1,200 clients, so the node's fixed memory is much of that).

@@ -69,26 +69,32 @@ func (s *sharing) of(c *query.Common) *balance {
 }
 
 // balance counts the users who have joined a view of others, less the views that were hydrated in the hope of that. One such
-// view costs about as much as one such user saves. Below its credit, the next few views are not hydrated.
-type balance int
-
-const balanceCredit, mostSaved, skippedViews = 64, 192, 32
-
-func (b *balance) gain() {
-	if *b >= -balanceCredit {
-		*b = min(*b+1, mostSaved)
-	}
+// view costs about as much as one such user saves. Once its credit is spent, further views are only tried now and then, and
+// ever more rarely: a view for nobody can cost many times a user's own, as it cannot start from the user's rows.
+type balance struct {
+	saved       int
+	skips, left int // between two tries, and until the next
 }
 
+const balanceCredit, mostSaved, fewestSkips, mostSkips = 64, 192, 32, 512
+
+func (b *balance) gain() { b.saved, b.skips = min(b.saved+1, mostSaved), 0 }
+
 func (b *balance) lose() {
-	if *b--; *b < -balanceCredit {
-		*b = -balanceCredit - skippedViews
+	if b.saved > -balanceCredit {
+		b.saved--
+	} else if b.left == 0 {
+		b.skips = min(max(2*b.skips, fewestSkips), mostSkips)
+		b.left = b.skips
 	}
 }
 
 func (b *balance) allows() bool {
-	if *b < -balanceCredit {
-		*b++
+	if b.saved > -balanceCredit {
+		b.left = 0
+	}
+	if b.left > 0 {
+		b.left--
 		return false
 	}
 	return true
