@@ -60,3 +60,25 @@ func patchesShareSaves(t *testing.T, observer Observer) {
 		t.Errorf("%d saves for %d patches", saves, patches)
 	}
 }
+
+// The client stands still for longer than it would wait for a heartbeat, as its process may, while the node keeps sending.
+func TestAClientDoesNotTakeItsOwnPauseForItsNodesSilence(t *testing.T) {
+	const beat = 250 * time.Millisecond
+	addrs, peers := listen(t, 1)
+	c := start(t, Options{Addrs: addrs})
+	p := <-peers
+	p.load(beat.Milliseconds())
+	waitLive(t, c)
+	var hangup error
+	c.tell(func(time.Time) {
+		c.options.Observer.Disconnected = func(_ string, reason error) { hangup = reason }
+		p.say(&protocol.Beat{})
+		time.Sleep(2 * beat)
+	})
+	c.tell(func(time.Time) {}) // whatever comes next, such as the app's write, runs the timers
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if hangup != nil {
+		t.Error(hangup)
+	}
+}

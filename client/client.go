@@ -210,6 +210,7 @@ func (c *Client) step(input func(now time.Time) error) error {
 	}
 	now := time.Now()
 	c.core.Tick(now)
+	c.noteUnheard(now)
 	err := input(now)
 	effects := c.core.Take()
 	// Only an observer hears of the writes of an earlier Client, so only for one are outcomes kept until they are told.

@@ -6,14 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/internal/sys/unread"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -40,6 +44,9 @@ type socket struct {
 	cancel context.CancelCauseFunc
 	queue  [][]byte
 	wake   chan struct{}
+
+	conn      net.Conn     // below the WebSocket; set before the core hears that it has connected
+	unapplied atomic.Int64 // frames that have been read
 }
 
 func endpoint(addr string, spare bool) (string, error) {
@@ -98,6 +105,16 @@ func (c *Client) communicate(effects core.Effects) {
 	}
 }
 
+// noteUnheard keeps the core from taking the client's own lateness for its node's silence. It is needed only when a
+// deadline has passed, or a spare socket may take over.
+func (c *Client) noteUnheard(now time.Time) {
+	s, deadline := c.present, c.core.Deadline()
+	mayLeave := len(c.sockets) > 1 || !deadline.IsZero() && !deadline.After(now)
+	if mayLeave && s != nil && (s.unapplied.Load() > 0 || unread.Waits(s.conn)) {
+		c.core.Receiving(now, s.number)
+	}
+}
+
 func (c *Client) dial(s *socket) {
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	s.cancel, s.wake, c.sockets[s.number] = cancel, make(chan struct{}, 1), s
@@ -129,7 +146,9 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 	if len(queued) > 0 {
 		options.Subprotocols = protocol.OfferHello(queued[0])
 	}
-	conn, _, err := websocket.Dial(ctx, address, options)
+	var under net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { under = got.Conn }}
+	conn, _, err := websocket.Dial(httptrace.WithClientTrace(ctx, trace), address, options)
 	if err != nil {
 		return err
 	}
@@ -140,7 +159,10 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 		c.mu.Unlock()
 	}
 	conn.SetReadLimit(maxFrameBytes)
-	c.tell(func(now time.Time) { c.core.Connected(now, s.number) })
+	c.tell(func(now time.Time) {
+		s.conn = under
+		c.core.Connected(now, s.number)
+	})
 	c.workers.Go(func() { c.write(ctx, s, conn) })
 	in, applied := newInbox(maxInboxFrames), make(chan struct{})
 	if c.options.Observer.Stepwise {
@@ -165,6 +187,7 @@ func (c *Client) read(ctx context.Context, s *socket, conn *websocket.Conn, in *
 		if err != nil {
 			return err
 		}
+		s.unapplied.Add(1)
 		in.put(frame{data, kind == websocket.MessageBinary})
 	}
 }
@@ -177,6 +200,7 @@ func (c *Client) apply(ctx context.Context, s *socket, in *inbox) {
 			continue // the reader may be waiting for room
 		}
 		c.tell(func(now time.Time) {
+			s.unapplied.Add(-int64(len(frames)))
 			for _, f := range frames {
 				if observer.Received != nil && s == c.present && ctx.Err() == nil {
 					observer.Received(f.data, f.binary)

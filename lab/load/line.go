@@ -108,6 +108,8 @@ func (l *line) setTrickling(trickling bool) {
 	}
 }
 
+func (c *lineConn) NetConn() net.Conn { return c.Conn }
+
 func (c *lineConn) Read(into []byte) (int, error) {
 	if c.line.trickling.Load() {
 		time.Sleep(trickleGap)

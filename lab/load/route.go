@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/link"
+	"github.com/levada-sync/levada/internal/sys/unread"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -73,13 +74,23 @@ func (t *thin) tell(event func(now time.Time)) {
 
 func (t *thin) wake(now time.Time) {
 	r := &t.route
-	if t.socket != nil {
-		if readAt := t.socket.lastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
-			r.Heard(readAt, r.present.number)
-		}
-	}
+	t.noteUnheard(now)
 	r.timerAt = time.Time{}
 	r.Tick(now, !r.stopped)
+}
+
+// noteUnheard tells the link of input that has yet to be handled, as the Go client does.
+func (t *thin) noteUnheard(now time.Time) {
+	r := &t.route
+	if t.socket == nil {
+		return
+	}
+	if readAt := t.socket.lastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
+		r.Heard(readAt, r.present.number)
+	}
+	if (r.spare != nil || !r.Deadline(true).After(now)) && unread.Waits(t.socket.conn) {
+		r.Heard(now, r.present.number)
+	}
 }
 
 func (t *thin) followLink() {
@@ -173,6 +184,7 @@ func (t *thin) serve(ctx context.Context, c *connection, addr, query string, hel
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()
 	t.tell(func(now time.Time) {
+		t.noteUnheard(now)
 		c.socket = s
 		t.route.Connected(now, c.number)
 	})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/unread"
 )
 
 const (
@@ -75,6 +76,9 @@ func (s *Conn) ReadNow(fd uintptr, into []byte) (n int, ready bool) {
 	}
 	return readNow(fd, into)
 }
+
+// InputWaits reports whether the kernel has bytes that nobody has read.
+func (s *Conn) InputWaits() bool { return unread.Waits(s.tcp) }
 
 // Fetch brings what a write will read into the processor's cache.
 func (s *Conn) Fetch() { mapped.Fetch(s.footprint[:]...) }

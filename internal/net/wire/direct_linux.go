@@ -53,15 +53,6 @@ func PeerHasClosed(conn syscall.Conn) (closed bool) {
 	}) != nil || closed
 }
 
-// InputWaits reports whether the kernel has bytes that nobody has read.
-func (s *Conn) InputWaits() bool {
-	unread := 0
-	if raw, err := s.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
-	}
-	return unread > 0
-}
-
 // RoundTrip returns how soon the last write is acknowledged if it meets no queue, or false if that cannot be told.
 func (s *Conn) RoundTrip() (time.Duration, bool) {
 	info := s.established()

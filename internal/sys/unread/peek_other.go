@@ -1,0 +1,5 @@
+//go:build !unix
+
+package unread
+
+func peek(uintptr) bool { return false }
