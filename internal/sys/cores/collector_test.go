@@ -5,41 +5,22 @@ import (
 	"time"
 )
 
-func TestANodeThatIsShortOfTimeCollectsLessOftenButWithinABound(t *testing.T) {
-	const live, mib = 1000 << 20, 1 << 20
+func TestACollectionIsDueByTheGarbageAndBeforeTheRuntimeWouldStartOne(t *testing.T) {
+	const mib = 1 << 20
 	for _, c := range []struct {
-		name        string
-		garbage     uint64
-		since, took time.Duration
-		due         bool
+		name          string
+		garbage, live uint64
+		since         time.Duration
+		due           bool
 	}{
-		{"little garbage", 300 * mib, time.Minute, 0, false},
-		{"the usual garbage, after a quick collection", 400 * mib, 5 * time.Second, time.Second / 5, true},
-		{"the same, after a slow one", 400 * mib, 5 * time.Second, time.Second, false},
-		{"the most garbage, after a slow one", 1300 * mib, 5 * time.Second, time.Second, true},
-		{"just before the runtime would collect", 0, 115 * time.Second, 0, true},
+		{"little garbage", 300 * mib, 1000 * mib, time.Minute, false},
+		{"the usual garbage", 400 * mib, 1000 * mib, 0, true},
+		{"a tiny heap", 30 * mib, 3 * mib, time.Minute, false},
+		{"the runtime's threshold", runtimeRoom(3*mib, true) - mib, 3 * mib, 0, true},
+		{"just before the runtime would collect", 0, 1000 * mib, 115 * time.Second, true},
 	} {
-		if due := isDue(c.garbage, live, c.since, c.took); due != c.due {
+		if due := isDue(c.garbage, c.live, c.since); due != c.due {
 			t.Errorf("%s: due is %v", c.name, due)
-		}
-	}
-}
-
-func TestACollectionWaitsForTheEndOfABurstButNotForLong(t *testing.T) {
-	var p postponement
-	for i, look := range []struct {
-		at             time.Duration
-		inBurst, waits bool
-	}{
-		{time.Second, false, false},
-		{2 * time.Second, true, true},
-		{3 * time.Second, false, false},
-		{4 * time.Second, true, true},
-		{5 * time.Second, true, true},
-		{4*time.Second + longestPutOff, true, false},
-	} {
-		if waits := p.lasts(look.at, look.inBurst); waits != look.waits {
-			t.Errorf("look %d: waits is %v", i, waits)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func Govern(ctx context.Context) {
 			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
-		if now := time.Since(started); collector.due(now, now < plan.calmAt) {
+		if collector.due(time.Since(started)) {
 			use(most)
 			collector.collect()
 			plan.rush(time.Since(started))
