@@ -26,6 +26,7 @@ var (
 	most   = runtime.GOMAXPROCS(0)
 	unused atomic.Int32 // how many fewer than the most the process runs on
 	rushes = make(chan struct{}, 1)
+	rushed atomic.Bool // since awaitCalm last looked
 )
 
 // Most returns how many cores the process may use. Size work by this, since runtime.GOMAXPROCS comes and goes.
@@ -36,6 +37,7 @@ func InUse() int { return most - int(unused.Load()) }
 
 // Rush says that work for every core is about to start.
 func Rush() {
+	rushed.Store(true)
 	select {
 	case rushes <- struct{}{}:
 	default:
@@ -97,6 +99,14 @@ func keepHeapGathered(ctx context.Context) {
 		case <-time.After(gatherEvery):
 			gatherHeap()
 		}
+	}
+}
+
+// awaitCalm returns once there has been no Rush for a while.
+func awaitCalm() {
+	const quiet = 500 * time.Millisecond
+	for rushed.Swap(false) {
+		time.Sleep(quiet)
 	}
 }
 

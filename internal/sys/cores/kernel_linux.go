@@ -47,6 +47,7 @@ func gather(start, end uintptr) {
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
 		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
+			awaitCalm() // page faults wait while a page is collapsed, and a crowd of clients causes many
 			began := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
 			if took := time.Since(began); took > time.Millisecond {
