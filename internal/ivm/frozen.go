@@ -28,9 +28,9 @@ type unserialized struct {
 	totals []*totals // for each list, if any has them
 }
 
-// mostFrozen is the most entries, windows, groups and routes in a view that is frozen. A larger one would take long to
-// thaw, and is hit more often.
-const mostFrozen = 1024
+// mostFrozen is the most entries, windows, groups and routes in a view that is frozen. A larger one would take a good part
+// of a slice to freeze, and is hit more often.
+const mostFrozen = 4096
 
 // freezer writes a view's state as varints, and thawer reads it back. Their methods come in pairs.
 type freezer struct {
@@ -53,7 +53,7 @@ var freezers = sync.Pool{New: func() any { return new(freezer) }}
 func (v *View) Freeze() (Frozen, bool) {
 	if v.lists == nil {
 		return Frozen{}, true
-	} else if len(v.routes.keys)+v.places() > mostFrozen || v.result.Rows.Len() > 4*mostFrozen {
+	} else if len(v.routes.keys)+v.places() > mostFrozen || v.result.Rows.Len() > 2*mostFrozen {
 		return Frozen{}, false
 	}
 	if !v.holds.exact {

@@ -126,11 +126,13 @@ func (v *View) spareBytes() int {
 func (r *run) shed() {
 	const spareBytesPerWork = 256
 	switch spare := r.spareBytes(); {
-	case r.fresh:
+	case r.fresh: // it has listed every row that it made, in the run's memory
 		r.shedNow()
+		r.holds.rows, r.made = append(r.made[:0], r.holds.rows...), r.holds.rows[:0]
 	case r.holds.bytes-r.holds.needed > spare:
 		r.Work += spare / spareBytesPerWork
 		r.shedNow()
+		r.holds.rows = closeGap(r.holds.rows, 0, 0)
 	}
 }
 
@@ -148,7 +150,4 @@ func (v *View) shedNow() {
 	})
 	h.table.Release(h.rows[:before]...)
 	h.rows, h.needed, h.exact = slices.Delete(h.rows, 0, before), h.bytes, true
-	if cap(h.rows) > 4*len(h.rows)+2*mostFrozen { // a view that can be frozen leaves its memory to the next
-		h.rows = slices.Clone(h.rows)
-	}
 }

@@ -178,6 +178,7 @@ type run struct {
 	remembered    int                // the bytes of the findings
 	key           []byte
 	piece         row.Row
+	made          []rows.Row // room for the holds of a hydration, during which it has the view's own
 }
 
 var runs = sync.Pool{New: func() any {
@@ -265,7 +266,7 @@ func (r *run) recycle() {
 	clear(r.findings)
 	r.Reader.Reset()
 	r.View, r.in, r.out = nil, Input{}, Output{}
-	if cap(r.deltas) <= largest {
+	if cap(r.deltas)+cap(r.made) <= 2*largest {
 		runs.Put(r)
 	}
 }
@@ -282,6 +283,7 @@ func (r *run) hydrate() {
 	HoldAll(feeds)
 	r.release()
 	r.empty()
+	r.holds.rows, r.made = r.made[:0], r.holds.rows
 	r.lists, r.feeds, r.routes = slices.Grow(r.lists, len(r.plan.Lists))[:len(r.plan.Lists)], feeds, routes
 	r.active, r.fresh, r.in.Feeds, r.in.Changes = r, true, nil, nil
 	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true

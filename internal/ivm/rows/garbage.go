@@ -64,21 +64,24 @@ func (t *Table) HasGarbage() bool { return t.garbage.some.Load() }
 // sweeps after each slice never falls behind.
 const sweptAtOnce = 2048
 
+var rooms = sync.Pool{New: func() any { return new([sweptAtOnce]Row) }}
+
 // Sweep frees some of what has been released, and reports whether more is left. Workers call it without the engine's lock.
 func (t *Table) Sweep() (more bool) {
 	if !t.HasGarbage() {
 		return false
 	}
 	const perBlock = 4
-	var room [2 * pageRows]Row
+	room := rooms.Get().(*[sweptAtOnce]Row)
+	defer rooms.Put(room)
 	for left := sweptAtOnce; left > 0 && t.HasGarbage(); {
-		rows, d := t.garbage.take(room[:0])
+		rows, d := t.garbage.take(room[:0:left])
 		if d.bundle {
 			rows = Bundle{d.block}.free(room[:0])
 		} else if d.block != 0 {
 			rows = t.free(Set{d.block}, room[:0])
 		}
-		if len(rows) > len(room) {
+		if len(rows) > left {
 			t.Drop(rows)
 			rows = nil
 		}

@@ -13,9 +13,9 @@ const (
 	// A collection is due when the garbage is garbagePercent of the live heap. Rows and sets lie outside the heap, so what
 	// is left is small, and soon marked.
 	garbagePercent = 35
-	// leastGarbage is how much may be allocated between two collections, however small the heap. A tailer keeps 3 MB,
-	// and would otherwise stop five times a second, with every commit waiting for the slowest of its threads.
-	leastGarbage = 64 << 20
+	// leastGarbage is how much may be allocated between two collections, however small the heap. The runtime allows twice
+	// that: a tailer keeps 3 MB, and would otherwise stop five times a second, with every commit waiting for its slowest thread.
+	leastGarbage = 32 << 20
 
 	// The number of cores cannot change during a collection. So Govern starts each itself, on all of them, and the runtime's
 	// own threshold is further off, by backstop times. The runtime also collects every two minutes.
@@ -32,7 +32,7 @@ func runtimeRoom(live uint64, governed bool) uint64 {
 	if governed {
 		return backstop * garbageRoom(live)
 	}
-	return garbageRoom(live)
+	return max(garbageRoom(live), backstop*leastGarbage)
 }
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
@@ -91,7 +91,7 @@ func isDue(garbage, live uint64, since time.Duration) bool {
 // collect also gives memory back to the system, if much of the heap is free even now that the garbage is at its most. That is
 // so after a crowd of clients has arrived. The runtime would take many minutes to notice.
 func (c *collector) collect() {
-	if live, free := c.samples[2].Value.Uint64(), c.samples[3].Value.Uint64(); free > garbageRoom(live)/2 {
+	if live, free := c.samples[2].Value.Uint64(), c.samples[3].Value.Uint64(); free > max(garbageRoom(live)/2, leastGarbage) {
 		debug.FreeOSMemory()
 	} else {
 		runtime.GC()
