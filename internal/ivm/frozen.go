@@ -102,10 +102,16 @@ func (f *Frozen) Thaw(plan *Plan, args row.Row, last Result) *View {
 	return v
 }
 
+// sets returns the result's rows, mentions and exports, and the feeds.
+func (f *Frozen) sets(plan *Plan) (result, feeds []rows.Set) {
+	all, _, _ := f.bundle.Contents()
+	return all[:2+plan.exports], all[2+plan.exports:]
+}
+
 func (f *Frozen) read(v *View, last Result) {
-	sets, unsent, data := f.bundle.Contents()
-	exports, feeds := sets[2:][:v.plan.exports], sets[2+v.plan.exports:]
-	if v.result = last; sets[0] != last.Rows || sets[1] != last.Mentions || !slices.Equal(exports, last.Exports) {
+	_, unsent, data := f.bundle.Contents()
+	result, feeds := f.sets(v.plan)
+	if v.result = last; result[0] != last.Rows || result[1] != last.Mentions || !slices.Equal(result[2:], last.Exports) {
 		panic("ivm: a view is thawed with another result than its last")
 	}
 	scratch := freezers.Get().(*freezer)
@@ -203,6 +209,13 @@ func (f *freezer) list(l *list, n *Node) {
 		f.out = binary.LittleEndian.AppendUint32(f.out, w.hash)
 		f.numbers(f.name(w.parent), int(w.id), withFlag(int(w.parents), w.complete))
 	}
+	if n.hasEvidence {
+		count := 0
+		for _, evidence := range l.evidence {
+			count += len(evidence)
+		}
+		f.numbers(count)
+	}
 	window := uint32(0)
 	for i, e := range l.entries {
 		f.numbers(withFlag(withFlag(f.name(e.row), e.passes), e.shown), int(e.window-window))
@@ -227,8 +240,9 @@ func (t *thawer) list(l *list, n *Node) {
 		parents, complete := flagOf(t.number())
 		w.parents, w.complete = int32(parents), complete
 	}
+	var evidence []rows.Row // of all the entries
 	if n.hasEvidence {
-		l.evidence = make([][]rows.Row, len(l.entries))
+		l.evidence, evidence = openGap(l.evidence, 0, len(l.entries)), make([]rows.Row, t.number())
 	}
 	window := uint32(0)
 	for i := range l.entries {
@@ -239,7 +253,8 @@ func (t *thawer) list(l *list, n *Node) {
 		if e.row, e.window = t.named(name), window; !n.hasEvidence {
 			continue
 		}
-		l.evidence[i] = make([]rows.Row, t.number())
+		count := t.number()
+		l.evidence[i], evidence = evidence[:count:count], evidence[count:]
 		for j := range l.evidence[i] {
 			l.evidence[i][j] = t.named(t.number())
 		}

@@ -111,19 +111,43 @@ func DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
 // SkipTo gives a personal part its new parents without a repair, if they are sure to leave its result as it is. It
 // reports whether it has. The view must have the parents from before the change, and must not be running.
 func (v *View) SkipTo(c *FeedChange) bool {
+	if !v.own.rulesOut(v.plan, c) {
+		return false
+	}
+	v.setFeeds(c.after)
+	return true
+}
+
+// SkipTo is View.SkipTo, without a thaw.
+func (f *Frozen) SkipTo(plan *Plan, c *FeedChange) bool {
+	var own *ownJoins
+	if f.rest != nil {
+		own = f.rest.own
+	}
+	if !own.rulesOut(plan, c) {
+		return false
+	}
+	_, feeds := f.sets(plan)
+	HoldAll(c.after)
+	ReleaseAll(feeds)
+	copy(feeds, c.after)
+	return true
+}
+
+// rulesOut reports whether a change of its parents is sure to leave a personal part as it is. The filter may be nil.
+func (o *ownJoins) rulesOut(plan *Plan, c *FeedChange) bool {
 	if c.tooMany {
 		return false
 	}
-	for _, n := range v.plan.Lists {
-		if n.Parent == nil && c.feeds&(1<<(n.Query.Feed%64)) != 0 && (n.unjoined == nil || v.own == nil || !v.own.complete) {
+	for _, n := range plan.Lists {
+		if n.Parent == nil && c.feeds&(1<<(n.Query.Feed%64)) != 0 && (n.unjoined == nil || o == nil || !o.complete) {
 			return false
 		}
 	}
-	for i := 0; v.own != nil && i < len(c.prints); i++ {
-		if _, found := slices.BinarySearch(v.own.prints, c.prints[i]); found {
+	for i := 0; o != nil && i < len(c.prints); i++ {
+		if _, found := slices.BinarySearch(o.prints, c.prints[i]); found {
 			return false
 		}
 	}
-	v.setFeeds(c.after)
 	return true
 }

@@ -49,7 +49,8 @@ type entry struct {
 
 // empty keeps the memory that the rows were listed in.
 func (l *list) empty() {
-	*l = list{windows: l.windows[:0], entries: l.entries[:0]}
+	clear(l.evidence)
+	*l = list{windows: l.windows[:0], entries: l.entries[:0], evidence: l.evidence[:0]}
 }
 
 // find returns the place of the window with a hash whose parent matches, or else the place for such a window.
