@@ -38,7 +38,7 @@ func runtimeRoom(live uint64, governed bool) uint64 {
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
 	// Setting GOGC above garbagePercent makes collections rarer. The node does not, because that takes memory for each client
-	// and gains about a hundredth of its processor time. Set it if memory is to spare. See journal/1001-the-collector.md.
+	// and gains at most a twentieth of its processor time. Set it if memory is to spare. See journal/1001-the-collector.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
