@@ -18,6 +18,7 @@ type Frozen struct {
 	// The bundle's sets are the result's and then the feeds. Its data is the routes and the lists, in which a row is a place
 	// among the result's rows and then the bundle's. It is zero for a view that has given up.
 	bundle rows.Bundle
+	Mark   uint32 // is for the owner's use, and takes no room
 	rest   *unserialized
 }
 
@@ -53,7 +54,7 @@ var freezers = sync.Pool{New: func() any { return new(freezer) }}
 func (v *View) Freeze() (Frozen, bool) {
 	if v.lists == nil {
 		return Frozen{}, true
-	} else if len(v.routes.keys)+v.places() > mostFrozen || v.result.Rows.Len() > 2*mostFrozen {
+	} else if len(v.routes.keys)+v.Places() > mostFrozen || v.result.Rows.Len() > 2*mostFrozen {
 		return Frozen{}, false
 	}
 	if !v.holds.exact {

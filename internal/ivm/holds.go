@@ -86,8 +86,8 @@ func (r *run) apply(set *rows.Set, changes []rows.Member) (visible bool) {
 	return visible
 }
 
-// places returns about how many rows the operators have, which is what a walk through them costs.
-func (v *View) places() (n int) {
+// Places returns about how many rows the operators have, which is what a walk through them costs.
+func (v *View) Places() (n int) {
 	for i := range v.lists {
 		l := &v.lists[i]
 		if n += len(l.entries) + len(l.windows); l.totals != nil {
@@ -119,7 +119,7 @@ func (v *View) eachRow(visit func(*rows.Row)) {
 // spareBytes returns how much the view may hold in vain between runs. It is enough to pay for the walk that finds it.
 func (v *View) spareBytes() int {
 	const perPlace = 8
-	return perPlace * max(v.places(), v.result.Rows.Len())
+	return perPlace * max(v.Places(), v.result.Rows.Len())
 }
 
 // shed follows each run, and ends the holds that are not needed any more if there may be too many.

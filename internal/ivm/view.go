@@ -114,7 +114,7 @@ func (v *View) Close() {
 }
 
 func (v *View) recycle() {
-	if v.places() <= mostFrozen {
+	if v.Places() <= mostFrozen {
 		v.empty()
 		v.args = nil
 		v.plan.spare.Put(v)

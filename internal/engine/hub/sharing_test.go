@@ -63,6 +63,13 @@ func TestARowThatEntersASharedListReachesOnlyThoseWhoHaveRowsForIt(t *testing.T)
 	n.expect("rows of persons 7, 8 and 9", []int{devices[7].rows(), devices[8].rows(), devices[9].rows()}, []int{31, 29, 30})
 	n.expect("views repaired when a marked task goes", repairsOf(n.op(row.Delete, "task", 200)), 2)
 	n.expect("rows of its owner", devices[7].rows(), 29)
+
+	for i := range 300 { // until the personal parts are frozen
+		n.commit(n.op(row.Insert, "member", 2, i))
+	}
+	n.expect("views repaired for a task without marks, after a rest", repairsOf(n.op(row.Insert, "task", 300, 1, 0)), 1)
+	n.commit(n.op(row.Insert, "tag", 300, 7))
+	n.expect("rows of one who then marks it", devices[7].rows(), 31)
 }
 
 func TestAListWithNoEqualityIsSharedToo(t *testing.T) {

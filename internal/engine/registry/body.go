@@ -42,6 +42,29 @@ func (b *body) freeze() {
 	}
 }
 
+// Most views that are hit are not hit again for a long time. So a step that has thawed one freezes it again, while its memory
+// is still in the processor's cache. Only a view that has two steps within busyTicks is left to the freezer.
+const busyTicks = 128
+
+// isBusy reports whether a step at a tick is to leave the body thawed.
+func (b *body) isBusy(at *tick) bool {
+	return b.running != nil || b.frozen.Mark-uint32(at.number) <= busyTicks
+}
+
+// refreeze follows a repair of a view that is not busy.
+func (b *body) refreeze(at *tick) {
+	b.freeze()
+	b.frozen.Mark = uint32(at.number) + busyTicks
+}
+
+// skipTo is ivm.View.SkipTo.
+func (b *body) skipTo(plan *ivm.Plan, c *ivm.FeedChange) bool {
+	if b.running != nil {
+		return b.running.SkipTo(c)
+	}
+	return b.frozen.SkipTo(plan, c)
+}
+
 // warmth is where a view stands with the freezer.
 type warmth uint8
 

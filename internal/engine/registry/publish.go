@@ -55,9 +55,7 @@ func feedDependents(v *View, at *tick, change *ivm.FeedChange, class sched.Class
 	feeds, woken := at.keepFeeds(&v.newest.Result), 0
 	for _, d := range v.extras.dependents {
 		switch {
-		case change != nil && d.state == current && d.horizon() >= at.number && d.warmth != freezing && d.body.running != nil &&
-			d.body.running.SkipTo(change):
-			d.warmth.use()
+		case change != nil && d.state == current && d.horizon() >= at.number && d.warmth != freezing && d.body.skipTo(d.plan.build(), change):
 		case d.isHydrated() || d.task.Begun():
 			d.hitAndSchedule(hit{at, newFeeds, feeds}, max(class, classOf(woken)))
 			woken++

@@ -119,6 +119,7 @@ func (s *step) Run(run *sched.Run) {
 	v, plan, env := s.view, s.view.plan.build(), &s.view.plan.registry.config.Env
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
 	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
+	isBusy := v.body.isBusy(s.tick)
 	switch args := v.Key().ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()
@@ -132,8 +133,14 @@ func (s *step) Run(run *sched.Run) {
 			s.feedChange = ivm.DiffFeeds(env.Hasher, s.last.Exports, s.out.Exports)
 		}
 	}
-	if s.size = v.body.running.Size(); s.first && s.out.Err == nil {
+	switch s.size = v.body.running.Size(); {
+	case s.out.Err != nil:
+	case s.first:
 		v.body.freeze()
+	case !isBusy:
+		const small, placesPerRead = 128, 16 // the price of a task covers a small view
+		run.Spent(time.Duration(max(v.body.running.Places()-small, 0)/placesPerRead) * sched.ReadPrice)
+		v.body.refreeze(s.tick)
 	}
 	run.Spent(s.price(s.out.Work))
 }
@@ -188,7 +195,7 @@ func (s *step) Finish(err error) {
 func (s *step) apply() {
 	v, out := s.view, &s.out
 	if changesTooOften(v, out) {
-		*out = v.body.running.GiveUp()
+		*out = v.body.reset(v.plan.build(), v.Key().ArgsRow()).GiveUp()
 		s.size = v.body.running.Size()
 		v.plan.registry.index.RemoveOwner(v.owner)
 		v.owner = v.plan.registry.index.NewOwner(v)
