@@ -3,5 +3,3 @@
 package cores
 
 func slacken() {}
-
-func gatherHeap() {}
