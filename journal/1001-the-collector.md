@@ -20,5 +20,7 @@ Tallyboard at scale 0.2, with 10,000 clients, 1,500 commits a second and TLS, fo
 
 The waits of two such runs do not tell the rules apart: in most spans of 5 s both had a p99 of 54 to 68 ms, and each had two or three bad ones.
 
-**Huge pages.** The node has the kernel collapse its heap into huge pages, and now its slabs too. In a crash's profile that took 6% of the time, and page faults wait while it runs.
-It now pauses until the engine has had no backlog for half a second. We did not measure that by itself.
+## Huge pages
+
+Every 5 s the node had the kernel collapse Go's heap into huge pages ([290](290-the-awkward-workload-again.md)), which made marking a quarter cheaper. In a crash's profile that took 6% of the time,
+and on the slice there were stalls of 90 to 520 ms with the same period, while only one core was busy. Page faults wait during a collapse. That code is deleted. Slabs ask for huge pages when they are mapped, as memtables do.

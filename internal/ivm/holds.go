@@ -129,6 +129,7 @@ func (r *run) shed() {
 	case r.fresh: // it has listed every row that it made, in the run's memory
 		r.shedNow()
 		r.holds.rows, r.made = append(r.made[:0], r.holds.rows...), r.holds.rows[:0]
+	case r.out.Routes.Replace: // one walk through the view is enough for a repair, and the next will do this one
 	case r.holds.bytes-r.holds.needed > spare:
 		r.Work += spare / spareBytesPerWork
 		r.shedNow()

@@ -138,8 +138,8 @@ func (s *step) Run(run *sched.Run) {
 	case s.first:
 		v.body.freeze()
 	case !isBusy:
-		const small, placesPerRead = 128, 16 // the price of a task covers a small view
-		run.Spent(time.Duration(max(v.body.running.Places()-small, 0)/placesPerRead) * sched.ReadPrice)
+		const placesPerRead = 16
+		run.Spent(time.Duration(v.body.running.Places()/placesPerRead) * sched.ReadPrice)
 		v.body.refreeze(s.tick)
 	}
 	run.Spent(s.price(s.out.Work))
