@@ -634,6 +634,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
 - [1000](1000-rows-outside-the-heap.md) Rows outside Go's heap
 - [1001](1001-the-collector.md) The collector, once the rows are gone
+- [1002](1002-cells-or-only-keys.md) Cells, or only keys: why thin rows are not built
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // ownJoins is a filter of the join values for which a personal part's user has rows, such as the ids of all the posts
@@ -31,7 +31,7 @@ func (o *ownJoins) size() int {
 	if o == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*o)) + 2*cap(o.prints)
+	return slab.SizeOf[ownJoins](1) + 2*cap(o.prints)
 }
 
 // learnOwnJoins follows a repair for other parents. It tries to make the filter after 1, 2, 4 and so on of those, each time

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // totals is the state of one aggregate operator in one view.
@@ -143,7 +143,7 @@ func (t *total) isShort(q *query.Query) bool {
 // size estimates the total's memory, apart from the rows that it shows.
 func (t *total) size() int {
 	const perKey = 48
-	size := int(unsafe.Sizeof(*t)) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole))) + t.groupBytes + bytesOf(t.touched)
+	size := slab.SizeOf[total](1) + len(t.groups)*(perKey+slab.SizeOf[group](1)) + t.groupBytes + bytesOf(t.touched)
 	if t.keys != nil {
 		size += t.keys.size()
 	}
@@ -154,7 +154,7 @@ func (t *total) size() int {
 func (g *group) size() int {
 	size := len(g.key) + bytesOf(g.extremes) + g.extremeBytes
 	if g.sum != nil {
-		size += int(unsafe.Sizeof(*g.sum)) + g.sum.Digits()
+		size += slab.SizeOf[row.Sum](1) + g.sum.Digits()
 	}
 	return size
 }

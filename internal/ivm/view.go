@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
@@ -141,8 +140,7 @@ func (v *View) Size() int {
 		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.holds.bytes, v.holds.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
-		size += int(unsafe.Sizeof(*l)) + len(l.entries)*int(unsafe.Sizeof(entry{})) +
-			len(l.windows)*int(unsafe.Sizeof(window{}))
+		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows)
 		if l.totals != nil {
 			size += l.totals.bytes
 		}
@@ -205,7 +203,7 @@ func (r *run) size() int {
 	return size
 }
 
-func bytesOf[T any](list []T) int { return len(list) * int(unsafe.Sizeof(list[0])) }
+func bytesOf[T any](list []T) int { return slab.SizeOf[T](len(list)) }
 
 // abort unwinds a run, from however deep in its lookups.
 type abort struct{ err error }

@@ -1,14 +1,13 @@
 package access
 
 import (
-	"unsafe"
-
 	"math"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // Work is counted in rows read. Everything else is priced in that unit.
@@ -68,15 +67,16 @@ type Reader struct {
 
 // Held estimates the bytes that the reader's lookups and drivers hold. It may be called during a Pause.
 func (r *Reader) Held() (bytes int) {
-	const perRow, perKeys = int(unsafe.Sizeof(store.Stored{})), 32
+	const perKeys = 32
+	perRow := slab.SizeOf[store.Stored](1)
 	for _, l := range r.lookups[:r.depth] {
-		bytes += len(l.builder.ranges) * (int(unsafe.Sizeof(keyRange{})) + perKeys)
+		bytes += len(l.builder.ranges) * (slab.SizeOf[keyRange](1) + perKeys)
 		for i := range l.merger.streams {
-			bytes += int(unsafe.Sizeof(stream{})) + len(l.merger.streams[i].rows)*perRow
+			bytes += slab.SizeOf[stream](1) + len(l.merger.streams[i].rows)*perRow
 		}
 	}
 	for _, d := range r.drivers {
-		bytes += len(d.rows)*perRow + len(d.byJoin)*int(unsafe.Sizeof(joined{}))
+		bytes += len(d.rows)*perRow + slab.SizeOf[joined](len(d.byJoin))
 	}
 	return bytes
 }

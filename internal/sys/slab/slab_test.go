@@ -79,7 +79,7 @@ func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
 }
 
 func TestValuesLieInTheirBlock(t *testing.T) {
-	type header struct{ a, b uint32 }
+	type header struct{ _, b uint32 }
 	h := New(nil)
 	defer h.Close()
 	b := h.Alloc(SizeOf[header](1) + SizeOf[uint64](3))
