@@ -55,7 +55,7 @@ func TestASmallBlockWastesLittle(t *testing.T) {
 func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
 	const total = 8 * mostResting
 	h, before := New("owner"), space.used.Load()
-	for _, size := range []int{64, 1024, 3 * slabSize} {
+	for _, size := range []int{64, 1024, 3 * slabSize, 2 * mostKept} {
 		blocks := make([]Block, total/size)
 		for i := range blocks {
 			blocks[i] = h.Alloc(size)
@@ -75,6 +75,21 @@ func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
 	h.Alloc(2 * slabSize)
 	if h.Close(); space.used.Load() != before {
 		t.Errorf("%d slabs are left", space.used.Load()-before)
+	}
+}
+
+func TestFreedLargeBlocksLeaveNoHolesAndAreUsedAgain(t *testing.T) {
+	h := New(nil)
+	defer h.Close()
+	starts := map[uintptr]bool{}
+	for i := range 100 {
+		b := h.Alloc(5*slabSize - 8*i)
+		starts[startOf(b.Bytes())] = true
+		h.Free(b)
+		b.memory()[0] = 1 // which would fault in a hole
+	}
+	if len(starts) != 1 {
+		t.Errorf("%d mappings were made", len(starts))
 	}
 }
 

@@ -1,6 +1,7 @@
 package slab
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -25,14 +26,15 @@ var (
 )
 
 // space is the slabs of the process. Small ones are numbered upwards from 1, and large blocks downwards from the end.
-var space struct {
+var space = struct {
 	sync.Mutex
-	small, large int      // how many numbers have ever been given out
-	arena        []byte   // the part of the latest mapping that is not yet a slab
-	warm, cold   []number // unused slabs that still have their pages, and those that have given them back
-	spare        []number // of large blocks that were freed
+	small, large int              // how many numbers have ever been given out
+	arena        []byte           // the part of the latest mapping that is not yet a slab
+	warm, cold   []number         // unused slabs that still have their pages, and those that have given them back
+	kept         map[int][]number // freed large blocks that are still mapped, by their mappedSize
+	unmapped     []number         // the numbers of the others
 	used         atomic.Int32
-}
+}{kept: map[int][]number{}}
 
 const (
 	// Slabs are mapped a few at a time, since one large reservation fails under ulimit -v.
@@ -94,13 +96,33 @@ func takeSlab(heap uint32, size int) number {
 	return n
 }
 
-// takeLarge maps one block of whole pages.
+// mostKept is the size up to which a freed large block stays mapped, without its pages, for another of its size. The holes
+// of very many unmapped ones would split the process's memory into more mappings than the kernel allows.
+const mostKept = 4 << 20
+
+// mappedSize rounds up to an eighth of a doubling. The pages that a block does not use take no memory.
+func mappedSize(size int) int {
+	step := 1 << (bits.Len(uint(size)) - 4)
+	return (size + step - 1) &^ (step - 1)
+}
+
+// takeLarge gives a heap one block that is larger than a slab, and zero.
 func takeLarge(heap uint32, size int) number {
-	memory := mustMap(size)
+	space.Lock()
+	kept := space.kept[mappedSize(size)]
+	n := pop(&kept)
+	if n != 0 {
+		space.kept[mappedSize(size)], places[n].size, places[n].heap = kept, uint32(size), heap
+		space.used.Add(1)
+	}
+	if space.Unlock(); n != 0 {
+		clear((Block(n) << offsetBits).memory())
+		return n
+	}
+	memory := mustMap(mappedSize(size))
 	space.Lock()
 	defer space.Unlock()
-	n := pop(&space.spare)
-	if n == 0 {
+	if n = pop(&space.unmapped); n == 0 {
 		n = number(mostSlabs - newNumber(&space.large))
 	}
 	places[n] = place{startOf(memory), uint32(size), heap}
@@ -110,22 +132,28 @@ func takeLarge(heap uint32, size int) number {
 
 // giveBack takes a slab or a large block from its heap. The calls of the kernel are made without the lock.
 func giveBack(n number) {
-	size, list := max(int(places[n].size), slabSize), &space.warm
+	size := mappedSize(max(int(places[n].size), slabSize))
 	memory := unsafe.Slice((*byte)(unsafe.Add(nil, places[n].start)), size)
+	space.used.Add(-1)
 	space.Lock()
 	defer space.Unlock()
-	if places[n].heap = 0; size > slabSize || len(space.warm) >= mostWarm {
-		space.Unlock()
-		if list = &space.cold; size > slabSize {
-			list = &space.spare
-			mapped.Free(memory)
-		} else {
-			mapped.Discard(memory)
-		}
-		space.Lock()
+	if places[n].heap = 0; size == slabSize && len(space.warm) < mostWarm {
+		space.warm = append(space.warm, n)
+		return
 	}
-	*list = append(*list, n)
-	space.used.Add(-1)
+	if space.Unlock(); size > mostKept {
+		mapped.Free(memory)
+	} else {
+		mapped.Discard(memory)
+	}
+	switch space.Lock(); {
+	case size == slabSize:
+		space.cold = append(space.cold, n)
+	case size <= mostKept:
+		space.kept[size] = append(space.kept[size], n)
+	default:
+		space.unmapped = append(space.unmapped, n)
+	}
 }
 
 // numbersOf returns the slabs and large blocks that a heap has.
