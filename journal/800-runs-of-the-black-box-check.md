@@ -469,3 +469,8 @@ Single runs with the seal, named standbys and pending values are in [962](962-ch
 ## Seed 510108 at `b02848d4`
 
 29 runs held. One hung in the check's own setup, and held once that was mended. See [963](963-judging-refusals-that-pass.md).
+
+## Seed 1070 at `fd721fcd`
+
+Single runs after [writes began to share transactions](1072-writes-that-share-a-transaction.md), on a very busy machine: the bank with reloads and three restores, and the scenes `writes`, `dumps` and `tabs`. All held.
+The check's own deferred trigger keeps row writes apart, so these runs say nothing of shared transactions.

@@ -640,6 +640,8 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
+- [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
+- [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals

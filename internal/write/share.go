@@ -50,7 +50,9 @@ var errUnfit = errors.New("a member's socket has closed, or its write will be re
 // and alone says whether that was its own fault.
 func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (worked time.Duration, alone bool) {
 	g, leads := w.sharing.join(member{b, ctx}, policy)
-	if leads {
+	if g == nil {
+		return 0, false
+	} else if leads {
 		var statements []sqlgen.Statement
 		r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: policy.Of, admit: func(a *attempt) (err error) {
 			w.sharing.close(g)
@@ -83,11 +85,15 @@ func (g *group) compile() ([]sqlgen.Statement, error) {
 	return statements, nil
 }
 
+// join returns no group while groups are small and the open one is full. The few connections of groups would not do then.
 func (s *sharing) join(m member, policy *sqlgen.Policy) (g *group, leads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g = s.open
-	if leads = g == nil || g.policy != policy || g.ledger != m.ticket.Ledger || len(g.members) >= mostSharers-s.cut; leads {
+	full := g != nil && len(g.members) >= mostSharers-s.cut
+	if full && s.cut > mostSharers/2 {
+		return nil, false
+	} else if leads = g == nil || full || g.policy != policy || g.ledger != m.ticket.Ledger; leads {
 		g = &group{policy: policy, ledger: m.ticket.Ledger, done: make(chan struct{})}
 	}
 	s.open, g.members = g, append(g.members, m)
