@@ -25,6 +25,7 @@ A group is whoever arrives while its first member waits for a connection, so an 
 
 - We ran the app's deferred triggers between writes, as the constraints are. The black-box check has one that stamps each commit, and remembers that in a local setting: it would have stamped one commit many times. An app can do the same, so such a write now keeps a commit of its own.
 - We tried a single write hopefully before we knew that its table had triggers. A test that counts a trigger's runs caught the extra one.
+- We tested a table for triggers only before changing it. `CREATE TRIGGER` lets that test pass and holds up the change, so a batch that had waited for it called skipped inserts saved. The test is now repeated under the change's own lock.
 - The lab's checker took each saved write's rule to hold in some version before its commit. A write can now rest on an earlier one of the same commit, so the checker leaves just those undecided.
 
 ## Limits on users
@@ -33,4 +34,22 @@ A group is whoever arrives while its first member waits for a connection, so an 
 
 ## Figures
 
-FIGURES
+Single runs of `lab/ceilings writes -rows 600000 -seconds 4`, with three cores for Postgres and three for Levada. Those cores were kept free, but the machine was busy, and pgbench varied by a factor of two.
+The WAL was in memory, so a commit cost no wait. That favours pgbench, which commits each row. "Before" had `-unlimited`; the rest has the default limits.
+
+| 500 users | writes a second | share of pgbench | Postgres, µs each | a queue of 10,000, s: Go; TypeScript |
+|---|--:|--:|--:|--:|
+| one cell, before | 4,700 | 0.12 | 614 | 6.8 |
+| one cell | 22,000 | 0.52 | 77 | 1.1; 2.0 |
+| a rule with a subquery | 12,000 | 0.49 | 201 | 1.6; 3.0 |
+| one row for all | 25,700 | 0.72 | 56 | 1.0 |
+| serial ids | 14,900 | **0.25** | 140 | 1.2; **7.8** |
+| a table with a trigger | 6,000 | **0.22** | 444 | 1.4 |
+| mutators, before, on two shared cores | 235 | 0.01 | 7,900 | about 110 |
+| mutators | 1,250 | **0.04** | 1,700 | **about 25; 22** |
+| … with serial ids | 1,400 | **0.03** | 1,600 | **about 25** |
+| … through Drizzle | 770 | **0.02** | 2,000 | **about 30** |
+
+The mutators' queues are scaled up from 100 to 4,000 writes. Thirty users who drag settle in 101 ms at p99. With Postgres 1.6 ms away a drag by mutator keeps up, at 38 ms from Go and 19 from TypeScript.
+
+Groups are what a table with a trigger lacks. The TypeScript client's queue of serial inserts goes to its own bookkeeping of ids, which it rebuilds at each patch. Mutators fill the backend's one thread.
