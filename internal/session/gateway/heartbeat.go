@@ -135,8 +135,10 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 	plan := &l.heartbeats
 	saysBehind := l.slice/roundSlices%int(plan.idle/plan.round) == l.slice%roundSlices // once in a beat, for each slice
 	for i, c := range sessions {
-		const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
-		mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
+		const ahead = 8 // each session is in memory that nothing has read lately
+		next := sessions[min(i+ahead, len(sessions)-1)]
+		mapped.Prefetch(&next.socket, 3)
+		mapped.Prefetch(&next.credentials.expires, 1)
 		c.socket.OfferAgain()
 		switch due := c.socket.HeartbeatDue(); {
 		case c.credentials.expired(l.now):
