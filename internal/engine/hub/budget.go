@@ -228,11 +228,10 @@ func (a *audit) count(tick int64) bool {
 // makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
 // has another query in its grace period, that is dropped first. So are those of the user's other groups.
 func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
-	if !u.exceeds(g.hub, more) {
-		return nil
-	}
 	limit := g.hub.config.Limits.UserBytes
-	u.dropClosedOfOthers(g, more)
+	if u.exceeds(g.hub, more) {
+		u.dropClosedOfOthers(g, more)
+	}
 	for u.bytes+more > limit && u.takeFromLargest(g, held, more, userHoldsTooMuch(limit)) {
 	}
 	if u.bytes+more <= limit {
