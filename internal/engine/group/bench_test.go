@@ -47,6 +47,9 @@ func BenchmarkDiff(b *testing.B) {
 				all[c] = append(all[c][:setsEach], shared)
 			}
 			sets := Sets{Replaced: []Replaced{{Place: setsEach}}}
+			for _, set := range all[0] { // every client has the same
+				sets.Tables = append(sets.Tables, TablesOf(set.Tables()))
+			}
 			for i := 0; b.Loop(); i++ {
 				c, from, to := order[i%clients], shared, other
 				if i/clients%2 == 1 {

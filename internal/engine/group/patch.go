@@ -26,6 +26,7 @@ type Maker struct {
 	changes       table
 	unsure        []int32    // the changes whose row may also be in a set that has not been compared
 	mayBe         [64]uint64 // a Bloom filter of their keys
+	places        []int      // of the sets that have their tables
 	searched      []rows.Row
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
@@ -66,25 +67,25 @@ func (m *Maker) lookInOthers(sets *Sets) {
 	if len(m.unsure) == 0 {
 		return
 	}
-	for _, set := range sets.After {
-		set.Prefetch()
-	}
-	var tables uint64
+	var tables Tables
 	clear(m.mayBe[:])
 	for _, i := range m.unsure {
 		c := &m.changes.list[i]
-		tables |= rows.TableBit(c.row().Table())
+		tables |= TablesOf(rows.TableBit(c.row().Table()))
 		m.mayBe[c.key/64%64] |= 1 << (c.key % 64)
 	}
-	for _, set := range sets.After {
-		if set.Tables()&tables != 0 {
-			set.PrefetchRows()
+	m.places = m.places[:0]
+	for place, set := range sets.After {
+		if sets.Tables[place]&tables != 0 {
+			set.Prefetch()
+			m.places = append(m.places, place)
 		}
 	}
-	for place, set := range sets.After {
-		if set.Tables()&tables != 0 {
-			m.lookIn(sets.before(place), set)
-		}
+	for _, place := range m.places {
+		sets.After[place].PrefetchRows()
+	}
+	for _, place := range m.places {
+		m.lookIn(sets.before(place), sets.After[place])
 	}
 }
 

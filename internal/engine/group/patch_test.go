@@ -124,6 +124,7 @@ func (w *world) step() {
 func between(before, after []rows.Set) *Sets {
 	sets := &Sets{After: after}
 	for place, old := range before {
+		sets.Tables = append(sets.Tables, TablesOf(after[place].Tables()))
 		if old != after[place] {
 			sets.Replaced = append(sets.Replaced, Replaced{place, old})
 		}

@@ -11,15 +11,16 @@ import (
 
 // slots has the views of a group's complete subscriptions, and the rows that the client was last sent for each.
 //
-// A slot is one place in three parallel lists, so that a patch reads only two of them.
+// A slot is one place in parallel lists, so that a patch reads only those that it needs.
 //
 // Invariant: the replica's rows are the union of the sent sets. A slot's sent set is its view's newest result, unless the
 // view is not current or its ID is among the changed. While a subscription is being bound to other views, its slots may have
 // the IDs of views that it has released. No patch takes rows then (patcher.cut).
 type slots struct {
 	changed idFilter
-	ids     []registry.ID // of the views; 0 for a slot without one
-	sent    []rows.Set    // each with a hold
+	ids     []registry.ID  // of the views; 0 for a slot without one
+	sent    []rows.Set     // each with a hold
+	tables  []group.Tables // of those
 	owners  []owner
 	size    int // the sum of countsFor over the sent sets
 }
@@ -43,6 +44,7 @@ func (f *idFilter) mayHave(id registry.ID) bool { return f[id/64%4]&(1<<(id%64))
 func (ss *slots) prefetch() {
 	mapped.PrefetchSlice(ss.ids)
 	mapped.PrefetchSlice(ss.sent)
+	mapped.PrefetchSlice(ss.tables)
 }
 
 func (ss *slots) set(i int, view registry.ID, of owner) {
@@ -85,7 +87,7 @@ func (ss *slots) free() int {
 			return i
 		}
 	}
-	ss.ids, ss.sent, ss.owners = extend(ss.ids), extend(ss.sent), extend(ss.owners)
+	ss.ids, ss.sent, ss.tables, ss.owners = extend(ss.ids), extend(ss.sent), extend(ss.tables), extend(ss.owners)
 	return len(ss.ids) - 1
 }
 
@@ -171,6 +173,7 @@ func (ss *slots) takeInPlace(sets *group.Sets) {
 
 func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 	if old := ss.sent[i]; old != set {
+		ss.tables[i] = group.TablesOf(set.Tables())
 		ss.size += countsFor(set) - countsFor(old)
 		ss.sent[i], sets.Replaced = set.Hold(), append(sets.Replaced, group.Replaced{Place: i, Old: old})
 	}
@@ -179,14 +182,14 @@ func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 // lend gives the list of sent sets to a patch, and then removes the free slots at its end. The patch needs no copy, since
 // only the group's own task writes to that list.
 func (ss *slots) lend(sets *group.Sets) {
-	sets.After = ss.sent
+	sets.After, sets.Tables = ss.sent, ss.tables
 	slices.SortFunc(sets.Replaced, func(a, b group.Replaced) int { return a.Place - b.Place }) // they may come from several passes
 	n := len(ss.ids)
 	for n > 0 && ss.ids[n-1] == 0 && ss.isFree(n-1) {
 		n--
 	}
 	if n < len(ss.ids) {
-		ss.ids, ss.sent, ss.owners = ss.ids[:n], ss.sent[:n], ss.owners[:n]
+		ss.ids, ss.sent, ss.tables, ss.owners = ss.ids[:n], ss.sent[:n], ss.tables[:n], ss.owners[:n]
 	}
 }
 

@@ -186,7 +186,7 @@ func (s Set) Prefetch() { s.block.Prefetch(1) }
 
 // PrefetchRows follows Prefetch, for a set that is about to be searched.
 func (s Set) PrefetchRows() {
-	const mostLines = 8
+	const mostLines = 16
 	s.block.Prefetch(min(1+(headerSize+slab.SizeOf[Row](s.Len()))/mapped.Line, mostLines))
 }
 
