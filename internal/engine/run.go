@@ -130,9 +130,9 @@ func (r *run) poll() {
 
 const (
 	// batchTime is about how much work a worker takes at once, so that tiny tasks share the cost of the lock.
-	batchTime = 250 * time.Microsecond
+	batchTime = 100 * time.Microsecond
 	// wakeTime is the backlog for which one more worker is woken. Waking a core costs about as much as a few tasks do.
-	wakeTime = time.Millisecond
+	wakeTime = 300 * time.Microsecond
 	// rushTime is the backlog from which the process needs all its cores at once.
 	rushTime = 10 * time.Millisecond
 )

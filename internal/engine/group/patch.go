@@ -126,7 +126,7 @@ func (m *Maker) lookIn(before, after rows.Set) {
 // fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
 	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
-	for c := range m.changes.fetched {
+	for _, c := range m.changes.list {
 		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
 		}
@@ -175,7 +175,7 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []rows.Set) (moved int) {
 	m.gather(sets)
 	m.puts, p.Digest = m.puts[:0], 0
-	for c := range m.changes.fetched {
+	for _, c := range m.changes.list {
 		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
 			m.put(p, c.new)
 		}
@@ -189,7 +189,7 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)
 	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
-	for c := range m.changes.fetched {
+	for _, c := range m.changes.list {
 		m.puts, r.Counts = c.new.AppendDelete(m.puts), append(r.Counts, c.count)
 	}
 	r.Keys = slices.Clone(m.puts)

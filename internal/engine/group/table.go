@@ -77,16 +77,3 @@ func (t *table) entry(r rows.Row) *change {
 	}
 	return &t.list[*slot-1]
 }
-
-// fetched yields the changes, and fetches their rows ahead. The rows of one client lie all over a node's memory.
-func (t *table) fetched(yield func(*change) bool) {
-	const ahead = 12
-	for i := -ahead; i < len(t.list); i++ {
-		if i+ahead < len(t.list) {
-			t.list[i+ahead].row().Prefetch()
-		}
-		if i >= 0 && !yield(&t.list[i]) {
-			return
-		}
-	}
-}
