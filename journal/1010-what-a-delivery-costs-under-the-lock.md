@@ -37,3 +37,27 @@ Before, a group was prefetched when it was queued, which for a hot row was 10,00
 
 A task that outlasted its slice of 0.5 ms went 200 ms to the back, behind every later arrival. It now keeps its due time while its user has no debt (`9af16e6d`).
 We first kept it until the user was *deep* in debt. That gains nothing more, since a debt already sets the order, and it failed the test of an honest query beside lasting attackers.
+
+## What gained nothing
+
+- Batches of 250 µs for 100, and another worker only for each 1 ms of backlog: the spinning at the lock was 13 ms a second against 15.
+- Fetching a patch's and a record's rows twelve ahead: records took 16 ms a second against 15.
+
+## Each stage against its floor
+
+Tallyboard at scale 0.1, with 10,000 clients, 900 commits a second and TLS. "After" has [1011](1011-one-pacer.md) to [1013](1013-heartbeats-and-bursts.md), and the flat rows.
+**The machine was idle before and overloaded after,** when code that had not changed took 1.4 times as long, but for the kernel's. So this table shows where the time is, and not what was gained.
+
+| ms a second | before | after | µs each, after | floor, µs |
+|---|--:|--:|--:|--:|
+| `sendto`, for 22,800 and then 24,400 frames | 278 | 268 | 11 | 9 to 11 |
+| sealing | 16 | 23 | 0.9 | 0.8 |
+| the rest of the senders | 16 | 25 | 1.0 | |
+| making 19,300 and then 21,400 patches, with first loads | 56 | 126 | 5.9 | 0.5 for a small one |
+| starting tasks, with audits | 70 | 71 | 2.7 | 0.5 |
+| … of which audits and the choice of tick | 35 | 21 | 1.0 | |
+| the lock's spinning; Go's scheduler | 14; 13 | 15; 15 | | |
+
+The frames are at their floor, and alone take over half of the 500 ms that twice the clients would allow. What is left to gain is in patches: half of their time is the search of [1012](1012-reference-counts-again.md), and most of the rest is rows that are not in the cache.
+
+A hot row reached 7,500 clients in 67 to 96 ms, in the tries that met no stall of the whole process. Its frames alone are 33 ms of three cores, the commit takes 10 ms to arrive, and the other load goes on.
