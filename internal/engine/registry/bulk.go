@@ -98,7 +98,3 @@ func (v *View) goOn() {
 		q.Add(&v.task, v.account(sched.Upkeep, q.Now), sched.Awaited, q.Now)
 	}
 }
-
-func (v *View) waitsInBulk() bool {
-	return v.task.Busy() && !v.task.Begun() && v.task.Class() == sched.Bulk
-}

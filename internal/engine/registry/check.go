@@ -15,9 +15,10 @@ func (r *Registry) Check(uses map[*View]int) {
 	var counted Stats
 	pins, planViews := map[*tick]int{}, map[*plan]int64{}
 	for v := range r.views.all() {
-		require(r.View(v.id) == v && r.views.find(r.keyOf(query.Form{Key: v.Key()}, v.base, v.subscribers()[0].Subscriber)) == v, "a view is not where the registry looks for it")
+		key := r.keyOf(query.Form{Key: v.Key()}, v.base, v.subscribers()[0].Subscriber)
+		require(r.View(v.id) == v && r.views.find(key) == v, "a view is not where the registry looks for it")
 		require(len(v.subscribers()) > 0 && len(v.subscribers()) == uses[v], "a view's subscribers are not those who use it")
-		v.check()
+		checkView(v)
 		pins[v.pinned]++
 		planViews[v.plan]++
 		counted.Views, counted.Polled = counted.Views+1, counted.Polled+bit(v.way == polled)
@@ -30,11 +31,11 @@ func (r *Registry) Check(uses map[*View]int) {
 	if counted != kept || int64(r.views.keys) != counted.Views {
 		panic(fmt.Sprintf("registry: it has %+v, but says %+v", counted, kept))
 	}
-	require(reflect.DeepEqual(r.resting, activity{backlog: backlog{through: never}}), "a resting view has been given work")
+	require(reflect.DeepEqual(r.activities.resting, activity{backlog: backlog{through: never}}), "a resting view has been given work")
 	for p, views := range planViews {
 		require(p.Views == views, "a plan has miscounted its views")
 	}
-	for _, l := range r.large {
+	for _, l := range r.large.all {
 		pins[l.tick]++
 	}
 	delete(pins, nil)
@@ -45,7 +46,7 @@ func (r *Registry) Check(uses map[*View]int) {
 	require(len(pins) == 0, "a view has pinned a tick whose snapshot was released")
 }
 
-func (v *View) check() {
+func checkView(v *View) {
 	for i, s := range v.subscribers() {
 		require(s.use.View == v && int(s.use.place) == i, "a use does not lead back to its view")
 	}
@@ -68,7 +69,8 @@ func (v *View) check() {
 		require(v.state != ended && v.through == 0 && v.past == nil, "a view that is not hydrated claims a result")
 	}
 	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
-	require(v.state == current || v.task.Busy() || base != nil || v.lists&onHeld != 0 || v.warmth == freezing || v.awaitsCommit(), "a view has work, but no task")
+	waits := base != nil || v.lists&onHeld != 0 || v.warmth == freezing || v.plan.registry.ticks.awaitsCommit(v)
+	require(v.state == current || v.task.Busy() || waits, "a view has work, but no task")
 }
 
 func require(holds bool, otherwise string) {

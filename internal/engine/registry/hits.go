@@ -99,7 +99,7 @@ func (b *backlog) upTo(last *tick) int {
 
 // hitAndSchedule is addHit for a view that may have had nothing to do.
 func (v *View) hitAndSchedule(h hit, class sched.Class) {
-	v.plan.registry.rouse(v)
+	v.plan.registry.activities.rouse(v)
 	if v.addHit(h); !v.task.Begun() && v.isHydrated() {
 		v.settle()
 		v.scheduleAs(class)

@@ -26,6 +26,13 @@ const (
 	changesAtOnce, viewsAtOnce = 256, 512
 )
 
+// largeTicks is the ticks whose changes are still being matched.
+type largeTicks struct {
+	*Registry
+	all     []*largeTick // the oldest first
+	helpers []*helper
+}
+
 // largeTick is the work that is left of a tick.
 type largeTick struct {
 	*tick
@@ -38,7 +45,7 @@ type largeTick struct {
 
 // setApart chooses what becomes of each table that has many changes. It returns those whose changes are to be matched. The
 // others count as truncated, since hydrating all their views costs less.
-func (r *Registry) setApart(t *tick) (routed []*row.Table) {
+func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 	many := cmp.Or(r.config.LargeTick, manyChanges)
 	if len(t.Changes) < many {
 		return nil
@@ -48,7 +55,7 @@ func (r *Registry) setApart(t *tick) (routed []*row.Table) {
 		case n.changes < many:
 		case r.plans.hydrationCost(n.table) < matching:
 			t.Apart, t.truncated = append(t.Apart, n.table), append(slices.Clip(t.truncated), n.table)
-		case len(r.large) < mostLarge:
+		case len(r.all) < mostLarge:
 			t.Apart, routed = append(t.Apart, n.table), append(routed, n.table)
 		}
 	}
@@ -77,8 +84,8 @@ func countByTable(changes []store.Change) (counts []tableCount) {
 	return counts
 }
 
-// addLarge queues the matching of what has been set apart of a tick, if any view may need that.
-func (r *Registry) addLarge(t *tick, routed []*row.Table) {
+// add queues the matching of what has been set apart of a tick, if any view may need that.
+func (r *largeTicks) add(t *tick, routed []*row.Table) {
 	l, helpers := &largeTick{tick: t, routed: routed, nextChange: len(t.Changes)}, 0
 	if slices.ContainsFunc(t.truncated, func(table *row.Table) bool { return r.plans.hydrationCost(table) > 0 }) {
 		l.nextView, helpers = 1, 1
@@ -90,19 +97,19 @@ func (r *Registry) addLarge(t *tick, routed []*row.Table) {
 		return
 	}
 	t.pins++
-	r.large, l.matching = append(r.large, l), helpers
+	r.all, l.matching = append(r.all, l), helpers
 	for range helpers {
-		h := &helper{of: l, matcher: matcher{registry: r, tick: t}}
+		h := &helper{of: l, matcher: matcher{registry: r.Registry, tick: t}}
 		h.task.Job, r.helpers = h, append(r.helpers, h)
 		h.enqueue()
 	}
 }
 
-func (r *Registry) rangeSize() int { return cmp.Or(r.config.LargeTick, changesAtOnce) }
+func (r *largeTicks) rangeSize() int { return cmp.Or(r.config.LargeTick, changesAtOnce) }
 
-// heldBy returns the first large tick that may yet have hits for a hydrated view, or nil.
-func (v *View) heldBy() *largeTick {
-	for _, l := range v.plan.registry.large {
+// holding returns the first large tick that may yet have hits for a hydrated view, or nil.
+func (r *largeTicks) holding(v *View) *largeTick {
+	for _, l := range r.all {
 		if l.number > v.latestStep() && (l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)) {
 			return l
 		}
@@ -132,7 +139,7 @@ func (h *helper) enqueue() {
 // Start implements sched.Job.
 func (h *helper) Start() sched.Step {
 	if l := h.of; h.cursor.Done() {
-		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.rangeSize(), len(l.Changes))
+		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(), len(l.Changes))
 		l.nextChange = h.to
 	}
 	return h
@@ -168,14 +175,14 @@ func (h *helper) Finish(err error) {
 		}
 	case !h.cursor.Done() || l.nextChange < len(l.Changes):
 	case l.nextView != 0:
-		r.tellTruncated(l)
+		r.large.tellTruncated(l)
 	case l.matching > 1:
 		l.matching--
 		h.end()
 		return
 	default:
 		l.pins--
-		r.large, h.releases = slices.DeleteFunc(r.large, func(other *largeTick) bool { return other == l }), true
+		r.large.all, h.releases = slices.DeleteFunc(r.large.all, func(other *largeTick) bool { return other == l }), true
 		r.queue.StartLine(sched.Bulk)
 		r.resume()
 	}
@@ -183,15 +190,15 @@ func (h *helper) Finish(err error) {
 }
 
 func (h *helper) end() {
-	h.registry.helpers = slices.DeleteFunc(h.registry.helpers, func(other *helper) bool { return other == h })
+	h.registry.large.helpers = slices.DeleteFunc(h.registry.large.helpers, func(other *helper) bool { return other == h })
 }
 
 // tellTruncated goes on through the views. A tick lists no change of a truncated table, so no route can match. A view that
 // is being hydrated finds out for itself.
-func (r *Registry) tellTruncated(l *largeTick) {
+func (r *largeTicks) tellTruncated(l *largeTick) {
 	end := min(int(l.nextView)+viewsAtOnce, len(r.views.byID))
 	for _, v := range r.views.byID[l.nextView:end] {
-		if v != nil && v.isHydrated() && v.needs(l.tick) && l.truncates(v.plan) {
+		if v != nil && v.isHydrated() && l.isNewsTo(v) && l.truncates(v.plan) {
 			v.hitAndSchedule(hit{tick: l.tick, change: allChanges}, sched.Bulk)
 		}
 	}
@@ -202,7 +209,7 @@ func (r *Registry) tellTruncated(l *largeTick) {
 
 // Stop cancels the registry's own tasks. No tick may follow.
 func (r *Registry) Stop() {
-	for _, h := range r.helpers {
+	for _, h := range r.large.helpers {
 		r.queue.Cancel(&h.task)
 	}
 }

@@ -123,7 +123,8 @@ func (p *plan) gathered(fact query.Fact) {
 }
 
 // routes reports whether the views of a plan can register routes. It needs no lock.
-func (r *Registry) routes(p *plan) bool {
+func (p *plan) routes() bool {
+	r := p.registry
 	p.routingLock.Lock()
 	defer p.routingLock.Unlock()
 	if p.routing == notAsked {

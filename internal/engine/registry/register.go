@@ -18,7 +18,7 @@ type registration struct {
 // needs no lock.
 func (s *step) register() {
 	v, r, routes := s.view, s.view.plan.registry, &s.out.Routes
-	if s.polls = s.polls || !r.routes(v.plan); s.polls {
+	if s.polls = s.polls || !v.plan.routes(); s.polls {
 		return
 	}
 	old := route.Owner(0)

@@ -1,6 +1,6 @@
 // Package registry keeps every view of a node: once for all who need it, and current with the copy.
 //
-// When a tick arrives, the registry only routes it. It looks up which views each change may concern, notes those
+// When a tick arrives, the registry only routes it (stage.go). It looks up which views each change may concern, notes those
 // changes as the views' hits, and queues a task for each such view. All other views are thereby known to be unchanged,
 // and their subscribers can move on at once. The tasks then repair the views on any core. A view is repaired
 // only at the end of a commit, and one that has fallen behind takes its ticks as one.
@@ -61,10 +61,9 @@ type Registry struct {
 	plans  plans
 	ticks  ticks
 
-	matcher         matcher      // of the staged tick
-	isAhead         bool         // a view has been hydrated at that
-	large           []*largeTick // whose changes are still being matched, the oldest first
-	helpers         []*helper
+	matcher         matcher // of the staged tick
+	isAhead         bool    // a view has been hydrated at that
+	large           largeTicks
 	held, spareHeld []heldView // until the next whole tick
 
 	aging      []agingResult // results that have been replaced, in the order in which that happened
@@ -74,9 +73,8 @@ type Registry struct {
 	freezer    freezer
 	payers     payerReview
 	router     router
-	resting    activity
-	activities []*activity // spare ones
-	steps      []*step     // spare ones
+	activities activities
+	steps      []*step // spare ones
 	damage     error
 }
 
@@ -140,7 +138,8 @@ func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 		config: config, queue: queue, index: route.NewIndex[*View](config.Buckets), views: newViewTable(),
 		plans: plans{byShape: map[unique.Handle[string]]*plan{}},
 	}
-	r.resting.through = never
+	r.activities.resting.through = never
+	r.large.Registry = r
 	r.router.Registry, r.config.Kept = r, config.Kept.withDefaults()
 	r.matcher.registry, r.ticks.published = r, newTick(first, config.Env.Hasher, queue.Now)
 	r.ticks.add(r.ticks.published)

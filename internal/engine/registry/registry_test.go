@@ -338,7 +338,7 @@ func TestAViewAtRestIsOneSmallObject(t *testing.T) {
 	f.work()
 	f.commit()
 	f.expect("its activity, crowd, past results and extras are none",
-		[]bool{r.activity == &f.resting, r.crowd == nil, r.past == nil, r.extras == nil}, []bool{true, true, true, true})
+		[]bool{r.activity == &f.activities.resting, r.crowd == nil, r.past == nil, r.extras == nil}, []bool{true, true, true, true})
 	if size := unsafe.Sizeof(*r.View); size > 224 {
 		t.Errorf("it has %d bytes", size)
 	}

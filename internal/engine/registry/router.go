@@ -51,7 +51,7 @@ func (r *router) take(m *matcher) {
 	r.Stats.Hits, r.damage = r.Stats.Hits+m.hits, cmp.Or(r.damage, m.tick.Err())
 	for _, found := range m.found {
 		switch v := found.view; {
-		case !v.needs(m.tick) || v.way == polled:
+		case !m.tick.isNewsTo(v) || v.way == polled:
 		case found.change == passedLot: // passing a view by takes about a sixteenth of the time of a hit
 			r.charge(v, m.tick, route.PassedLot/16)
 		case found.change == vainLot:
@@ -68,9 +68,9 @@ func (r *router) take(m *matcher) {
 	m.found, m.hits = m.found[:0], 0
 }
 
-// needs reports whether the view has to be told of a tick's changes. Matching may have found it by routes that it has
+// isNewsTo reports whether a view has to be told of the tick's changes. Matching may have found it by routes that it has
 // since given up, or that it has registered for a later snapshot.
-func (v *View) needs(t *tick) bool {
+func (t *tick) isNewsTo(v *View) bool {
 	return t.number > v.latestStep() && (v.isHydrated() || v.state != ended && v.task.Begun())
 }
 
@@ -104,7 +104,7 @@ func (r *router) charge(v *View, t *tick, hits time.Duration) bool {
 		return true
 	}
 	r.setWay(v, polled)
-	if l := v.heldBy(); l != nil && l.number < t.number {
+	if l := r.large.holding(v); l != nil && l.number < t.number {
 		t = l.tick
 	}
 	v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Bulk)

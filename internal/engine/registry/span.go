@@ -20,7 +20,7 @@ func (s *Span) Narrow(v *View) {
 	since, through := v.since(), v.through
 	if !v.isHydrated() {
 		since, through = never, 0
-	} else if len(v.plan.registry.large) > 0 {
+	} else if len(v.plan.registry.large.all) > 0 {
 		through = v.known()
 	}
 	if s.From = max(s.From, since); through < s.To {

@@ -22,9 +22,9 @@ import (
 func (r *Registry) Stage(t store.Tick) {
 	staged := newTick(t, r.config.Env.Hasher, r.queue.Now)
 	r.index.Begin(&staged.Batch)
-	routed := r.setApart(staged)
+	routed := r.large.setApart(staged)
 	r.ticks.add(staged)
-	r.addLarge(staged, routed)
+	r.large.add(staged, routed)
 	r.router.begin(staged)
 	r.matcher.tick, r.matcher.begun = staged, false
 	r.freezer.sweep()
@@ -110,7 +110,7 @@ type heldView struct {
 
 // horizon returns the last tick of which a hydrated view has been told all that it needs.
 func (v *View) horizon() int64 {
-	if l := v.heldBy(); l != nil {
+	if l := v.plan.registry.large.holding(v); l != nil {
 		return l.number - 1
 	}
 	return max(v.latestStep(), v.plan.registry.ticks.published.number)
@@ -128,7 +128,7 @@ func (v *View) known() int64 {
 func (r *Registry) hold(v *View, class sched.Class) {
 	if !v.lists.enter(onHeld) {
 		return
-	} else if l := v.heldBy(); l != nil {
+	} else if l := r.large.holding(v); l != nil {
 		l.held = append(l.held, heldView{v, class})
 	} else {
 		r.held = append(r.held, heldView{v, class})
@@ -149,7 +149,7 @@ func release(held []heldView) {
 		if h.lists &^= onHeld; h.state == behind {
 			h.scheduleAs(h.class)
 		}
-		h.wakeWaiters()
+		h.extras.wakeWaiters()
 	}
 	clear(held)
 }

@@ -37,7 +37,7 @@ type step struct {
 // Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
 func (v *View) Start() sched.Step {
 	r, base := v.plan.registry, v.base
-	if v.awaitsCommit() {
+	if r.ticks.awaitsCommit(v) {
 		r.Await(nil, v)
 		return nil
 	}
@@ -81,10 +81,8 @@ func (r *Registry) hydrationTick(v *View) *tick {
 	return r.ticks.latest()
 }
 
-// awaitsCommit reports whether the view has outgrown its budget inside a transaction that has yet to end.
-func (v *View) awaitsCommit() bool {
-	return v.extra().outgrewAt > v.plan.registry.ticks.latest().whole.Tick
-}
+// awaitsCommit reports whether a view has outgrown its budget inside a transaction that has yet to end.
+func (ts *ticks) awaitsCommit(v *View) bool { return v.extra().outgrewAt > ts.latest().whole.Tick }
 
 func (r *Registry) newStep() *step {
 	if n := len(r.steps) - 1; n >= 0 {
@@ -216,8 +214,8 @@ func (s *step) goOn() {
 	v.settle()
 	v.schedule()
 	v.goOn()
-	v.wakeWaiters()
-	v.plan.registry.rest(v)
+	v.extras.wakeWaiters()
+	v.plan.registry.activities.rest(v)
 }
 
 func (s *step) count() {

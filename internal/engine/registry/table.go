@@ -52,7 +52,7 @@ func (t *viewTable) list(key viewKey) *ID {
 	return &t.byHash[i]
 }
 
-func (v *View) name() viewKey { return viewKey{Key: v.Key(), base: v.base} }
+func nameOf(v *View) viewKey { return viewKey{Key: v.Key(), base: v.base} }
 
 func (t *viewTable) find(key viewKey) *View {
 	v := t.byID[*t.list(key)]
@@ -71,7 +71,7 @@ func (t *viewTable) grow() {
 	t.byHash = append(t.byHash, 0)
 	for t.byHash[split] = 0; id != 0; {
 		v := t.byID[id]
-		list := t.list(v.name())
+		list := t.list(nameOf(v))
 		id, v.sameHash, *list = v.sameHash, *list, v.id
 	}
 }
@@ -96,7 +96,7 @@ func (t *viewTable) add(v *View, key viewKey) {
 
 // removeKey has a view that has ended found only by its ID.
 func (t *viewTable) removeKey(v *View) {
-	link := t.list(v.name())
+	link := t.list(nameOf(v))
 	for *link != v.id {
 		link = &t.byID[*link].sameHash
 	}
@@ -116,7 +116,7 @@ func (r *Registry) View(id ID) *View { return r.views.byID[id] }
 
 // IsCurrent reports whether a view's newest result holds at the latest tick that is published. It does for the ID 0.
 func (r *Registry) IsCurrent(id ID) bool {
-	return r.views.isCurrent(id) && (len(r.large) == 0 || id == 0 || r.View(id).heldBy() == nil)
+	return r.views.isCurrent(id) && (len(r.large.all) == 0 || id == 0 || r.large.holding(r.View(id)) == nil)
 }
 
 func (t *viewTable) isCurrent(id ID) bool { return t.unsettled[id/64]&(1<<(id%64)) == 0 }

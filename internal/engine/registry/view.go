@@ -46,36 +46,6 @@ type View struct {
 	judged bool // some user has been looked for among its mentions
 }
 
-// activity is the part of a view that it needs only while it has work. Nothing may write to the one that resting views share.
-type activity struct {
-	backlog
-	task    sched.Task
-	created int64 // the latest whole tick when the view was first asked for
-}
-
-// rouse gives a view an activity of its own, unless it has one.
-func (r *Registry) rouse(v *View) {
-	if v.activity != &r.resting {
-		return
-	} else if n := len(r.activities) - 1; n >= 0 {
-		v.activity, r.activities = r.activities[n], r.activities[:n]
-	} else {
-		v.activity = new(activity)
-	}
-	*v.activity = activity{backlog: backlog{through: never, hits: v.hits[:0]}, task: sched.Task{Job: v}}
-}
-
-// rest takes the activity of a view that is current.
-func (r *Registry) rest(v *View) {
-	const mostSpare = 1024
-	if v.state != current || v.task.Busy() {
-		return
-	} else if v.task = (sched.Task{}); len(r.activities) < mostSpare {
-		r.activities = append(r.activities, v.activity)
-	}
-	v.activity = &r.resting
-}
-
 // lists says which of the registry's lists have a view, so that none has it twice.
 type lists uint8
 
@@ -120,9 +90,9 @@ func (v *View) extend() *extras {
 	return v.extras
 }
 
-func (v *View) wakeWaiters() {
-	if v.extras != nil {
-		wake(&v.extras.waiters)
+func (e *extras) wakeWaiters() {
+	if e != nil {
+		wake(&e.waiters)
 	}
 }
 
@@ -145,8 +115,8 @@ const (
 )
 
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
-	v := &View{activity: &r.resting, plan: r.plans.use(form, r), args: key.Args, base: key.base, class: class}
-	r.rouse(v)
+	v := &View{activity: &r.activities.resting, plan: r.plans.use(form, r), args: key.Args, base: key.base, class: class}
+	r.activities.rouse(v)
 	v.through = 0
 	v.size, v.created = int32(viewSize+len(key.Args)), r.ticks.latest().whole.Tick
 	r.views.add(v, key)
@@ -325,7 +295,7 @@ func (v *View) end(reason error) {
 		v.extend().err = reason
 	}
 	v.setSize(0)
-	if v.clear(); v.activity != &r.resting {
+	if v.clear(); v.activity != &r.activities.resting {
 		v.drop()
 		r.queue.Cancel(&v.task)
 	}
@@ -341,7 +311,7 @@ func (v *View) end(reason error) {
 	r.releasePlan(v.plan)
 	r.Stats.Views--
 	v.tellStateChanged()
-	v.wakeWaiters()
+	v.extras.wakeWaiters()
 }
 
 // removeAt fills a place with the last of the views.
