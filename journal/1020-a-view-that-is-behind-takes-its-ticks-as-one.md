@@ -17,7 +17,8 @@ It is hydrated in the place of that repair if it has more changes than twice the
 | updates that never arrived | 17 | 0 |
 | busy cores | 2.15 | 2.06 |
 
-Both runs still have the route that takes in NULLs ([1030](1030-one-analysis-of-bounds.md)), so 400,000 hits a second are in vain. "After" also has prepared queries ([1040](1040-compiling-once-for-each-pattern.md)), and its filter still ran under the lock.
+Both runs still have the route that takes in NULLs ([1030](1030-one-analysis-of-bounds.md)), so 400,000 hits a second are in vain. "After" also has prepared queries ([1040](1040-compiling-once-for-each-pattern.md)), and its filter still ran under the lock, which [1021](1021-matching-without-the-lock.md) changed.
+Merging made being behind cheap, but did not end the waste: 28,000 repairs a second were still in vain, against 16,000 before, when the node got through fewer. Hydrations in the place of repairs fell from 739 a second to none.
 
 ## Why a merged repair is right
 

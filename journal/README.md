@@ -626,6 +626,8 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [980](980-the-flat-engines-interface.md) The flat engine's interface
 - [985](985-what-the-safety-designs-cost-the-main-job.md) What the seal, the relay and the rest cost the main job
 - [1020](1020-a-view-that-is-behind-takes-its-ticks-as-one.md) A view that is behind takes its ticks as one
+- [1021](1021-matching-without-the-lock.md) Matching ticks without the lock, and large ticks on all cores
+- [1022](1022-smaller-views.md) Smaller views, and routes outside Go's heap
 - [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1010](1010-what-a-delivery-costs-under-the-lock.md) What a delivery costs under the lock
