@@ -8,7 +8,7 @@ import (
 )
 
 // While Levada is down, an operator frees the WAL that the slot keeps. Any DDL on a synced table lies in the part that is skipped.
-func TestAnAdvancedSlotBeginsANewEpoch(t *testing.T) {
+func TestNothingIsMissedBehindAnAdvancedSlot(t *testing.T) {
 	t.Parallel()
 	const (
 		drop   = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"

@@ -33,11 +33,15 @@ func TestPostgresRestartsAndCrashesAreSurvived(t *testing.T) {
 
 const theEpoch = "SELECT id FROM levada.epoch"
 
-// expectNewEpoch checks whether everybody has left an epoch. Either way, nobody was sent again a note that had not changed.
-func (c *crowd) expectNewEpoch(old string, want bool) {
+// expectNoNewStart checks that everybody is in the same epoch on the same sockets, after so many repairs of copies, and that
+// nobody was sent again a note that had not changed.
+func (c *crowd) expectNoNewStart(old string, sockets int, repairs int64) {
 	c.Helper()
+	if c.sockets() != sockets || c.stat("copy_repairs") != repairs {
+		c.Errorf("%d clients reconnected, and %d copies were repaired", c.sockets()-sockets, c.stat("copy_repairs"))
+	}
 	for _, p := range c.people {
-		if at := p.Snapshot().Position; (at.Epoch != old) != want {
+		if at := p.Snapshot().Position; at.Epoch != old {
 			c.Errorf("person %d began in epoch %s, and is in %s", p.person, old, at.Epoch)
 		}
 		// A resume may bring the team's 20 accounts, its first note and the person's tally.
@@ -47,10 +51,11 @@ func (c *crowd) expectNewEpoch(old string, want bool) {
 	}
 }
 
-func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
+func TestLostSlotKeepsSocketsAndPendingWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
 	c, epoch := w.gather(8, nil), w.value(theEpoch)
+	sockets := c.sockets()
 	w.Tailers[0].Kill()
 	w.until("the slot is dropped", func() bool {
 		_, err := w.db.Exec(w.ctx(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
@@ -59,7 +64,7 @@ func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
 	w.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
 	w.restart(w.Tailers[0])
 	c.finish(0)
-	c.expectNewEpoch(epoch, true)
+	c.expectNoNewStart(epoch, sockets, 2)
 }
 
 // Postgres is put back to an older state of its disk, slot and all, so its positions are used again for other data.
@@ -149,6 +154,10 @@ func failOver(t *testing.T, bin string, syncSlots bool) {
 	}}})
 	doomed := witness.complete(`{"from": "note", "where": ["id", "=", 9999]}`, nil)
 
+	sockets, repairs := c.sockets(), int64(len(w.Nodes))
+	if syncSlots {
+		repairs = 0
+	}
 	standby.Kill()
 	watcher, err := pgxpool.New(w.ctx(), primary.URL("postgres"))
 	w.must(err)
@@ -164,6 +173,6 @@ func failOver(t *testing.T, bin string, syncSlots bool) {
 	w.must(standby.Promote(w.ctx()))
 	w.db.Reset()
 	c.finish(0)
-	c.expectNewEpoch(epoch, !syncSlots)
+	c.expectNoNewStart(epoch, sockets, repairs)
 	witness.agree(doomed, "SELECT * FROM note WHERE id = 9999")
 }

@@ -70,7 +70,9 @@ func (r *Reader) fill(ctx context.Context) error {
 		r.fillAt = r.notBefore
 		return nil
 	case errors.Is(err, ErrGap) && r.gapAt.IsZero():
-		r.gapAt = now
+		if r.gapAt = now; r.Lost != nil && r.Lost(ctx) {
+			return err
+		}
 	case errors.Is(err, ErrGap) && now.Sub(r.gapAt) > gapTimeout:
 		return err
 	case err != nil:

@@ -29,6 +29,9 @@ var (
 
 // Reader gives the commits of one epoch in order.
 type Reader struct {
+	// Lost, if set, reports that no tailer can restore a gap after the last commit that Next gave, so that is not awaited.
+	Lost func(context.Context) bool
+
 	log     *Log
 	epoch   string
 	live    chan *live

@@ -125,7 +125,7 @@ func (s *storer) leaveGap() error {
 		return errEvicted
 	}
 	if s.sequence != 0 {
-		s.log.logger.Warn("the stream has lost batches for good; nodes that lack them will replace their copies",
+		s.log.logger.Warn("the stream lacks batches for good; nodes that need them will repair or replace their copies",
 			"after", s.position.version, "through", oldest)
 	}
 	s.position = position{version: oldest}

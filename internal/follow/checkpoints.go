@@ -58,6 +58,8 @@ type checkpointServer struct {
 	server   *http.Server
 	question *nats.Subscription
 
+	differences *differenceServer
+
 	mu       sync.Mutex
 	offering *offering // nil while there is nothing to offer
 }
@@ -98,7 +100,13 @@ func startCheckpointServer(config Config, from *store.Store, damaged func(error)
 		listener.Close()
 		return nil, err
 	}
+	if s.differences, err = startDifferenceServer(config.Log.Bus(), offer{URL: s.url, Nonce: s.nonce}); err != nil {
+		s.question.Unsubscribe()
+		listener.Close()
+		return nil, err
+	}
 	routes := http.NewServeMux()
+	routes.Handle(differencePath, s.differences)
 	routes.Handle("/", s)
 	for path, handler := range config.PeerRoutes {
 		routes.Handle(path, handler)
@@ -126,6 +134,7 @@ func reachable(listening *net.TCPAddr, bus *nats.Conn) string {
 func (s *checkpointServer) close() {
 	s.question.Unsubscribe()
 	s.server.Close()
+	s.differences.close()
 }
 
 // open offers the copy. The function that it returns stops that, and waits until no transfer reads the copy.

@@ -1,6 +1,7 @@
 // Package follow keeps a node's copy current, and gives its ticks to a Sink.
 //
 // It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
+// After a lost slot it repairs the copy in place, within the same run of ticks.
 // A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
 // down, ticks merely stop. Run belongs to one goroutine; Behind, Outdated, History, ReportDamage and Stats are for any.
 package follow
@@ -85,7 +86,7 @@ type Follower struct {
 	history  atomic.Pointer[History]
 	outdated atomic.Pointer[finding]
 
-	version, applied, postgresCopies, checkpoints, gaps, stagedCommits atomic.Int64
+	version, applied, postgresCopies, checkpoints, gaps, stagedCommits, repairs, postgresScans atomic.Int64
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -174,6 +175,7 @@ func (f *Follower) Stats() map[string]int64 {
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
 		"log_gaps": f.gaps.Load(), "staged_commits": f.stagedCommits.Load(),
 		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
+		"copy_repairs": f.repairs.Load(), "postgres_scans": f.postgresScans.Load(),
 	})
 	return stats
 }

@@ -70,29 +70,8 @@ func TestFailoverToASynchronousStandbyTakesNothingBack(t *testing.T) {
 	}
 	must(t, standby.Restart(t.Context()))
 	must(t, standby.Promote(t.Context()))
-	if s := n.awaitCount(w.grow(1)); s.count != safe.count+1 || s.epoch == safe.epoch {
-		t.Errorf("%d rows in epoch %s, after %d in %s", s.count, s.epoch, safe.count, safe.epoch)
-	}
-}
-
-func TestLostSlotStartsANewEpoch(t *testing.T) {
-	w := newWorld(t, 1)
-	nodes := []*node{w.current(), w.current()}
-	before := nodes[0].state().epoch
-	w.tailers[0].kill()
-	await(t, "the slot to be free", func() bool {
-		return w.number(`select count(pg_drop_replication_slot(slot_name)) from pg_replication_slots
-			where database = current_database() and not active`) > 0
-	})
-	unlogged := w.grow(10)
-	w.addTailer()
-	for _, n := range nodes {
-		if s := n.awaitCount(unlogged); s.epoch == before || len(s.ends) != 1 || !errors.Is(s.ends[0], ErrNewEpoch) {
-			t.Errorf("in epoch %s after %s, having ended for %v", s.epoch, before, s.ends)
-		}
-	}
-	if copies := nodes[0].postgresCopies.Load() + nodes[1].postgresCopies.Load(); copies != 2 {
-		t.Errorf("%d copies from Postgres for two epochs", copies)
+	if s := n.awaitCount(w.grow(1)); s.count != safe.count+1 || s.epoch != safe.epoch || len(s.ends) > 0 {
+		t.Errorf("%d rows in epoch %s, after %d in %s, having ended for %v", s.count, s.epoch, safe.count, safe.epoch, s.ends)
 	}
 }
 
@@ -172,26 +151,6 @@ func TestPrivateLogIsRefusedBesideAnotherTailer(t *testing.T) {
 	err = changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: log, Upstream: database(w.url)})
 	if !errors.Is(err, changelog.ErrTailerElsewhere) {
 		t.Fatal(err)
-	}
-}
-
-// Postgres says nothing when a slot has been moved past commits that nobody has read.
-func TestSlotMovedByAnotherHandStartsANewEpoch(t *testing.T) {
-	w := newWorld(t, 1)
-	nodes := []*node{w.current(), w.current()}
-	w.tailers[0].kill()
-	const slot = " from pg_replication_slots where database = current_database() and not active"
-	await(t, "the slot to be free", func() bool { return w.number("select count(*)"+slot) > 0 })
-	skipped := w.grow(10)
-	w.number("select count(pg_replication_slot_advance(slot_name, pg_current_wal_lsn()))" + slot)
-	w.addTailer()
-	for _, n := range nodes {
-		if s := n.awaitCount(skipped); len(s.ends) != 1 || !errors.Is(s.ends[0], ErrNewEpoch) {
-			t.Errorf("ended for %v", s.ends)
-		}
-	}
-	if copies := nodes[0].postgresCopies.Load() + nodes[1].postgresCopies.Load(); copies != 2 {
-		t.Errorf("%d copies from Postgres, with the first", copies)
 	}
 }
 

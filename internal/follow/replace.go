@@ -196,19 +196,31 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 }
 
 func (r *replacement) fetch(ctx context.Context, o offer) error {
+	return r.download(ctx, o, "/checkpoint", r.current.secret, func(body io.Reader) error {
+		return r.copy.Restore(body, func(origin store.Origin, version uint64) error {
+			if want := r.current.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
+				return errors.New("it is of another epoch")
+			}
+			return nil
+		})
+	})
+}
+
+// download gets what another node has offered.
+func (f *Follower) download(ctx context.Context, o offer, path string, secret []byte, take func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(stallTimeout, func() { cancel(errors.New("the source has stalled")) })
 	defer stall.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+"/checkpoint", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+path, nil)
 	if err != nil {
 		return err
 	}
-	if r.config.TLS != nil && request.URL.Scheme != "https" {
+	if f.config.TLS != nil && request.URL.Scheme != "https" {
 		return errors.New("it does not use TLS")
 	}
-	request.Header.Set("Authorization", credential(r.current.secret, r.config.Secret, o.Nonce))
-	transport := &http.Transport{TLSClientConfig: r.config.TLS.Clone(), DisableKeepAlives: true}
+	request.Header.Set("Authorization", credential(secret, f.config.Secret, o.Nonce))
+	transport := &http.Transport{TLSClientConfig: f.config.TLS.Clone(), DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
@@ -219,15 +231,9 @@ func (r *replacement) fetch(ctx context.Context, o offer) error {
 	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("it answered %s", response.Status)
 	}
-	body := &watchedReader{from: response.Body, stall: stall, logged: time.Now(), progress: func(bytes int64) {
-		r.logger.Info("taking a checkpoint", "from", o.URL, "mib", bytes>>20)
-	}}
-	return r.copy.Restore(body, func(origin store.Origin, version uint64) error {
-		if want := r.current.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
-			return errors.New("it is of another epoch")
-		}
-		return nil
-	})
+	return take(&watchedReader{from: response.Body, stall: stall, logged: time.Now(), progress: func(bytes int64) {
+		f.logger.Info("fetching from another node", "from", o.URL+path, "mib", bytes>>20)
+	}})
 }
 
 // watchedReader runs a timer while it waits for bytes, and reports how many have come.

@@ -29,6 +29,10 @@ type ticker struct {
 	loaded        uint64 // as in a History
 	ledger        uint32 // likewise
 	reader        *changelog.Reader
+	current       *postgresState
+	known         uint64            // a run of Postgres that had the copy's version, or 0
+	mending       *mending          // nil unless a repair is being applied
+	spent         uint64            // the version of the last difference that the log did not continue
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
 	stored        []byte            // the configuration of the copy's schema, as row.Schema.Stored
@@ -38,18 +42,32 @@ type ticker struct {
 }
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
-	epoch := current.origin.Epoch.ID
-	reader := f.config.Log.ReadAndStage(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir, f.beginStage)
 	origin := f.copy.Origin()
-	return &ticker{
-		ledger: current.ledger, Follower: f, epoch: epoch, loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored,
-		reader: reader, compared: time.Now(),
+	t := &ticker{
+		ledger: current.ledger, Follower: f, epoch: current.origin.Epoch.ID, loaded: origin.Loaded,
+		stored: origin.Epoch.Schema.Stored, current: current, compared: time.Now(),
+	}
+	if origin.History == current.origin.History { // Postgres has not restarted since the copy was loaded
+		t.known = origin.History
+	}
+	t.openReader()
+	return t
+}
+
+func (t *ticker) openReader() {
+	t.reader = t.config.Log.ReadAndStage(t.epoch, t.copy.Version(), t.copy.Committed(), t.config.Dir, t.beginStage)
+	t.reader.Lost = func(ctx context.Context) bool {
+		_, err := t.findBase(ctx)
+		return err == nil
 	}
 }
 
 // close needs every snapshot to have been released.
 func (t *ticker) close() {
 	t.reader.Close()
+	if t.mending != nil {
+		t.mending.difference.Release()
+	}
 	if t.needsRollback && t.copy.State() == store.Whole {
 		if err := t.copy.Rollback(); err != nil {
 			t.logger.Warn("cannot drop an unfinished transaction from the copy", "error", err)
@@ -57,11 +75,26 @@ func (t *ticker) close() {
 	}
 }
 
-// read waits for transactions.
-func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
+// read waits for transactions. After a lost slot, it first gives the pieces of a repair.
+func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err error) {
 	if len(t.rest) > 0 {
 		return t.rest, nil
 	}
+	if transactions, err = t.readRepair(); len(transactions) == 0 && err == nil {
+		transactions, err = t.readLog(ctx)
+	}
+	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
+		if err = t.repair(ctx, err); err == nil {
+			return t.read(ctx)
+		}
+	}
+	if err == nil {
+		err = t.noteIDs(t.copy.Origin().Epoch.Schema, transactions)
+	}
+	return transactions, err
+}
+
+func (t *ticker) readLog(ctx context.Context) ([]row.Transaction, error) {
 	transactions, err := t.reader.Next(ctx)
 	for errors.Is(err, changelog.ErrOtherEpoch) {
 		// Only Postgres knows which epoch is current: the other may be a stale tailer's.
@@ -69,9 +102,6 @@ func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
 			return nil, ErrNewEpoch
 		}
 		transactions, err = t.reader.Next(ctx)
-	}
-	if err == nil {
-		err = t.noteIDs(t.copy.Origin().Epoch.Schema, transactions)
 	}
 	return transactions, err
 }
@@ -83,7 +113,8 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if err != nil {
 		return store.Tick{}, began, err
 	}
-	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded, Ledger: t.ledger})
+	t.known = t.reader.History()
+	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger})
 	tick, err := t.apply(ctx, transactions)
 	if errors.Is(err, changelog.ErrNotStaged) {
 		return t.next(ctx)
@@ -141,7 +172,7 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 			tick.Snapshot.Release()
 			t.reached(tick)
 		}
-		if t.reader.History() != history {
+		if t.known != history {
 			// These commits were made before Postgres last started, and it may have lost them: the log outlives a restore.
 			if err := t.checkVersion(ctx, tick.Version); err != nil {
 				return store.Tick{}, err

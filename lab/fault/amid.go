@@ -72,27 +72,23 @@ func pastDeadlocks(do func() error) error {
 	}
 }
 
-// mayEndEpoch says that a fault beside the migration has given cause for a new epoch.
-func (s *Stage) mayEndEpoch() bool { return s.epochTurns.Load() > 0 || s.excuseEpoch() }
-
 var epochReason = regexp.MustCompile(`starting a new epoch, once .* reason="([^"]*)"`)
 
-// excuseEpoch allows a crash to end an epoch for one reason alone, which docs/postgres.md gives: it came amid a
-// migration that no event trigger noted. Tailers must have given no other.
+// excuseEpoch allows an epoch to end only amid other faults, and for two reasons, which docs/postgres.md gives: a crash came
+// amid a migration that no event trigger noted, or the slot was lost and more with it. Tailers must have given no other.
 func (s *Stage) excuseEpoch() bool {
-	if s.needs&noTrigger == 0 || s.cues.Load() == 0 || s.upsets.Load() == 0 {
-		return false
-	}
+	crashed := s.needs&noTrigger != 0 && s.cues.Load() > 0 && s.upsets.Load() > 0
+	lost := !s.alone && s.slotTurns.Load() > 0
 	excused := false
 	for _, p := range slices.Concat(s.Tailers, s.Nodes) {
 		for _, found := range epochReason.FindAllStringSubmatch(p.Output(), -1) {
-			if strings.Contains(found[1], "around a migration") {
+			if crashed && strings.Contains(found[1], "around a migration") || lost && strings.HasPrefix(found[1], "the slot is lost") {
 				excused = true
 			} else if found[1] != "there is none yet" {
 				return false
 			}
 		}
 	}
-	s.crashEndedEpoch.Store(excused)
+	s.excusedEpoch.Store(excused)
 	return excused
 }

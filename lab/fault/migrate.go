@@ -56,7 +56,7 @@ func migrate(ctx context.Context, s *Stage) error {
 		err = s.Injure(ctx, 0.05+0.85*float64(i)/float64(len(steps)), steps[i].name, m.unnoticed,
 			func() error { return m.take(ctx, steps[i]) })
 	}
-	if after, _ := s.epoch(ctx, ""); err == nil && after != epoch && !s.mayEndEpoch() {
+	if after, _ := s.epoch(ctx, ""); err == nil && after != epoch && !s.excuseEpoch() {
 		err = fmt.Errorf("a migration ended epoch %s", epoch)
 	}
 	return err

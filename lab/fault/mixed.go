@@ -104,11 +104,11 @@ func (s *Script) mix(ctx context.Context, stage *Stage) error {
 	return all.Wait()
 }
 
-// withResyncs takes an injury to have stalled clients for as long as it lasted, if an epoch ended before it was over:
-// its commits then reach them only with their resync, which gives no sample.
+// withResyncs takes an injury to have stalled clients for as long as it lasted, if the slot was lost before it was
+// over: its commits may then reach them only with a resync, which gives no sample.
 func withResyncs(w report.Window, all []report.Window) report.Window {
 	for _, other := range all {
-		if slices.Contains(epochEnders, other.Name) && other.FromS <= w.RecoveredS && other.RecoveredS >= w.UndoneS {
+		if slices.Contains(slotLosers, other.Name) && other.FromS <= w.RecoveredS && other.RecoveredS >= w.UndoneS {
 			w.StallS = max(w.StallS, w.UndoneS-w.FromS)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,14 +13,11 @@ import (
 
 const slotDropped, failover = "drop the slot", "fail over"
 
-// epochEnders names the injuries after which every client resumes in a new epoch.
-var epochEnders = []string{slotDropped, failover}
+// slotLosers names the injuries after which the epoch goes on with another slot.
+var slotLosers = []string{slotDropped, failover}
 
-// EndedEpoch says that one of the injuries gave cause for a new epoch.
-func (s *Script) EndedEpoch() bool {
-	return s.rig.crashEndedEpoch.Load() ||
-		slices.ContainsFunc(s.ledger.injuries, func(i *injury) bool { return slices.Contains(epochEnders, i.Name) })
-}
+// EndedEpoch says that an epoch has ended for a reason that excuseEpoch allows.
+func (s *Script) EndedEpoch() bool { return s.rig.excusedEpoch.Load() }
 
 // query runs a statement on a connection of its own, and scans its row if it is given where to.
 func query(ctx context.Context, url, sql string, into ...any) error {
@@ -80,32 +76,53 @@ func loseSlot(ctx context.Context, s *Stage) error {
 		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%' AND NOT temporary;
 		PERFORM pg_terminate_backend(s.active_pid, 200), pg_drop_replication_slot(s.slot_name);
 	END $$`
-	return s.endEpoch(ctx, slotDropped, func() error {
+	return s.loseSlotBy(ctx, slotDropped, func() error {
 		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
 	})
 }
 
-// endEpoch does a harm after which there must be a new epoch.
-func (s *Stage) endEpoch(ctx context.Context, name string, harm func() error) error {
-	before, err := s.epoch(ctx, "")
-	if err != nil {
+// loseSlotBy does a harm after which the epoch must go on with another slot. Unless other faults overlap it, every node
+// must repair its copy in place, and no client may lose its socket.
+func (s *Stage) loseSlotBy(ctx context.Context, name string, harm func() error) error {
+	const slotSQL = "SELECT id, (began - '0/0')::int8, began <= pg_current_wal_insert_lsn() FROM levada.epoch WHERE id IS NOT NULL"
+	var epochs [2]string
+	var starts [2]int64
+	var made bool
+	if err := until(ctx, "there was an epoch", func() bool {
+		return query(ctx, s.url, slotSQL, &epochs[0], &starts[0], &made) == nil && made
+	}); err != nil {
 		return err
 	}
-	err = s.Injure(ctx, 0.2, name, droppedClients, func() error { s.epochTurns.Add(1); return harm() })
-	if err == nil {
-		_, err = s.epoch(ctx, before)
-		s.epochTurns.Add(1)
+	repairs := stat(ctx, "copy_repairs", s.Nodes...)
+	if err := s.Injure(ctx, 0.2, name, s.handedOver(), func() error { s.slotTurns.Add(1); return harm() }); err != nil {
+		return err
+	}
+	err := until(ctx, "there was another slot", func() bool {
+		return query(ctx, s.url, slotSQL, &epochs[1], &starts[1], &made) == nil && made && starts[1] != starts[0]
+	})
+	s.slotTurns.Add(1)
+	switch {
+	case err != nil:
+		return err
+	case epochs[1] != epochs[0] && !s.excuseEpoch():
+		return fmt.Errorf("%s: it ended epoch %s", name, epochs[0])
+	case !s.alone:
+		return nil
+	}
+	err = s.awaitCurrent(ctx)
+	if repairs = stat(ctx, "copy_repairs", s.Nodes...) - repairs; err == nil && repairs != int64(len(s.Nodes)) {
+		return fmt.Errorf("%s: %d of %d nodes repaired their copies", name, repairs, len(s.Nodes))
 	}
 	return err
 }
 
 // failOverPostgres crashes a primary that has commits which its synchronous standby never got, and gives its address
-// to the standby. Only the checker's slot is carried over, so Levada must start a new epoch. It can happen once.
+// to the standby. Only the checker's slot is carried over, so Levada must make another. It can happen once.
 func failOverPostgres(ctx context.Context, s *Stage) error {
 	if s.failedOver.Swap(true) {
 		return nil
 	}
-	return s.endEpoch(ctx, failover, func() error {
+	return s.loseSlotBy(ctx, failover, func() error {
 		defer s.upset()()
 		s.standby.Kill()
 		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {

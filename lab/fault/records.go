@@ -17,12 +17,12 @@ func wipeRecords(ctx context.Context, s *Stage) error {
 	return s.resumeWithout(ctx, "wipe", wipe, func() error { return nil })
 }
 
-// awaitRecords gives clients the time to get new records, if an epoch has ended since they got theirs.
+// awaitRecords gives clients the time to get new records, if the slot has been lost since they got theirs.
 func (s *Stage) awaitRecords(ctx context.Context) error {
 	const afterLoad = 15 // seconds within which a record comes
-	for s.epochTurns.Load() != s.recordedTurn {
-		err := until(ctx, "the new epoch had begun", func() bool {
-			s.recordedTurn = s.epochTurns.Load()
+	for s.slotTurns.Load() != s.recordedTurn {
+		err := until(ctx, "there was another slot", func() bool {
+			s.recordedTurn = s.slotTurns.Load()
 			return s.recordedTurn%2 == 0
 		})
 		if err := errors.Join(err, s.awaitCurrent(ctx)); err != nil {
@@ -33,7 +33,7 @@ func (s *Stage) awaitRecords(ctx context.Context) error {
 	return nil
 }
 
-// resumeWithout asks for a client that was asked for its content, unless another fault meanwhile ends the epoch.
+// resumeWithout asks for a client that was asked for its content, unless another fault meanwhile loses the slot.
 func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func() error) error {
 	if err := s.awaitRecords(ctx); err != nil || s.lastChance != 0 && s.clock.Now() > s.lastChance {
 		return err
@@ -58,7 +58,7 @@ func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func(
 		err := harm()
 		node.Kill()
 		err = errors.Join(err, revive(ctx, node), until(ctx, "a client had been asked for its content", func() bool {
-			return stat(ctx, "resumed_by_asking", s.Nodes...) > asked || s.epochTurns.Load() != s.recordedTurn
+			return stat(ctx, "resumed_by_asking", s.Nodes...) > asked || s.slotTurns.Load() != s.recordedTurn
 		}))
 		s.Hold(ctx, 0.1, 1)
 		before = written()

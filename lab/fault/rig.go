@@ -50,10 +50,10 @@ type rig struct {
 	primary, standby *localpg.Server // they swap at a failover; only a fault that touches Postgres may use them
 	frozeLong        atomic.Bool     // see deafFreeze
 	failedOver       atomic.Bool
-	epochTurns       atomic.Int64 // counts the starts and the ends of the faults that end an epoch
+	slotTurns        atomic.Int64 // counts the starts and the ends of the faults that lose the slot
 	upsets           atomic.Int64 // likewise, of those that stop Postgres
 	cues             atomic.Int64 // counts the moves of a migration that have begun
-	crashEndedEpoch  atomic.Bool  // as it may amid a migration that no event trigger notes
+	excusedEpoch     atomic.Bool  // for a reason that excuseEpoch allows
 	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those
 
 	postgresWires         map[*devcluster.Process]*wire

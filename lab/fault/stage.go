@@ -156,16 +156,15 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
-	afresh := slices.Contains(epochEnders, name) || name == allWiped
-	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: afresh}, proof}
+	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: name == allWiped}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	done.To = s.clock.Now()
 	s.ledger.watchers.Go(func() {
-		// Until the next epoch has begun, a node can be current in the one that the injury has ended.
-		begun := func() bool { return !slices.Contains(epochEnders, name) || s.epochTurns.Load()%2 == 0 }
-		err := errors.Join(until(ctx, "the new epoch had begun", begun), s.awaitCurrent(ctx))
+		// Until there is another slot, the second tailer can keep a node current.
+		begun := func() bool { return !slices.Contains(slotLosers, name) || s.slotTurns.Load()%2 == 0 }
+		err := errors.Join(until(ctx, "there was another slot", begun), s.awaitCurrent(ctx))
 		done.Current = s.clock.Now()
 		s.ledger.mu.Lock()
 		defer s.ledger.mu.Unlock()

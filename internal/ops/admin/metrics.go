@@ -125,6 +125,8 @@ var metrics = []metric{
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
 	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
 		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},
+	one("copy_repairs_total", "copy_repairs", "Times that the node repaired its copy in place, after a lost slot."),
+	one("copy_repair_scans_total", "postgres_scans", "Scans of Postgres that it began for that."),
 	one("staged_commits_total", "staged_commits", "Large transactions that the node had made ready before they committed."),
 	one("log_fetches_total", "log_fetches", "Questions for batches that did not come live."),
 	one("log_fetched_bytes_total", "log_fetched_bytes", "Bytes of the answers."),

@@ -180,7 +180,7 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 	case slot.Holder == "":
 		s.problem("no tailer reads the slot, so no commit reaches a client, and WAL piles up: start one")
 	case slot.Limit > 0 && slot.Kept > slot.Limit/2:
-		s.problem("the slot keeps over half of max_slot_wal_keep_size; passing it makes every client resync")
+		s.problem("the slot keeps over half of max_slot_wal_keep_size; passing it loses the slot")
 	}
 	switch {
 	case logErr != nil:

@@ -125,7 +125,7 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 		}
 		switch kept := admin.Bytes(slot.Kept); {
 		case slot.Ours && slot.Lost:
-			d.warn("the slot has lost its WAL, so every client will resync: " +
+			d.warn("the slot has lost its WAL, so nodes must repair their copies: " +
 				"start a tailer, and raise max_slot_wal_keep_size")
 		case slot.Ours && slot.Holder == "":
 			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)

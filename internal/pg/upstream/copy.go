@@ -30,6 +30,9 @@ type CopyOptions struct {
 	Begin func(version uint64, schema *row.Schema) error
 	// Sink takes each row, in no order, on the goroutine of the worker with that number. It must copy what it keeps.
 	Sink func(worker int, t *row.Table, r row.Row) error
+	// Base, if set, spares Sink the rows that it has as they are. Unchanged takes just their keys, in the same way.
+	Base      *Base
+	Unchanged func(worker int, t *row.Table, key row.Row) error
 	// Progress, if set, is called as each part of a table is finished, by one goroutine at a time.
 	Progress func(Progress)
 }
@@ -125,6 +128,9 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if base := c.options.Base; base != nil && base.History != e.history {
+		return 0, errors.New("Postgres has restarted since the repair began")
+	}
 	if c.state, err = latestState(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
@@ -202,8 +208,9 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 func (c *copier) work(ctx context.Context, worker int) error {
 	defer hangUp(c.workers[worker])
 	sink := func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }
+	unchanged := func(t *row.Table, key row.Row) error { return c.options.Unchanged(worker, t, key) }
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
-		rows, err := p.copy(ctx, c.workers[worker], sink)
+		rows, err := p.copy(ctx, c.workers[worker], sink, unchanged)
 		if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
 			err = errors.Join(err, c.hideOversized(ctx, p, err))
 		}

@@ -24,6 +24,7 @@ type decoder struct {
 	// written has the names of the tables that clients have written, in all the transactions so far.
 	written map[string]bool
 	chunks  uint64 // how many of backfills have come
+	fenced  bool   // a fence has come; see fencePrefix
 
 	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
@@ -135,6 +136,8 @@ func (d *decoder) message(w *stream.Reader) error {
 	case !transactional:
 	case string(prefix) == heartbeatPrefix:
 		d.heartbeat = true
+	case string(prefix) == fencePrefix:
+		d.fenced = true
 	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
 		return d.generated(string(prefix), w.Value())
 	case d.backfilling:

@@ -32,7 +32,7 @@ type epochRow struct {
 	row.Epoch
 	triggered   bool   // the event trigger notes a migration in its own transaction
 	polled      bool   // but not every migration, so a tailer looks at the catalog before each delivery
-	began       uint64 // a place in the WAL before its slot was made
+	began       uint64 // its present slot starts here, or later
 	publication uint32 // its OID
 	timeline    int32
 	awaited     bool // commits waited for a standby, synchronous or not

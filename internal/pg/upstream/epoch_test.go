@@ -109,13 +109,11 @@ func TestAChangedLedgerIsNamedAsTheReason(t *testing.T) {
 	f.wantError(f.tail.state.Load().check(f.ctx, pgtest.Connect(t, f.url)), ErrEpochEnded, "levada.ledger")
 }
 
-func TestLostSlotOrPublicationStartsAnEpoch(t *testing.T) {
+func TestLostPublicationStartsAnEpoch(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	for _, loss := range []string{"select pg_drop_replication_slot(" + slotNameSQL + ")", "drop publication levada"} {
-		f.tail.Close()
-		f.exec(loss, "update t set v = v || 'x'")
-		f.wantNewEpoch(TailOptions{})
-	}
+	f.tail.Close()
+	f.exec("drop publication levada", "update t set v = v || 'x'")
+	f.wantNewEpoch(TailOptions{})
 }
 
 func TestTableThatLosesItsKeyIsNoLongerPublished(t *testing.T) {

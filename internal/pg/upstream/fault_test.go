@@ -195,7 +195,7 @@ func TestEpochSurvivesRestartsAndCrashes(t *testing.T) {
 	}
 }
 
-func TestInvalidatedSlotStartsAnEpoch(t *testing.T) {
+func TestInvalidatedSlotLeavesAGap(t *testing.T) {
 	t.Parallel()
 	f, _ := followServer(t, localpg.Options{Settings: map[string]string{"max_slot_wal_keep_size": "1MB"}})
 	f.tail.Close()
@@ -203,7 +203,7 @@ func TestInvalidatedSlotStartsAnEpoch(t *testing.T) {
 		f.exec("update t set v = v || 'x'", "select pg_switch_wal()", "checkpoint")
 		return ask[bool](f, "select wal_status = 'lost' from pg_replication_slots")
 	})
-	f.wantNewEpoch(TailOptions{})
+	f.wantGap(TailOptions{})
 }
 
 // A disk that is put back has the old system id, timeline, slot and epoch. Only the lost commits can tell.

@@ -35,6 +35,7 @@ type guard struct {
 
 	beats      *committer // only beat uses it
 	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
+	marked     time.Time  // likewise only for watch
 	reconciler *pgx.Conn  // only the reconciler uses it; nil in a second Tail
 
 	// Only the stream's reader uses these.
@@ -63,6 +64,10 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 			return nil, err
 		}
 		g.conns = append(g.conns, g.reconciler)
+	}
+	if err := g.mark(ctx); err != nil { // before any commit is delivered in this run of Postgres
+		g.close()
+		return nil, err
 	}
 	committers := []**committer{&g.barriers}
 	if !second {
@@ -115,7 +120,7 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(g.followStandbys(ctx), also(ctx, g.watcher)); err != nil {
+		if err := cmp.Or(g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher)); err != nil {
 			return err
 		}
 		if awaited := g.standbys.Load().Awaited(); awaited != recorded && !g.second {

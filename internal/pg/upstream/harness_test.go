@@ -380,6 +380,22 @@ func (f *fixture) wantNewEpoch(options TailOptions) {
 	f.awaitSQL("count(*) = 1 from pg_replication_slots where database = current_database()")
 }
 
+// wantGap opens the next Tail, and checks that it has another slot in the same epoch, and that the copy could be repaired.
+// Package repair tests the rest.
+func (f *fixture) wantGap(options TailOptions) {
+	f.Helper()
+	old, history := f.tail.Epoch(), f.tail.History()
+	f.retail(options)
+	if f.tail.Epoch().ID != old.ID || f.tail.Start() <= f.version {
+		f.Fatalf("epoch %s goes on from %d, after %d in %s", f.tail.Epoch().ID, f.tail.Start(), f.version, old.ID)
+	}
+	_, err := f.db.FindBase(f.ctx, old.ID, f.version, history, f.schema)
+	f.must(err)
+	f.recopy()
+	f.verify()
+	f.awaitSQL("count(*) = 1 from pg_replication_slots where database = current_database()")
+}
+
 // wantSameEpoch opens the next Tail, and checks that the copy can go on from it.
 func (f *fixture) wantSameEpoch() {
 	f.Helper()

@@ -10,7 +10,7 @@ import (
 )
 
 // Postgres goes on calling the slot reserved if its WAL is removed by hand, as by pg_archivecleanup.
-func TestRemovedWALStartsANewEpoch(t *testing.T) {
+func TestRemovedWALLeavesAGap(t *testing.T) {
 	t.Parallel()
 	f, server := followServer(t, localpg.Options{})
 	f.tail.Close()
@@ -24,8 +24,8 @@ func TestRemovedWALStartsANewEpoch(t *testing.T) {
 		f.tail = tail
 		_, err = f.untilFailure()
 	}
-	if f.wantError(err, ErrEpochEnded, "has been removed"); errors.Is(err, ErrSlotBusy) {
+	if f.wantError(err, ErrRestart, "has been removed"); errors.Is(err, ErrSlotBusy) {
 		t.Fatalf("another tailer is blamed: %v", err)
 	}
-	f.wantNewEpoch(TailOptions{})
+	f.wantGap(TailOptions{})
 }

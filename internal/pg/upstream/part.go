@@ -25,7 +25,12 @@ type part struct {
 	awaited bool
 	// planless is the leaf's name if no query of it can be planned. The part is then the whole leaf.
 	planless string
+	// horizon, unless it is 0, is that of a Base which has the table.
+	horizon uint64
 }
+
+// rowSink takes a row, or a key.
+type rowSink func(*row.Table, row.Row) error
 
 // plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
 // no rows, so the file that the snapshot knows must still be the table's.
@@ -38,6 +43,10 @@ func (c *copier) plan(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+		}
+		var horizon uint64
+		if base := c.options.Base; base != nil && base.Ancestor(t) != nil {
+			horizon = base.horizon
 		}
 		for _, leaf := range c.state.leaves(t) {
 			var size, pageBytes int64
@@ -63,7 +72,7 @@ func (c *copier) plan(ctx context.Context) error {
 				end := min(start+partBytes, size)
 				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
 					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{table: t, rows: rows, bytes: end - start, awaited: awaited})
+				c.parts = append(c.parts, part{table: t, rows: rows, bytes: end - start, awaited: awaited, horizon: horizon})
 			}
 		}
 	}
@@ -71,12 +80,28 @@ func (c *copier) plan(ctx context.Context) error {
 }
 
 // copy gives the part's rows to a sink.
-func (p part) copy(ctx context.Context, conn *pgx.Conn, sink func(*row.Table, row.Row) error) (rows int64, _ error) {
+func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink) (rows int64, _ error) {
 	if p.planless != "" {
 		return p.copyPlanless(ctx, conn, sink)
 	}
-	tag, err := conn.PgConn().CopyTo(ctx, &rowWriter{table: p.table, sink: sink}, p.copySQL())
+	w, sql := &rowWriter{table: p.table, sink: sink}, p.copySQL()
+	if p.horizon != 0 {
+		w.unchanged, sql = unchanged, p.changesSQL()
+	}
+	tag, err := conn.PgConn().CopyTo(ctx, w, sql)
 	return tag.RowsAffected(), err
+}
+
+// changesSQL gives each row as a record, or as NULL if it is older than the horizon, and then its key. A frozen row keeps
+// its xmin, whose age may have wrapped around to any number. At worst the row is then sent for nothing.
+func (p part) changesSQL() string {
+	key := new(row.Table)
+	for _, column := range p.table.Key {
+		key.Columns = append(key.Columns, p.table.Columns[column])
+	}
+	return fmt.Sprintf(`copy (select case when age(t.xmin) <= (select age('%d'::xid)) and age(t.xmin) >= 0
+		then record_send(row(%s)) end, %s from %s) to stdout (format binary)`,
+		uint32(p.horizon), selectList(p.table), selectList(key), p.rows)
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
@@ -94,13 +119,14 @@ func (p part) copySQL() string {
 
 // rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.
 type rowWriter struct {
-	table  *row.Table
-	sink   func(*row.Table, row.Row) error
-	inBody bool
-	row    row.Row
+	table     *row.Table
+	sink      rowSink
+	unchanged rowSink // nil unless the output is that of changesSQL
+	inBody    bool
+	row       row.Row
 }
 
-func (r *rowWriter) Write(message []byte) (_ int, err error) {
+func (r *rowWriter) Write(message []byte) (int, error) {
 	const signatureAndFlags, trailer = 11 + 4, -1
 	w := stream.Reader{Rest: message}
 	if !r.inBody {
@@ -108,18 +134,45 @@ func (r *rowWriter) Write(message []byte) (_ int, err error) {
 		w.Value() // the header's extension
 		r.inBody = true
 	}
-	width := w.Int16()
-	if width == trailer {
-		return len(message), nil
-	}
 	r.row = r.row[:0]
+	switch width := w.Int16(); {
+	case width == trailer:
+		return len(message), nil
+	case r.unchanged == nil:
+		return len(message), r.takeRow(&w, width, 0)
+	}
+	return len(message), r.takeChange(&w)
+}
+
+// takeRow reads values that each follow a header of so many bytes.
+func (r *rowWriter) takeRow(w *stream.Reader, width, header int) (err error) {
 	for i := range r.table.Columns {
+		w.Take(header)
 		if r.row, err = appendValue(r.row, r.table.Type(i), w.Value()); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if w.Short || len(w.Rest) > 0 || width != len(r.table.Columns) {
-		return 0, errMalformed
+		return errMalformed
 	}
-	return len(message), r.sink(r.table, r.row)
+	return r.sink(r.table, r.row)
+}
+
+func (r *rowWriter) takeChange(w *stream.Reader) (err error) {
+	const oidBytes = 4
+	if record := w.Value(); len(record) > stream.MaxTextBytes {
+		return fmt.Errorf("%w: a row is too long to be read as one value", ErrNoRepair)
+	} else if record != nil {
+		fields := stream.Reader{Rest: record}
+		return r.takeRow(&fields, fields.Int32(), oidBytes)
+	}
+	for _, column := range r.table.Key {
+		if r.row, err = appendValue(r.row, r.table.Type(column), w.Value()); err != nil {
+			return err
+		}
+	}
+	if w.Short || len(w.Rest) > 0 {
+		return errMalformed
+	}
+	return r.unchanged(r.table, r.row)
 }

@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
@@ -98,6 +97,9 @@ func (r *slotReader) commitStreamed(tx *stream.Transaction) error {
 func (r *slotReader) decode(message []byte) error {
 	c, err := r.decoder.decode(message)
 	r.chunks.Store(r.decoder.chunks)
+	if r.second && r.decoder.fenced {
+		return errFenced
+	}
 	if err == nil && r.previous < r.seen && r.seen < c.version {
 		err = ended(reasonForked)
 	}
@@ -124,8 +126,7 @@ func (r *slotReader) decode(message []byte) error {
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.
 func (r *slotReader) endEpoch(cause error) error {
-	reason := strings.TrimPrefix(cause.Error(), ErrEpochEnded.Error()+": ")
-	return errors.Join(cause, endEpoch(r.running, r.guard.barriers.conn, r.epoch.ID, reason))
+	return errors.Join(cause, endEpoch(r.running, r.guard.barriers.conn, r.epoch.ID, reasonOf(cause)))
 }
 
 func (r *slotReader) deliver(c commit) error {

@@ -71,7 +71,7 @@ func TestSecondTailStopsWhereItsEpochIsReplaced(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	second := f.second()
 	f.tail.Close()
-	f.exec("select pg_drop_replication_slot(" + slotNameSQL + ")")
+	f.exec("select pg_drop_replication_slot("+slotNameSQL+")", "delete from levada.mark")
 	f.retail(TailOptions{})
 	f.exec("insert into t values (3)")
 	ops, err := second.untilFailure()

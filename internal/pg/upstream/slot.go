@@ -86,6 +86,15 @@ func unlockAll(conn *pgx.Conn) {
 	hangUp(conn)
 }
 
+func createSlot(ctx context.Context, conn *pgx.Conn) error {
+	failover := ""
+	if majorVersion(conn) >= 17 {
+		failover = ", failover => true"
+	}
+	_, err := conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
+	return explainSlot(err)
+}
+
 func dropSlot(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx,
 		"select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_name = "+slotNameSQL)
@@ -120,7 +129,7 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
-			return e, nil
+			return c.db.checkEpoch(ctx, c.conn, e.ID)
 		}
 	}
 	if err == nil {
@@ -152,58 +161,83 @@ func openTransactions(ctx context.Context, conn *pgx.Conn) (list string) {
 	return list
 }
 
+// whyOver returns "" once the epoch has a slot that can be streamed.
 func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
+	if e.ended != "" {
+		return e.ended, nil
+	} else if c.options.seen(e.ID) > e.walEnd {
+		return reasonForked, nil
+	}
+	switch loss, err := c.whyLost(ctx, e); {
+	case err != nil:
+		return "", err
+	case loss != "":
+		return c.replaceSlot(ctx, e, loss)
+	case e.timeline == e.nowTimeline:
+		return "", nil
+	case !e.awaited:
+		return reasonUnawaited, nil
+	}
+	return c.crossFailover(ctx, e)
+}
+
+const (
+	reasonUnawaited = "Postgres failed over to a standby that may lack delivered commits"
+
+	slotPositionSQL = `(select (confirmed_flush_lsn - '0/0')::bigint from pg_replication_slots
+		where slot_name = ` + slotNameSQL + `)`
+)
+
+// whyLost says why the slot cannot give every commit that no tailer has read, if so.
+func (c *slotClaim) whyLost(ctx context.Context, e *epochRow) (loss string, _ error) {
 	s, err := readSlot(ctx, c.conn, slotNameSQL)
 	confirmed, _ := pglogrepl.ParseLSN(s.Confirmed) // 0 if it has no place yet
 	switch {
 	case err != nil:
 		return "", err
-	case e.ended != "":
-		return e.ended, nil
 	case s.Name == "":
 		return "the slot is gone", nil
 	case s.WALStatus == "lost" || s.Invalidated != "":
 		return "Postgres invalidated the slot", nil
 	case uint64(confirmed) < e.began:
-		return "the slot is that of an earlier epoch, as on a former primary", nil
-	case c.options.seen(e.ID) > e.walEnd:
-		return reasonForked, nil
-	case e.timeline == e.nowTimeline:
-		return c.whySkipped(ctx)
-	case !s.Failover || !e.awaited:
-		return "Postgres failed over to a standby that may lack delivered commits", nil
+		return "the slot was given up, or is that of a former primary", nil
+	case e.timeline != e.nowTimeline && !s.Failover:
+		return "the slot did not follow the failover", nil
+	case e.timeline != e.nowTimeline:
+		return "", nil
 	}
-	return c.crossFailover(ctx, e)
-}
-
-const slotPositionSQL = `(select (confirmed_flush_lsn - '0/0')::bigint from pg_replication_slots
-	where slot_name = ` + slotNameSQL + `)`
-
-// whySkipped finds a slot that has been advanced, or dropped and made again. What it has passed over may include notes.
-func (c *slotClaim) whySkipped(ctx context.Context) (reason string, err error) {
 	err = c.conn.QueryRow(ctx, `select case when `+slotPositionSQL+` > last_value
-		then 'the slot was moved past commits that no tailer had read' else '' end from levada.confirmed`).Scan(&reason)
-	return reason, err
+		then 'the slot was moved past commits that no tailer had read' else '' end from levada.confirmed`).Scan(&loss)
+	return loss, err
 }
 
-// crossFailover moves the epoch to the new timeline, if that branched off after everything known to be delivered.
+// crossFailover moves the epoch and its slot to the new timeline.
 func (c *slotClaim) crossFailover(ctx context.Context, e *epochRow) (whyNot string, err error) {
-	replication, err := c.db.connectReplication(ctx, "control", nil)
-	if err != nil {
-		return "", err
-	}
-	defer hangUp(replication)
-	history, err := pglogrepl.TimelineHistory(ctx, replication, e.nowTimeline)
-	if err != nil {
-		return "", err
-	}
-	if branch, found := branchPoint(string(history.Content), e.timeline); !found || branch < c.options.seen(e.ID) {
-		return reasonForked, nil
+	if _, whyNot, err = c.findBranch(ctx, e); whyNot != "" || err != nil {
+		return whyNot, err
 	}
 	c.db.log.Info("the epoch goes on after a failover", "epoch", e.ID, "timeline", e.nowTimeline)
 	_, err = c.conn.Exec(ctx, "update levada.epoch set timeline = $1 where setval('levada.confirmed', "+slotPositionSQL+") > 0",
 		e.nowTimeline)
 	return "", err
+}
+
+// findBranch returns where the new timeline left the epoch's, if that was after everything known to be delivered.
+func (c *slotClaim) findBranch(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
+	replication, err := c.db.connectReplication(ctx, "control", nil)
+	if err != nil {
+		return 0, "", err
+	}
+	defer hangUp(replication)
+	history, err := pglogrepl.TimelineHistory(ctx, replication, e.nowTimeline)
+	if err != nil {
+		return 0, "", err
+	}
+	branch, found := branchPoint(string(history.Content), e.timeline)
+	if !found || branch < c.options.seen(e.ID) {
+		return 0, reasonForked, nil
+	}
+	return branch, "", nil
 }
 
 // branchPoint finds where a timeline history left an earlier timeline.
@@ -239,13 +273,8 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	failover := ""
-	if majorVersion(c.conn) >= 17 {
-		failover = ", failover => true"
-	}
-	_, err = c.conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
-	if err != nil {
-		return explainSlot(err)
+	if err := createSlot(ctx, c.conn); err != nil {
+		return err
 	}
 	if err := first.check(ctx, c.conn); errors.Is(err, errMigrating) { // the stream may lack its note
 		return ended("a migration came while it was being minted")
@@ -368,7 +397,7 @@ func (c *slotClaim) publishFirst(ctx context.Context, attempt int) ([]note, erro
 // freshNotes clears away the last epoch, and returns the notes of the stored configuration, if there is one.
 func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
-		delete from levada.late; select levada.lock_vouched();
+		delete from levada.late; delete from levada.mark; select levada.lock_vouched();
 		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);
 		delete from levada.synced where note->'wanted' = 'null';
 		update levada.synced set note = note || jsonb_build_object('appliedAt', 1, 'appliedIn', levada.place())

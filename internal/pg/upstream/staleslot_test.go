@@ -7,7 +7,7 @@ import (
 )
 
 // A former primary keeps its own slot while it is a standby, and has it again after a switchover back.
-func TestASlotOfAnEarlierEpochStartsANewOne(t *testing.T) {
+func TestASlotOfAnEarlierEpochIsReplaced(t *testing.T) {
 	t.Parallel()
 	f, _ := followServer(t, localpg.Options{})
 	f.exec("select pg_copy_logical_replication_slot(" + slotNameSQL + ", 'kept')")
@@ -17,10 +17,11 @@ func TestASlotOfAnEarlierEpochStartsANewOne(t *testing.T) {
 	if f.tail.Epoch().ID == first {
 		t.Fatal("the epoch went on")
 	}
+	f.recopy()
 	f.tail.Close()
 	f.awaitSQL("not bool_or(active) from pg_replication_slots")
 	f.exec("select pg_drop_replication_slot(" + slotNameSQL + ")")
 	f.exec("select pg_copy_logical_replication_slot('kept', " + slotNameSQL + ")")
 	f.exec("select pg_drop_replication_slot('kept')")
-	f.wantNewEpoch(TailOptions{})
+	f.wantGap(TailOptions{})
 }

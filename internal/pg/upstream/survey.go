@@ -89,7 +89,7 @@ func (db *DB) CheckServer(ctx context.Context) error {
 	return db.checkServer(ctx, conn)
 }
 
-// DropSlot lets Postgres remove the WAL that a stopped installation has not read. The next tailer starts a new epoch.
+// DropSlot lets Postgres remove the WAL that a stopped installation has not read. The next tailer makes another slot.
 // It fails with ErrSlotBusy while a tailer runs.
 func (db *DB) DropSlot(ctx context.Context) error {
 	conn, err := db.lockSlot(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -217,7 +218,7 @@ func (t *Tail) watchConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	return t.db.detour.check(ctx, conn, t.confirmed.Load())
 }
 
-// recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whySkipped.
+// recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whyLost.
 func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	confirmed := t.confirmed.Load()
 	if t.second || confirmed <= max(t.start, t.recorded.Load()) {
@@ -276,6 +277,10 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 		return errors.Join(err, failure)
 	}
 	defer hangUp(conn)
+	if lacksWAL(err) {
+		_, failure = conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"' where id = $1", t.epoch.ID)
+		return errors.Join(fmt.Errorf("%w, since %s", ErrRestart, reason), err, failure)
+	}
 	return errors.Join(ended("%s", reason), err, endEpoch(ctx, conn, t.epoch.ID, reason))
 }
 
@@ -294,7 +299,7 @@ func (t *Tail) Epoch() row.Epoch { return t.epoch.Epoch }
 func (t *Tail) History() uint64 { return t.epoch.history }
 
 // Start returns a position such that the Tail gives every version after it. It is the version last confirmed, or for
-// a new epoch a position that is no commit and is not after any Copy's.
+// a new slot a position that is no commit and is not after any later Copy's.
 func (t *Tail) Start() uint64 { return t.start }
 
 // Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.

@@ -2,8 +2,8 @@
 // and migrations.
 //
 // It promises that within an epoch, a Copy and the commits after its version, as any Tail gives them, add up to exactly
-// the rows that Postgres has, under the schema of each version. Whatever would break that ends the epoch, and the next
-// Tail mints another.
+// the rows that Postgres has, under the schema of each version. A lost slot leaves a gap, which shows in Tail.Start.
+// Whatever else would break that promise ends the epoch, and the next Tail mints another.
 //
 // Any goroutine may use a DB. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
 package upstream
@@ -272,6 +272,9 @@ func sqlState(err error) string {
 func ended(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrEpochEnded, fmt.Sprintf(format, args...))
 }
+
+// reasonOf undoes ended.
+func reasonOf(err error) string { return strings.TrimPrefix(err.Error(), ErrEpochEnded.Error()+": ") }
 
 // setupError joins problems, each of which says how to fix it. It is nil if there are none.
 func setupError(problems ...string) error {

@@ -19,7 +19,7 @@ create table levada.epoch (
   system_id   text not null,
   timeline    int not null,
   slot        text not null,
-  began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its slot was made after this
+  began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its present slot starts here, or later
   synchronous boolean not null default false, -- commits are held back until a standby has them
   footing     jsonb not null -- levada.footing()
 );
@@ -110,3 +110,13 @@ create table if not exists levada.touched (
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
 
+
+-- The last hour's marks, one for each second. A copy that has the commits up to a mark's position has all the rows whose
+-- xmin is before its horizon. A mark also shows that this Postgres has the WAL of that run of a server so far.
+create table if not exists levada.mark (
+  number   int primary key, -- -1 for the place at which a failover left the run before
+  position bigint not null,
+  horizon  xid8 not null,
+  history  bigint not null
+);
+create sequence if not exists levada.mark_number maxvalue 3600 cycle;

@@ -1,0 +1,139 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/follow/repair"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/cores"
+)
+
+// mending is a repair that is being applied. The difference and the first commit after its snapshot make one version, so
+// the snapshot is never shown or saved, and after a crash the copy opens as it was before the gap.
+type mending struct {
+	difference *repair.Difference
+	pieces     io.Reader         // nil once all have been given
+	following  []row.Transaction // the first of the log after them
+}
+
+// repair takes the copy over the gap that a lost slot has left, while the sink goes on with its last version. If the gap
+// is of another kind, or the copy cannot be repaired, the error includes the gap.
+func (t *ticker) repair(ctx context.Context, gap error) error {
+	base, err := t.findBase(ctx)
+	if err != nil {
+		return fmt.Errorf("%w (%w)", gap, err)
+	}
+	t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
+	began := time.Now()
+	for pause := leastPause; ; pause = min(2*pause, mostPause) {
+		if base != nil {
+			err = t.beginMending(ctx, base)
+		}
+		switch {
+		case err == nil:
+			t.repairs.Add(1)
+			t.logger.Info("found what the copy lacks", "changes", t.mending.difference.Ops, "took", time.Since(began).Round(time.Millisecond))
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, upstream.ErrNoRepair), errors.Is(err, upstream.ErrEpochEnded), errors.Is(err, store.ErrDamaged),
+			errors.Is(err, ErrNewEpoch):
+			return fmt.Errorf("%w (%w)", gap, err)
+		}
+		t.logger.Warn("cannot repair the copy for now; trying again", "error", err)
+		if !sleep(ctx, pause) {
+			return context.Cause(ctx)
+		}
+		base, err = t.findBase(ctx)
+	}
+}
+
+func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return t.config.Upstream.FindBase(ctx, t.epoch, t.copy.Version(), t.known, t.copy.Origin().Epoch.Schema)
+}
+
+// beginMending returns once the commit after the difference is at hand too, so that the sink never waits inside the version.
+// Its reader stages nothing, since a stage needs a whole version to begin from.
+func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
+	name := fmt.Sprint(t.epoch, "-", base.History, "-", t.copy.Version(), "-", t.copy.Committed().UnixMicro())
+	difference, err := t.obtainDifference(ctx, base, name)
+	if err != nil {
+		return err
+	}
+	t.reader.Close()
+	t.reader = t.config.Log.Read(t.epoch, difference.Version, time.Time{}, t.config.Dir)
+	following, err := t.readLog(ctx)
+	if err == nil && t.reader.History() != base.History { // nothing in the log names a snapshot
+		err = errors.New("Postgres has restarted during the repair")
+	}
+	if err != nil {
+		difference.Release()
+		t.spent = difference.Version
+		return err
+	}
+	t.mending = &mending{difference, difference.Open(), following}
+	return nil
+}
+
+// obtainDifference asks the other nodes first. Most stand at the same version, so one scan serves them all.
+func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name string) (*repair.Difference, error) {
+	for t.config.Log.Shared() {
+		// The lock comes before the question, since its last holder offers its difference before it lets go.
+		unlock, obstacle := t.config.Upstream.TryLockCopy(ctx)
+		if obstacle == nil {
+			defer unlock()
+		}
+		if difference := t.fetchDifference(ctx, name); difference != nil {
+			return difference, nil
+		} else if obstacle == nil {
+			break
+		} else if !errors.Is(obstacle, upstream.ErrCopyBusy) || !sleep(ctx, pollTime) {
+			return nil, obstacle
+		}
+	}
+	snapshot := t.copy.Snapshot()
+	defer snapshot.Release()
+	defer func() { go debug.FreeOSMemory() }() // the keys' hashes
+	t.postgresScans.Add(1)
+	difference, err := repair.Find(ctx, repair.Options{
+		Upstream: t.config.Upstream, Epoch: t.epoch, Base: base, Copy: snapshot, Dir: t.config.Dir,
+		Workers: min(cores.Most(), maxCopyWorkers),
+	})
+	if err == nil && t.checkpointServer != nil {
+		t.checkpointServer.differences.open(name, difference, t.current.secret, t.config.Secret)
+	}
+	return difference, err
+}
+
+// readRepair returns the next transactions of the repair, or none if the log is to be read.
+func (t *ticker) readRepair() ([]row.Transaction, error) {
+	m := t.mending
+	if m == nil {
+		return nil, nil
+	}
+	if m.pieces != nil {
+		if piece, err := changelog.ReadPiece(m.pieces); piece.More || err != nil {
+			piece.Time = m.following[0].Time
+			return []row.Transaction{piece}, err
+		}
+		m.pieces = nil
+		return m.following, nil
+	}
+	if !t.needsRollback { // the version is whole
+		m.difference.Release()
+		t.reader.Close()
+		t.mending = nil
+		t.openReader()
+	}
+	return nil, nil
+}

@@ -1,0 +1,235 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	pieceBytes = 256 << 10
+	keysAtOnce = 256 // that a worker adds to a table's set, or looks up
+)
+
+// Options say what to compare.
+type Options struct {
+	Upstream *upstream.DB
+	Epoch    string
+	Base     *upstream.Base
+	Copy     store.Snapshot // at the base
+	Dir      string         // for the difference
+	Workers  int
+
+	rangeKeys int // about how many rows of the copy one task reads
+}
+
+// finder is one comparison. Postgres gives the rows that have changed, and the keys of all others. The rows of the copy that
+// neither accounts for have been deleted.
+type finder struct {
+	Options
+	seed       maphash.Seed
+	difference *Difference
+	heirs      []*table // by the ids of the snapshot's schema; nil for a table that the copy lacks
+	workers    []*worker
+}
+
+// table is one that the copy has.
+type table struct {
+	had  *row.Table
+	id   uint32 // in the snapshot's schema
+	keys keySet // of the copy's rows that Postgres still has
+
+	mu     sync.Mutex
+	bounds [][]byte // some of their sort keys, which cut the table into ranges
+	found  tally    // the keys of the copy's rows that are in the set
+}
+
+// Find scans each table in Postgres once. An upstream.ErrNoRepair is final; after another error it may be called again.
+func Find(ctx context.Context, options Options) (_ *Difference, err error) {
+	options.rangeKeys = cmp.Or(options.rangeKeys, 256<<10)
+	f := &finder{Options: options, seed: maphash.MakeSeed()}
+	if f.difference, err = newDifference(f.Dir); err != nil {
+		return nil, err
+	}
+	for range f.Workers {
+		f.workers = append(f.workers, &worker{finder: f})
+	}
+	if err := f.run(ctx); err != nil {
+		f.difference.Release()
+		return nil, err
+	}
+	return f.difference, nil
+}
+
+func (f *finder) run(ctx context.Context) error {
+	_, err := f.Upstream.Copy(ctx, f.Epoch, upstream.CopyOptions{
+		Workers: f.Workers, Base: f.Base, Begin: f.begin,
+		Sink:      func(w int, t *row.Table, r row.Row) error { return f.workers[w].changed(t, r) },
+		Unchanged: func(w int, t *row.Table, key row.Row) error { f.workers[w].keep(f.heirs[t.ID], key); return nil },
+	})
+	for _, w := range f.workers {
+		w.flushKeys()
+		err = cmp.Or(err, w.flushOps())
+	}
+	if err == nil {
+		err = f.findDeleted(ctx, slices.DeleteFunc(f.heirs, func(t *table) bool { return t == nil }))
+	}
+	if err != nil {
+		return err
+	}
+	return f.difference.add(nil, false)
+}
+
+// findDeleted reads the copy. The tallies then show that its keys will be exactly Postgres's.
+func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(f.Workers)
+	for _, t := range tables {
+		slices.SortFunc(t.bounds, bytes.Compare)
+		bounds := slices.Concat([][]byte{nil}, t.bounds, [][]byte{{0xff}})
+		for i := range len(bounds) - 1 {
+			group.Go(func() error { return (&worker{finder: f, table: t}).scan(ctx, bounds[i], bounds[i+1]) })
+		}
+	}
+	err := group.Wait()
+	for _, t := range tables {
+		if err == nil && t.found != t.keys.tally {
+			err = fmt.Errorf("%w: it lacks a row of %s that Postgres has not changed", upstream.ErrNoRepair, t.had.Name)
+		}
+	}
+	return err
+}
+
+// begin starts the difference with the snapshot's schema, if that is another. It empties the tables that come whole, which
+// may have inherited part of a backfill.
+func (f *finder) begin(version uint64, schema *row.Schema) error {
+	had := f.Base.Schema
+	if schema.Number != had.Number && schema.Number != had.Number+1 {
+		return fmt.Errorf("%w: it has schema %d, and Postgres has come to %d", upstream.ErrNoRepair, had.Number, schema.Number)
+	}
+	f.difference.Version, f.heirs = version, make([]*table, len(schema.Tables))
+	var ops []row.Op
+	tables, reader := slices.Clone(schema.Tables), f.Copy.Reader()
+	for id, t := range tables {
+		if ancestor := f.Base.Ancestor(t); ancestor != nil {
+			f.heirs[id] = &table{had: ancestor, id: t.ID, keys: keySet{expected: reader.Rows(ancestor)}}
+		} else if t.Name != "" {
+			ops = append(ops, row.Op{Kind: row.Truncate, Table: t.ID})
+		}
+		if id < len(had.Tables) && t.Same(had.Tables[id]) {
+			tables[id] = had.Tables[id]
+		}
+	}
+	if schema.Number != had.Number {
+		ops = slices.Insert(ops, 0, row.Op{Kind: row.Migrate, Row: schema.Replacing(tables).TextAfter(had)})
+	}
+	return cmp.Or(reader.Close(), f.difference.add(ops, true))
+}
+
+// worker is what one goroutine has gathered.
+type worker struct {
+	*finder
+	ops     []row.Op
+	bytes   int // of ops
+	table   *table
+	hashes  []uint64 // of keys in that table
+	kept    int      // how many keys it has added to sets
+	key     row.Row
+	sortKey []byte
+}
+
+// changed looks a row up by its sort key, since an update may have changed the key's bytes alone, as from 1.0 to 1.00.
+func (w *worker) changed(t *row.Table, r row.Row) error {
+	op := row.Op{Kind: row.Insert, Table: t.ID, Row: bytes.Clone(r)}
+	if heir := w.heirs[t.ID]; heir != nil {
+		w.key = t.AppendKey(w.key[:0], r)
+		w.sortKey = heir.had.AppendKeySortKey(w.sortKey[:0], w.key)
+		reader := w.Copy.Reader()
+		if old, found := reader.Get(heir.had, w.sortKey); found {
+			op.Kind, op.Key = row.Update, heir.had.AppendKey(nil, old.Row)
+		}
+		if err := reader.Close(); err != nil {
+			return err
+		}
+		if op.Kind == row.Update {
+			w.keep(heir, op.Key)
+		}
+	} else if t.Hidden {
+		op.Kind = row.Backfill
+	}
+	return w.add(op)
+}
+
+// keep accounts for a key that is not to be deleted.
+func (w *worker) keep(t *table, key row.Row) {
+	if t != w.table || len(w.hashes) == keysAtOnce {
+		w.flushKeys()
+	}
+	w.table, w.hashes = t, append(w.hashes, maphash.Bytes(w.seed, key))
+	if w.kept++; w.kept%w.rangeKeys == 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.bounds = append(t.bounds, t.had.AppendKeySortKey(nil, key))
+	}
+}
+
+func (w *worker) flushKeys() {
+	if len(w.hashes) > 0 {
+		w.table.keys.add(w.hashes)
+		w.hashes = w.hashes[:0]
+	}
+}
+
+// scan deletes the rows in a range of the worker's table that nothing has accounted for.
+func (w *worker) scan(ctx context.Context, low, high []byte) (err error) {
+	t, reader := w.table, w.Copy.Reader()
+	cursor := reader.Scan(t.had.Indexes[0], low, high, false)
+	var all, deleted tally
+	var rows []row.Row
+	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
+		for rows, w.hashes = rows[:0], w.hashes[:0]; more && len(rows) < keysAtOnce; {
+			var r store.Stored
+			if r, more = cursor.Next(); more {
+				w.key = t.had.AppendKey(w.key[:0], r.Row)
+				rows, w.hashes = append(rows, r.Row), append(w.hashes, maphash.Bytes(w.seed, w.key))
+			}
+		}
+		all.add(w.hashes...)
+		t.keys.lacking(w.hashes, func(i int) {
+			deleted.add(w.hashes[i])
+			err = cmp.Or(err, w.add(row.Op{Kind: row.Delete, Table: t.id, Key: t.had.AppendKey(nil, rows[i])}))
+		})
+	}
+	cursor.Close()
+	t.mu.Lock()
+	t.found = tally{t.found.count + all.count - deleted.count, t.found.sum + all.sum - deleted.sum}
+	t.mu.Unlock()
+	return cmp.Or(reader.Close(), err, w.flushOps())
+}
+
+func (w *worker) add(op row.Op) error {
+	const opBytes = 16
+	w.ops, w.bytes = append(w.ops, op), w.bytes+opBytes+len(op.Key)+len(op.Row)
+	if w.bytes < pieceBytes {
+		return nil
+	}
+	return w.flushOps()
+}
+
+func (w *worker) flushOps() error {
+	ops := w.ops
+	if w.ops, w.bytes = ops[:0], 0; len(ops) == 0 {
+		return nil
+	}
+	return w.difference.add(ops, true)
+}

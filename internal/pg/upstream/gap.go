@@ -1,0 +1,205 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// An epoch outlives its slot. The next Tail makes another, and so leaves a gap in the commits that it gives. A copy from
+// before the gap gets past it by a repair; see Base.
+
+const (
+	// fencePrefix is that of a message at which a second Tail stops. It would otherwise read on through a gap, and come
+	// to another state than the one that the new slot starts with.
+	fencePrefix = "levada.fence"
+	// noSlotYet is levada.epoch.began while the slot is to be replaced. No slot is so far on, so after a crash that begins again.
+	noSlotYet = "7FFFFFFF/0"
+)
+
+var errFenced = fmt.Errorf("%w, since it has been replaced", ErrRestart)
+
+// replaceSlot goes on in an epoch whose slot is lost, or says why it cannot.
+func (c *slotClaim) replaceSlot(ctx context.Context, e *epochRow, loss string) (whyNot string, err error) {
+	branch, whyNot, err := c.commonPast(ctx, e)
+	if whyNot != "" || err != nil {
+		return whyNot, err
+	}
+	c.db.log.Warn("making another slot, once the transactions now open have ended; nodes will then repair their copies",
+		"reason", loss, "open", openTransactions(ctx, c.conn))
+	_, err = c.conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"'; "+
+		"select pg_logical_emit_message(true, '"+fencePrefix+"', '')")
+	if err == nil {
+		err = dropSlot(ctx, c.conn)
+	}
+	if err != nil {
+		return "", err
+	}
+	// As in a mint, the state is settled before the slot is made, and checked afterwards.
+	next, err := c.stateAfterGap(ctx, e.ID)
+	if err == nil {
+		err = createSlot(ctx, c.conn)
+	}
+	if err == nil {
+		err = next.check(ctx, c.conn)
+	}
+	if errors.Is(err, errMigrating) {
+		return "", fmt.Errorf("%w, since a migration came while it was being made", ErrRestart)
+	} else if errors.Is(err, ErrEpochEnded) {
+		return reasonOf(err), nil
+	} else if err != nil {
+		return "", err
+	}
+	_, err = c.conn.Exec(ctx, `
+		with slot(start) as (select setval('levada.confirmed', `+slotPositionSQL+`)),
+		revision as (insert into levada.revision (version, state) select start, $1 from slot),
+		branch as (
+			insert into levada.mark select -1, $2, horizon, history from levada.mark where $2 > 0::int8
+			order by position desc limit 1 `+replaceMarkSQL+`)
+		update levada.epoch set began = '0/0'::pg_lsn + start, timeline = $3 from slot`, next.text(), branch, e.nowTimeline)
+	return "", err
+}
+
+// commonPast looks for proof that Postgres has every commit that was delivered. After a failover it also returns where
+// the new timeline branched off.
+func (c *slotClaim) commonPast(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
+	var last uint64
+	err = c.conn.QueryRow(ctx, "select history from levada.mark order by position desc limit 1").Scan(&last)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return 0, "the slot is lost, and no tailer has left a mark", nil
+	case err != nil || last == e.history && e.timeline == e.nowTimeline:
+		return 0, "", err
+	case e.timeline == e.nowTimeline:
+		return 0, "the slot is lost and Postgres has restarted, as after a restore of its files", nil
+	case !e.awaited || c.options.seen(e.ID) == 0:
+		return 0, reasonUnawaited, nil
+	}
+	return c.findBranch(ctx, e)
+}
+
+// stateAfterGap takes the latest notes in one step. As in firstState, every table is served at once: a repair brings all
+// the rows of one that would need a backfill.
+func (c *slotClaim) stateAfterGap(ctx context.Context, epoch string) (*state, error) {
+	was, err := latestState(ctx, c.conn, epoch)
+	if err == nil {
+		_, err = c.conn.Exec(ctx, "select levada.note()")
+	}
+	var notes map[string]note
+	var unnoted bool
+	if err == nil {
+		err = c.conn.QueryRow(ctx, "select jsonb_object_agg(name, note), exists (select from levada.unnoted) from levada.synced").
+			Scan(&notes, &unnoted)
+	}
+	if err != nil {
+		return nil, err
+	} else if unnoted {
+		return nil, ended("the slot is lost, and a migration could not be noted")
+	}
+	for name, e := range was.Entries {
+		if notes[name].Number < e.Note.Number {
+			return nil, ended("the slot is lost, and levada.synced has gone back")
+		}
+	}
+	next := was.draft()
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		next.catchUp(name, notes[name])
+	}
+	_, err = next.seal()
+	return next, err
+}
+
+// catchUp takes a note that may have had others before it.
+func (s *state) catchUp(name string, latest note) {
+	if e := s.Entries[name]; e != nil && e.Note.Number == latest.Number && e.Shadow == nil && len(e.Doubted) == 0 {
+		return
+	}
+	e := s.edit(name)
+	e.Shadow, e.Unnoted = nil, nil // the gap may have taken some of a backfill's rows
+	latest.Exact = false
+	if s.take(name, latest); e.Shadow != nil {
+		e.promote()
+	}
+}
+
+// mark adds a row to levada.mark once a second. Its position is read after its snapshot is taken.
+func (g *guard) mark(ctx context.Context) error {
+	if g.second || time.Since(g.marked) < time.Second {
+		return nil
+	}
+	g.marked = time.Now()
+	_, err := g.watcher.Exec(ctx, `insert into levada.mark values (nextval('levada.mark_number'),
+		pg_current_wal_insert_lsn() - '0/0', pg_snapshot_xmin(pg_current_snapshot()), `+HistorySQL+`) `+replaceMarkSQL)
+	return err
+}
+
+const replaceMarkSQL = `on conflict (number) do update
+	set position = excluded.position, horizon = excluded.horizon, history = excluded.history`
+
+// ErrNoRepair says that a copy cannot be repaired, and must be replaced.
+var ErrNoRepair = errors.New("the copy cannot be repaired")
+
+// Base is a copy from before a gap, all of whose commits Postgres is known to have.
+type Base struct {
+	Schema  *row.Schema
+	History uint64 // the run of Postgres in which that was found
+
+	horizon uint64 // the copy has the work of every transaction before this one
+}
+
+// FindBase takes a copy's version and schema, and a run of Postgres that had that version, or 0. It returns ErrNoRepair
+// unless a slot was lost since, and the marks show what the copy has. If the copy has what the epoch has left behind, it ends that.
+func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint64, schema *row.Schema) (*Base, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(conn)
+	e, err := db.checkEpoch(ctx, conn, epoch)
+	if err != nil {
+		return nil, err
+	}
+	b := &Base{Schema: schema, History: e.history}
+	var forked, shared bool
+	var revisions [][]byte
+	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
+			coalesce(bool_or(history = $2 and number = -1 and position < $1), false),
+			coalesce(bool_or(history = $2 and position >= $1), false),
+			coalesce(max(horizon::text::int8) filter (where position <= $1
+				and horizon::text::int8 > pg_snapshot_xmax(pg_current_snapshot())::text::int8 - (1 << 30)), 0) -- far from wrapping around
+		from levada.mark`, version, history).Scan(&revisions, &forked, &shared, &b.horizon)
+	switch {
+	case err != nil:
+		return nil, err
+	case forked:
+		return nil, errors.Join(ended(reasonForked), endEpoch(ctx, conn, epoch, reasonForked))
+	case version >= e.began:
+		return nil, fmt.Errorf("%w: no slot was lost after its version", ErrNoRepair)
+	case !shared && history != e.history || b.horizon == 0 || len(revisions) == 0:
+		return nil, fmt.Errorf("%w: it shares no mark with Postgres", ErrNoRepair)
+	}
+	recorded, err := parseState(revisions...)
+	if err == nil && recorded.Number != schema.Number { // the state after the gap may give that number to another
+		const reason = "the slot is lost, and only the second tailer had delivered the last schema"
+		err = errors.Join(ended(reason), endEpoch(ctx, conn, epoch, reason))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Ancestor returns the base's table that has the stored rows of one from a later schema, or nil.
+func (b *Base) Ancestor(t *row.Table) *row.Table {
+	if had := b.Schema.Heir(t); had != nil && !had.Hidden && !t.Hidden {
+		return had
+	}
+	return nil
+}
