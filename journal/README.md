@@ -648,3 +648,4 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
+- [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot

@@ -38,7 +38,8 @@ func TestOneScanRepairsEveryCopy(t *testing.T) {
 			w := newWorld(t, 1)
 			nodes := []*node{w.current(), w.current(), w.current()}
 			w.write(5 * time.Millisecond)
-			epoch, unlogged := nodes[0].state().epoch, w.loseSlot(harm)
+			epoch := nodes[0].awaitCount(200).epoch
+			unlogged := w.loseSlot(harm)
 			var version uint64
 			await(t, "the nodes to stand at one version", func() bool {
 				version = nodes[0].state().version

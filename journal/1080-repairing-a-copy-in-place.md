@@ -1,0 +1,53 @@
+# 1080. Repairing a copy in place after a lost slot
+
+**The problem.** A lost slot began a new epoch. Every socket closed, one node copied the database and built its indexes, and the others fetched its files. At full size nearly all clients were back after 15 minutes.
+Before Postgres 17 every failover does this. Yet a copy then lacks only the commits of a few seconds.
+
+## The design
+
+**The epoch goes on, with a gap in its log.** The tailer makes another slot. It takes the latest notes in one step, as if it had polled for them, and records the state at the slot's start. A table that would need a backfill is served at once under a new birth, as in a first copy.
+
+**Marks.** Each second the tailer stores the WAL position, `pg_snapshot_xmin` and the run of the server in a ring of 3,600 rows. A copy at or past that position has every row whose `xmin` is earlier.
+
+**One scan.** A node that meets the gap takes a snapshot as for a first copy. Postgres sends each row whose `xmin` is not earlier, and only the key of any other. The node keeps a 32-bit fingerprint of each key, reads its copy once, and deletes the rows that nothing accounts for.
+A count and a sum of 64-bit hashes must then show that both sides have the same keys. If not, the copy is replaced.
+
+**One version.** The difference is applied as the first pieces of the commit that follows the snapshot. So the snapshot is never shown or saved, and a crash leaves the copy as it was before the gap. The node serves its last version throughout.
+
+**One scan for all.** The node offers its difference under the version that it began from. Others at that version fetch it. One that stands elsewhere makes its own scan, and one whose source dies takes over the lock.
+
+## What makes it exact
+
+- *A common past.* A node knows a run of Postgres that had its version. That must be the present run, or Postgres must have a mark of that run at or after the version. After a failover the tailer adds such a mark at the timeline's branch, and a node past it ends the epoch.
+  A slot that is gone after a plain restart proves nothing, since a restored base backup looks the same. That still begins an epoch.
+- *Rows that changed back.* It is tempting to drop a row that equals the copy's. But a client may hold it as another node had it inside the gap, and is sent a row only if its version is after the client's position. So every written row gets the snapshot's version.
+- *The second tailer* has its own slot, and would read on through the gap. It could come to another schema than the one that the new slot starts with, so a message in the WAL stops it. If it has already delivered a schema that was never recorded, the epoch ends.
+- *A tailer that dies midway* leaves a start position that no slot can have reached, so the next one begins again.
+
+## Options that lost
+
+These were weighed, and not built.
+
+| option | why not |
+|---|---|
+| The difference goes down the log | It fits one version only, and a dying tailer leaves nodes at several. The tailers would have to elect that version, and have no copy to compare. A first copy made inside the gap would take the difference for its own. |
+| The difference goes through a table | A slot is often lost because Postgres's disk was filling. |
+| Marks as published rows, with tokens | That proves a common past up to the last mark, and repairs a forked copy too. It does not prove that nothing was lost after the mark, which is what lets the epoch go on. |
+| Each node scans | It is the simplest, and remains the fallback. Twenty nodes would read the database twenty times. |
+
+## Figures
+
+FIGURES
+
+## Wrong guesses
+
+- **Marks keyed by the second of the hour.** Two tailers within one second overwrote the only mark that a young copy had. They now take numbers from a sequence.
+- **Counting the copy first,** to size the fingerprints and to skip tables without deletes. That read the copy twice, on one core for each table, with a cache miss for each row. An estimate sizes them now, and sampled keys cut a table into ranges.
+- **Looking a table up by name** left out the ledger, which was then sent whole. That was right but slow, and a test that counts the ops found it.
+
+## What is left
+
+- A failover that lost commits still copies afresh.
+- A node that would have to pass two schemas at once is replaced, since its store takes them only one by one.
+- A transaction that was open for long before the loss holds the horizon back, and every row written since is sent again.
+- A machine that is restored together with its memory keeps its run. If its slot is lost too, and its WAL passes the nodes' versions before any of them looks, only the comparison of keys can notice.
