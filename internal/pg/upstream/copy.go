@@ -62,16 +62,14 @@ func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (vers
 			return 0, err
 		}
 	}
-	group, workCtx := errgroup.WithContext(ctx)
-	for worker := range c.workers {
-		group.Go(func() error { return c.work(workCtx, worker) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := c.run(ctx); err != nil {
 		return 0, err
 	}
 	return version, db.CheckVersion(ctx, epoch, version)
 }
 
+// copier has each table locked from before its plan until its last row. Postgres has room for only some thousands of locks, so
+// just the first worker locks them all. The others lock the large ones, and a small one only while they read it.
 type copier struct {
 	db       *DB
 	epoch    string
@@ -79,9 +77,11 @@ type copier struct {
 	options  CopyOptions
 	workers  []*pgx.Conn // each in a transaction with the snapshot
 	planless []planless.Relation
+	large    []string // the leaves that have several parts
 
 	mu       sync.Mutex
 	parts    []part // still to do
+	left     []part // to the first worker
 	progress Progress
 }
 
@@ -134,14 +134,8 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if c.state, err = latestState(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
-	allowed, err := room.Ask(ctx, control.conn.PgConn())
-	if err != nil {
-		return 0, err
-	}
-	for range min(cmp.Or(c.options.Workers, 1), allowed.ForCopy()) {
-		if err := c.addWorker(ctx, slot.SnapshotName); err != nil {
-			return 0, cmp.Or(c.state.check(ctx, control.conn), err) // a table may be gone
-		}
+	if err := c.addWorker(ctx, slot.SnapshotName); err != nil {
+		return 0, cmp.Or(c.state.check(ctx, control.conn), err) // a table may be gone
 	}
 	if _, err := c.db.checkEpoch(ctx, c.workers[0], c.epoch); err != nil {
 		return 0, err
@@ -168,7 +162,14 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	return uint64(position), c.plan(ctx)
+	allowed, err := room.Ask(ctx, control.conn.PgConn())
+	if err == nil {
+		err = c.plan(ctx)
+	}
+	for err == nil && len(c.workers) < min(c.options.Workers, allowed.ForCopy(), len(c.parts)) {
+		err = c.addWorker(ctx, slot.SnapshotName)
+	}
+	return uint64(position), err
 }
 
 var errLockedAtCopy = fmt.Errorf("starting a copy: a table is locked, so %w", errMigrating)
@@ -186,17 +187,22 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	if err != nil {
 		return err
 	}
-	c.workers = append(c.workers, conn)
-	var names []string
-	for _, t := range c.state.schema.Tables {
-		for _, leaf := range c.state.leaves(t) {
-			names = append(names, leaf.Name)
+	names := c.large
+	if c.workers = append(c.workers, conn); len(c.workers) == 1 {
+		for _, t := range c.state.schema.Tables {
+			for _, leaf := range c.state.leaves(t) {
+				names = append(names, leaf.Name)
+			}
 		}
+	}
+	lock := ""
+	if len(names) > 0 {
+		lock = "lock table " + strings.Join(names, ", ") + " in access share mode;"
 	}
 	_, err = conn.Exec(ctx, fmt.Sprintf(`begin isolation level repeatable read read only; set transaction snapshot '%s';
 		select set_config('lock_timeout', greatest(1, least(setting::int / 2, 3000))::text, true)
 			from pg_settings where name = 'deadlock_timeout';
-		lock table %s in access share mode`, snapshot, strings.Join(names, ", ")))
+		%s savepoint part`, snapshot, lock))
 	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
 		return errLockedAtCopy
 	} else if err != nil {
@@ -205,21 +211,72 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	return nil
 }
 
+// run ends with a statement of the first worker, which shows that it has had its locks throughout.
+func (c *copier) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var others sync.WaitGroup
+	for worker := 1; worker < len(c.workers); worker++ {
+		others.Add(1)
+		group.Go(func() error {
+			defer others.Done()
+			defer hangUp(c.workers[worker])
+			return c.work(ctx, worker)
+		})
+	}
+	done := make(chan struct{})
+	go func() { others.Wait(); close(done) }()
+	group.Go(func() error {
+		for last := false; !last; {
+			if err := c.work(ctx, 0); err != nil {
+				return err
+			}
+			select {
+			case <-done:
+				last = true
+			case <-time.After(time.Second):
+			}
+			if err := c.workers[0].Ping(ctx); err != nil {
+				return err
+			}
+		}
+		c.parts = append(c.parts, c.left...)
+		return c.work(ctx, 0)
+	})
+	return group.Wait()
+}
+
 func (c *copier) work(ctx context.Context, worker int) error {
-	defer hangUp(c.workers[worker])
-	sink := func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }
-	unchanged := func(t *row.Table, key row.Row) error { return c.options.Unchanged(worker, t, key) }
+	conn := c.workers[worker]
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
-		rows, err := p.copy(ctx, c.workers[worker], sink, unchanged)
-		if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
-			err = errors.Join(err, c.hideOversized(ctx, p, err))
+		_, err := conn.Exec(ctx, "lock table only "+p.leaf+" in access share mode nowait")
+		if sqlState(err) == lockNotAvailable && worker > 0 { // DDL is queued behind the first worker
+			c.mu.Lock()
+			c.left, err = append(c.left, p), nil
+			c.mu.Unlock()
+		} else if err == nil {
+			err = c.copyPart(ctx, worker, p)
+		}
+		if err == nil {
+			_, err = conn.Exec(ctx, "rollback to part") // which also lets go of the table's indexes
 		}
 		if err != nil {
 			return fmt.Errorf("copying %s: %w", p.table.Name, err)
 		}
-		c.finished(p, rows)
 	}
 	return nil
+}
+
+func (c *copier) copyPart(ctx context.Context, worker int, p part) error {
+	sink := func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }
+	unchanged := func(t *row.Table, key row.Row) error { return c.options.Unchanged(worker, t, key) }
+	rows, err := p.copy(ctx, c.workers[worker], sink, unchanged)
+	if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
+		err = errors.Join(err, c.hideOversized(ctx, p, err))
+	}
+	if err == nil {
+		c.finished(p, rows)
+	}
+	return err
 }
 
 func (c *copier) nextPart() (p part, ok bool) {

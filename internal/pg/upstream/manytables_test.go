@@ -3,6 +3,8 @@ package upstream
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -110,5 +112,65 @@ func TestAStampChangesWheneverItsShapeDoes(t *testing.T) {
 		if ddl != "alter schema app rename to gone" && ask[bool](f, "select 'app.t' in (select name from levada.restamped())") {
 			t.Fatalf("after %q the table is looked at for ever", ddl)
 		}
+	}
+}
+
+// Postgres's table of locks has room for some thousands.
+func TestACopyLocksEachTableOnceHoweverManyWorkersItHas(t *testing.T) {
+	t.Parallel()
+	const count, workers = 60, 4
+	ddl, list := manyTables(count)
+	f := follow(t, pgtest.Database(t, ddl), list)
+	var mu sync.Mutex
+	most := 0
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: workers, Sink: func(int, *row.Table, row.Row) error {
+		mu.Lock()
+		defer mu.Unlock()
+		most = max(most, ask[int](f, `select count(*) from pg_locks join pg_class c on c.oid = relation and relname ~ '^t\d'
+			where database = (select oid from pg_database where datname = current_database())`))
+		return nil
+	}})
+	if f.must(err); most < count || most > count+3*workers {
+		t.Errorf("it had %d locks on %d tables and their indexes", most, count)
+	}
+}
+
+// The migration queues behind the first worker's lock, and any other worker would queue behind the migration.
+func TestACopyEndsThoughMigrationsQueueBehindIt(t *testing.T) {
+	t.Parallel()
+	const count = 6
+	ddl, list := manyTables(count)
+	f := follow(t, pgtest.Database(t, ddl), list)
+	var truncated []func()
+	var rows atomic.Int64
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 4,
+		Begin: func(uint64, *row.Schema) error {
+			for i := range count {
+				truncated = append(truncated, f.meanwhile(pgtest.Connect(t, f.url), fmt.Sprint("truncate t", i)))
+			}
+			return nil
+		},
+		Sink: func(int, *row.Table, row.Row) error { rows.Add(1); return nil }})
+	if f.must(err); rows.Load() != count {
+		t.Errorf("it copied %d of %d rows", rows.Load(), count)
+	}
+	for _, done := range truncated {
+		done()
+	}
+}
+
+func TestACopyFailsIfItsLocksWereLost(t *testing.T) {
+	t.Parallel()
+	ddl, list := manyTables(6)
+	f := follow(t, pgtest.Database(t, ddl), list)
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 4,
+		Begin: func(uint64, *row.Schema) error {
+			f.exec(`select pg_terminate_backend(pid, 5000) from pg_locks where relation = 't5'::regclass
+				and database = (select oid from pg_database where datname = current_database())`, "truncate t5")
+			return nil
+		},
+		Sink: func(int, *row.Table, row.Row) error { return nil }})
+	if err == nil {
+		t.Error("it has missed a row")
 	}
 }

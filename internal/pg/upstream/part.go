@@ -19,6 +19,7 @@ const partBytes = 16 << 20
 // part is a range of pages of one leaf.
 type part struct {
 	table *row.Table
+	leaf  string
 	rows  string // SQL: what follows FROM
 	bytes int64
 	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
@@ -65,14 +66,17 @@ func (c *copier) plan(ctx context.Context) error {
 				if c.state.Entries[t.Name].Note.Shape.syncsGenerated(t) {
 					return errors.New(cannotCopy(c.planless[i]).String())
 				}
-				c.parts = slices.Insert(c.parts, 0, part{table: t, bytes: size, planless: leaf.Name}) // long parts go first
+				c.parts = slices.Insert(c.parts, 0, part{table: t, leaf: leaf.Name, bytes: size, planless: leaf.Name}) // long parts go first
 				continue
+			}
+			if size > partBytes {
+				c.large = append(c.large, leaf.Name)
 			}
 			for start := int64(0); start < size; start += partBytes {
 				end := min(start+partBytes, size)
 				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
 					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{table: t, rows: rows, bytes: end - start, awaited: awaited, horizon: horizon})
+				c.parts = append(c.parts, part{table: t, leaf: leaf.Name, rows: rows, bytes: end - start, awaited: awaited, horizon: horizon})
 			}
 		}
 	}

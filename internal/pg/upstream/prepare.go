@@ -45,9 +45,9 @@ func setIdentities(ctx context.Context, conn *pgx.Conn, notes []note) error {
 	return nil
 }
 
-// triggerChanges returns the statements that leave the trigger for generated columns on just the tables that need it,
-// each naming the right columns.
-func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note) ([]string, error) {
+// triggerChanges returns the statements that give the trigger for generated columns to the tables that need it, each naming
+// the right columns. If the notes are all that there are, it is also taken from any other table.
+func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note, all bool) ([]string, error) {
 	var changes []string
 	needed := []uint32{}
 	for _, n := range notes {
@@ -67,16 +67,16 @@ func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note) ([]string
 	}
 	// Postgres copies the trigger to a new partition only for a role that may run its function.
 	rows, _ := conn.Query(ctx, `select format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
-		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1)
+		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1) and $2
 		union select format('grant execute on function levada.emit_generated to %s', relowner::regrole) from pg_class
-		where oid = any ($1) and not has_function_privilege(relowner, 'levada.emit_generated'::regproc, 'execute')`, needed)
+		where oid = any ($1) and not has_function_privilege(relowner, 'levada.emit_generated'::regproc, 'execute')`, needed, all)
 	first, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return append(first, changes...), err
 }
 
-// prepare makes both kinds of change, in the transaction that begins an epoch. A table whose trigger this role may not
+// prepare makes both kinds of change, in a transaction of a mint. A table whose trigger this role may not
 // create is left to the reconciler, which tells the operator.
-func prepare(ctx context.Context, conn *pgx.Conn, notes []note) error {
+func prepare(ctx context.Context, conn *pgx.Conn, notes []note, all bool) error {
 	if err := setIdentities(ctx, conn, notes); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func prepare(ctx context.Context, conn *pgx.Conn, notes []note) error {
 			allowed = append(allowed, n)
 		}
 	}
-	changes, err := triggerChanges(ctx, conn, allowed)
+	changes, err := triggerChanges(ctx, conn, allowed, all)
 	if err == nil && len(changes) > 0 {
 		_, err = conn.Exec(ctx, fmt.Sprintf("set local lock_timeout = '%s'; %s; set local lock_timeout = 0",
 			tablePatience, strings.Join(changes, "; ")))

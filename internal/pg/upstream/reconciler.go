@@ -181,7 +181,7 @@ func (r *reconciler) publish(s *state) error {
 	for _, name := range unwanted {
 		err = errors.Join(err, r.alterPublication(r.running, "alter publication levada drop table only "+name))
 	}
-	changes, failure := triggerChanges(r.running, r.conn, notes)
+	changes, failure := triggerChanges(r.running, r.conn, notes, true)
 	for _, sql := range changes {
 		err = errors.Join(err, r.alterPublication(r.running, sql))
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -304,12 +303,12 @@ var ownPublished = []string{"levada.ended", "levada.synced", "levada.fill", "lev
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
-func (c *slotClaim) publish(ctx context.Context, attempt int) (*state, error) {
+func (c *slotClaim) publish(ctx context.Context) (*state, error) {
 	notes, err := c.freshNotes(ctx)
 	if err == nil && len(notes) == 0 {
-		notes, err = c.publishFirst(ctx, attempt)
+		notes, err = c.publishFirst(ctx)
 	} else if err == nil {
-		notes, err = c.publishStored(ctx, notes, attempt)
+		notes, err = c.publishStored(ctx, notes)
 	}
 	if err != nil {
 		return nil, err
@@ -322,47 +321,42 @@ func (c *slotClaim) publish(ctx context.Context, attempt int) (*state, error) {
 }
 
 // publishStored returns the notes as they are afterwards, since a shape covers the publication.
-func (c *slotClaim) publishStored(ctx context.Context, notes []note, attempt int) (_ []note, err error) {
-	if err := lockTables(ctx, c.conn, notes, attempt); err != nil {
+func (c *slotClaim) publishStored(ctx context.Context, notes []note) (_ []note, err error) {
+	if err := lockTables(ctx, c.conn, notes); err != nil {
 		return nil, err
 	}
-	if err := prepare(ctx, c.conn, notes); err != nil {
+	if err := prepare(ctx, c.conn, notes, true); err != nil {
 		return nil, err
 	}
 	if notes, err = c.freshNotes(ctx); err != nil {
 		return nil, err
 	}
-	names := slices.Clone(ownPublished)
+	var fit []note
 	for _, n := range notes {
 		switch err := n.check(ctx, c.conn); {
 		case err == nil:
-			names = append(names, n.Wanted.quoted())
+			fit = append(fit, n)
 		case !errors.Is(err, ErrSetup) || n.Wanted.Name == row.Ledger().Name:
 			return nil, err
 		}
 	}
-	if err := createPublication(ctx, c.conn, names); err != nil {
+	if err := publishTables(ctx, c.conn, fit); err != nil {
 		return nil, err
 	}
 	return c.freshNotes(ctx)
 }
 
-func createPublication(ctx context.Context, conn *pgx.Conn, tables []string) error {
-	_, err := conn.Exec(ctx, "create publication levada for table "+strings.Join(tables, ", ")+handOverSQL)
-	return err
-}
-
 // publishFirst gives a new installation this process's configuration. That is the file as it was when the process
 // started, and rules may have been tightened since. So it never replaces another, and never follows a restore.
 // The tables are noted last, and so only once.
-func (c *slotClaim) publishFirst(ctx context.Context, attempt int) ([]note, error) {
+func (c *slotClaim) publishFirst(ctx context.Context) ([]note, error) {
 	if _, err := c.conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
 		return nil, err
 	}
 	if notes, err := readNotes(ctx, c.conn); err != nil {
 		return nil, err
 	} else if len(notes) > 0 {
-		return c.publishStored(ctx, notes, attempt)
+		return c.publishStored(ctx, notes)
 	}
 	if err := checkInstalled(ctx, c.conn); err != nil {
 		return nil, err
@@ -371,17 +365,13 @@ func (c *slotClaim) publishFirst(ctx context.Context, attempt int) ([]note, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := lockTables(ctx, c.conn, described.notes, attempt); err != nil {
+	if err := lockTables(ctx, c.conn, described.notes); err != nil {
 		return nil, err
 	}
-	if err := prepare(ctx, c.conn, described.notes); err != nil {
+	if err := prepare(ctx, c.conn, described.notes, true); err != nil {
 		return nil, err
 	}
-	names := slices.Clone(ownPublished)
-	for _, n := range described.notes {
-		names = append(names, n.Wanted.quoted())
-	}
-	if err := createPublication(ctx, c.conn, names); err != nil {
+	if err := publishTables(ctx, c.conn, described.notes); err != nil {
 		return nil, err
 	}
 	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources); err != nil {

@@ -9,124 +9,142 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// A mint locks many tables in one transaction, in a mode that conflicts with migrations, index builds and VACUUM. If it
-// waited for one table while it had another, it could hold up the app's use of that, or deadlock with the app. So if a table
-// is busy, it lets go of everything and begins again, by queueing for that table alone.
-//
-// There may never be a moment at which all tables are free, and nothing is synced until the mint ends. So later attempts
-// wait for the other tables too, and keep what they have: first briefly, and in the end for as long as it takes.
-const (
-	attemptsWithoutWaiting = 2
-	attemptsWithALimit     = 20
-)
+// To publish a table takes a lock that conflicts with migrations, index builds and VACUUM. If a mint waited for one table
+// while it had another, it could hold up the app's use of that, or deadlock with the app. So it never waits in the transaction
+// that publishes the free tables. It first publishes each busy one in a transaction of its own, and needs no lock on it again.
 
-// lockTimeout is the lock_timeout of an attempt, in SQL. The brief one outlasts deadlock_timeout, which is when an autovacuum
-// gives way. It ends before twice that, so whoever begins to wait for this session meanwhile never finds a deadlock.
-func lockTimeout(attempt int) string {
-	if attempt < attemptsWithALimit {
-		return "(select least(setting::int * 1.5, 1e9)::int from pg_settings where name = 'deadlock_timeout')"
-	}
-	return "0"
-}
+// busyTablesError has the notes of the tables that a mint could not lock at once.
+type busyTablesError []note
 
-// busyTableError is the quoted name of a table that a mint could not lock in time.
-type busyTableError struct {
-	table string
-	all   []string // those that the attempt wanted
-}
+func (e busyTablesError) Error() string { return e[0].Wanted.Name + " is locked" }
 
-func (e busyTableError) Error() string { return e.table + " is locked" }
-
-// publishWhenFree commits publish.
+// publishWhenFree commits publish. After a failure it leaves no table published, since nobody would look after its key.
 func (c *slotClaim) publishWhenFree(ctx context.Context) (first *state, err error) {
-	var awaited busyTableError
-	for attempt := 0; ; attempt++ {
+	for begun := false; ; begun = true {
 		err = pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) {
-			if awaited.table != "" {
-				if err := awaitTable(ctx, c.conn, awaited); err != nil {
-					return err
-				}
-			}
-			first, err = c.publish(ctx, attempt)
+			first, err = c.publish(ctx)
 			return err
 		})
-		table, busy := errors.AsType[busyTableError](err)
-		if !busy {
-			return first, err
+		busy, again := errors.AsType[busyTablesError](err)
+		for i := 0; i < len(busy) && again; i++ {
+			c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", busy[i].Wanted.Name)
+			err = publishAlone(ctx, c.conn, busy[i])
+			// The next attempt sees what has become of a table that was changed or dropped meanwhile.
+			again = err == nil || errors.Is(err, ErrSetup) ||
+				slices.Contains([]string{undefinedTable, lockNotAvailable, deadlockDetected}, sqlState(err))
 		}
-		awaited = table
-		c.db.log.Info("the new epoch waits for a migration, an index build or a VACUUM", "table", awaited.table)
-		// This fills the session's catalog cache. Else LOCK would queue with a snapshot, for which an index build would wait.
-		if _, err := c.conn.Exec(ctx, "select has_table_privilege($1::text, 'update')", awaited.table); err != nil {
-			return nil, err
+		if again {
+			continue
+		} else if err != nil && (begun || len(busy) > 0) {
+			_, failure := c.conn.Exec(ctx, "drop publication if exists levada")
+			err = errors.Join(err, failure)
 		}
+		return first, err
 	}
 }
 
-// awaitTable queues for the busy table, and tries for all others in the same round trip. So it is there before a job
-// that goes through the tables one by one, as vacuumdb does.
-func awaitTable(ctx context.Context, conn *pgx.Conn, busy busyTableError) error {
-	statements := []string{lockSQL(busy.table), "savepoint others"}
-	for _, table := range busy.all {
-		statements = append(statements, lockSQL(table)+" nowait")
-	}
-	_, err := conn.Exec(ctx, strings.Join(statements, ";")+";release others")
+// publishAlone waits for a table, and then goes by its shape as it is under the lock.
+func publishAlone(ctx context.Context, conn *pgx.Conn, n note) error {
+	relations, err := relationsToLock(ctx, conn, &n)
 	if err != nil {
-		if _, undone := conn.Exec(ctx, "rollback to others"); undone == nil {
-			return nil
-		}
+		return err
 	}
-	return busy.explain(err)
+	reread := func() error {
+		n.Shape = tableShape{}
+		return conn.QueryRow(ctx, "select levada.table_shape($1)", n.Wanted).Scan(&n.Shape)
+	}
+	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+		if _, err := conn.Exec(ctx, lockSQL(relations, "")); err != nil {
+			return err
+		}
+		if err := reread(); err != nil {
+			return err
+		}
+		if err := prepare(ctx, conn, []note{n}, false); err != nil {
+			return err
+		}
+		if err := reread(); err != nil {
+			return err
+		}
+		if err := n.check(ctx, conn); err != nil {
+			return err
+		}
+		return publishTables(ctx, conn, []note{n})
+	})
 }
 
 // lockSQL uses a mode that holds up no reader or writer.
-func lockSQL(table string) string {
-	return "lock table only " + table + " in share update exclusive mode"
-}
-
-func (e busyTableError) explain(err error) error {
-	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
-		return e
+func lockSQL(relations []string, option string) string {
+	if len(relations) == 0 {
+		return "select"
 	}
-	return err
+	return "lock table only " + strings.Join(relations, ", only ") + " in share update exclusive mode " + option
 }
 
-// lockTables locks what the publication will, and the partitions that prepare will change.
-func lockTables(ctx context.Context, conn *pgx.Conn, notes []note, attempt int) error {
-	var changed, leaves []uint32
+// relationsToLock names what publishing a table will lock, and what prepare will change. That fills the session's catalog
+// cache, without which LOCK would queue with a snapshot, for which an index build would wait.
+func relationsToLock(ctx context.Context, conn *pgx.Conn, n *note) ([]string, error) {
+	var changed []uint32
+	for _, leaf := range n.Shape.Leaves {
+		if leaf.lacksIdentity() || !slices.Equal(leaf.Emitted.columns(), n.triggerColumns()) {
+			changed = append(changed, leaf.OID)
+		}
+	}
+	if changed == nil && n.Shape.Published != 0 {
+		return nil, nil
+	}
+	rows, _ := conn.Query(ctx, `select oid::regclass::text from pg_class
+		where (oid = any ($1) or oid = any ($2) and not relispartition)
+			and has_table_privilege(oid::regclass::text, 'update, delete, truncate') order by oid`,
+		append(changed, n.Shape.OID), n.Shape.leafOIDs())
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// lockTables waits for none of the tables. Its error names all that are busy.
+func lockTables(ctx context.Context, conn *pgx.Conn, notes []note) error {
+	var busy busyTablesError
 	for _, n := range notes {
 		if err := n.prepared().check(ctx, conn); errors.Is(err, ErrSetup) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		changed = append(changed, n.Shape.OID)
-		for _, leaf := range n.Shape.Leaves {
-			leaves = append(leaves, leaf.OID)
-			if leaf.lacksIdentity() || !slices.Equal(leaf.Emitted.columns(), n.triggerColumns()) {
-				changed = append(changed, leaf.OID)
-			}
+		relations, err := relationsToLock(ctx, conn, &n)
+		if err != nil {
+			return err
+		}
+		_, err = conn.Exec(ctx, "savepoint one; "+lockSQL(relations, "nowait")+"; release one")
+		if sqlState(err) == lockNotAvailable {
+			busy = append(busy, n)
+			_, err = conn.Exec(ctx, "rollback to one; release one")
+		}
+		if err != nil {
+			return err
 		}
 	}
-	rows, _ := conn.Query(ctx, `select oid::regclass::text from pg_class
-		where (oid = any ($1) or oid = any ($2) and not relispartition or oid = any ($3::text[]::regclass[]))
-			and has_table_privilege(oid, 'update, delete, truncate') order by oid`, changed, leaves, ownPublished)
-	tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
+	if busy != nil {
+		return busy
+	}
+	return nil
+}
+
+// publishTables adds those that are not yet published. The first call makes the publication.
+func publishTables(ctx context.Context, conn *pgx.Conn, notes []note) error {
+	var exists bool
+	if err := conn.QueryRow(ctx, "select exists (select from pg_publication where pubname = 'levada')").Scan(&exists); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, "select set_config('lock_timeout', "+lockTimeout(attempt)+"::text, true)"); err != nil {
-		return err
-	}
-	option := ""
-	if attempt < attemptsWithoutWaiting {
-		option = " nowait"
-	}
-	for _, table := range tables {
-		if _, err := conn.Exec(ctx, lockSQL(table)+option); err != nil {
-			return busyTableError{table, tables}.explain(err)
+	var names []string
+	for _, n := range notes {
+		if n.Shape.Published == 0 {
+			names = append(names, n.Wanted.quoted())
 		}
 	}
-	_, err = conn.Exec(ctx, "set local lock_timeout = 0")
+	var err error
+	if !exists {
+		_, err = conn.Exec(ctx, "create publication levada for table "+strings.Join(append(names, ownPublished...), ", ")+handOverSQL)
+	} else if names != nil {
+		_, err = conn.Exec(ctx, "alter publication levada add table "+strings.Join(names, ", "))
+	}
 	return err
 }

@@ -67,27 +67,44 @@ func queueSQL(table string) string {
 		and database = (select oid from pg_database where datname = current_database())`
 }
 
-// Like autovacuum with a backlog, the app takes the other table, if it can, before it gives up the one that the mint wants.
-func TestAMintEndsThoughSomeTableIsAlwaysLocked(t *testing.T) {
+// Like autovacuum with a backlog, the app takes the other table before it gives up the one that the mint wants.
+func TestAMintWaitsOnceForEachTableAndHoldsNoOtherMeanwhile(t *testing.T) {
 	t.Parallel()
 	f, holder, finish := mintBehind(t)
-	next, held, other := pgtest.Connect(f, f.url), "z", "a"
-	for turn := 0; ; turn++ {
-		f.awaitSQL("exists (" + queueSQL(held) + ")")
-		_, err := next.Exec(f.ctx, "begin; lock table "+other+" in share update exclusive mode nowait")
-		f.goOn(holder, "commit")
-		if sqlState(err) == lockNotAvailable {
-			break
-		}
-		f.must(err)
-		if turn == 30 {
-			t.Error("the mint gives up every table that it has waited for")
-			break
-		}
-		holder, next, held, other = next, holder, other, held
-	}
-	f.goOn(next, "rollback")
+	next := pgtest.Connect(f, f.url)
+	f.awaitSQL("exists (" + queueSQL("z") + ")")
+	f.goOn(next, "begin; lock table a nowait")
+	f.goOn(holder, "commit")
+	f.awaitSQL("exists (" + queueSQL("a") + ")")
+	f.goOn(holder, "begin; lock table z nowait; rollback; begin; lock table z in share update exclusive mode nowait")
+	f.goOn(next, "commit")
 	finish()
+	f.goOn(holder, "rollback")
+	f.retail(TailOptions{})
+	f.recopy()
+	if f.verify(); f.schema.Table("a") == nil || f.schema.Table("z") == nil {
+		t.Errorf("a table is not served: %s", f.schema.Text())
+	}
+}
+
+func TestAMintDoesNotPublishATableThatLostItsKeyWhileItWaited(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, pgtest.Database(t, "create table a (id int primary key); create table z (id int primary key)"), tables("a", "z"))
+	_, err := f.db.Install(f.ctx)
+	f.must(err)
+	first, second := f.open("lock table a"), f.open("lock table z")
+	minted := make(chan error, 1)
+	go func() {
+		_, err := f.db.Tail(f.ctx, TailOptions{})
+		minted <- err
+	}()
+	f.awaitSQL("exists (" + queueSQL("a") + ")")
+	f.goOn(first, "commit")
+	f.awaitSQL("exists (" + queueSQL("z") + ")")
+	f.goOn(second, "alter table z drop constraint z_pkey; commit")
+	if f.wantError(<-minted, ErrSetup); ask[bool](f, "select exists (select from pg_publication)") {
+		t.Error("the failed mint has left a publication")
+	}
 }
 
 func TestAMintKeepsItsTurnAtATableWithAQueue(t *testing.T) {
@@ -102,22 +119,5 @@ func TestAMintKeepsItsTurnAtATableWithAQueue(t *testing.T) {
 		t.Error("the mint lost its turn")
 	}
 	f.goOn(next, "commit")
-	finish()
-}
-
-// vacuumdb asks for its next table one round trip after it has let go of the last, so the mint must not take longer.
-func TestAMintTakesTheOtherTablesWithTheOneThatItWaitedFor(t *testing.T) {
-	t.Parallel()
-	f, holder, finish := mintBehind(t)
-	f.awaitSQL("exists (" + queueSQL("z") + ")")
-	gate := f.open("lock table levada.revision") // stops the mint at its next statement
-	f.goOn(holder, "commit")
-	f.awaitSQL("exists (" + queueSQL("levada.revision") + ")")
-	_, err := holder.Exec(f.ctx, "begin; lock table a in share update exclusive mode nowait")
-	if sqlState(err) != lockNotAvailable {
-		t.Errorf("a job got to its next table before the mint: %v", err)
-	}
-	f.goOn(holder, "rollback")
-	f.goOn(gate, "commit")
 	finish()
 }
