@@ -48,6 +48,5 @@ FIGURES
 ## What is left
 
 - A failover that lost commits still copies afresh.
-- A node that would have to pass two schemas at once is replaced, since its store takes them only one by one.
 - A transaction that was open for long before the loss holds the horizon back, and every row written since is sent again.
 - A machine that is restored together with its memory keeps its run. If its slot is lost too, and its WAL passes the nodes' versions before any of them looks, only the comparison of keys can notice.

@@ -27,14 +27,11 @@ type mending struct {
 // repair takes the copy over the gap that a lost slot has left, while the sink goes on with its last version. If the gap
 // is of another kind, or the copy cannot be repaired, the error includes the gap.
 func (t *ticker) repair(ctx context.Context, gap error) error {
-	base, err := t.findBase(ctx)
-	if err != nil {
-		return fmt.Errorf("%w (%w)", gap, err)
-	}
-	t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
 	began := time.Now()
 	for pause := leastPause; ; pause = min(2*pause, mostPause) {
-		if base != nil {
+		base, err := t.findBase(ctx)
+		if err == nil {
+			t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
 			err = t.beginMending(ctx, base)
 		}
 		switch {
@@ -48,11 +45,10 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 			errors.Is(err, ErrNewEpoch):
 			return fmt.Errorf("%w (%w)", gap, err)
 		}
-		t.logger.Warn("cannot repair the copy for now; trying again", "error", err)
+		t.logger.Warn("cannot get past a gap in the log for now; trying again", "error", err)
 		if !sleep(ctx, pause) {
 			return context.Cause(ctx)
 		}
-		base, err = t.findBase(ctx)
 	}
 }
 

@@ -114,8 +114,13 @@ func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
 // may have inherited part of a backfill.
 func (f *finder) begin(version uint64, schema *row.Schema) error {
 	had := f.Base.Schema
-	if schema.Number != had.Number && schema.Number != had.Number+1 {
-		return fmt.Errorf("%w: it has schema %d, and Postgres has come to %d", upstream.ErrNoRepair, had.Number, schema.Number)
+	for had.Number+1 < schema.Number { // a copy takes each number in turn, and these are never shown
+		next := had.Replacing(had.Tables)
+		next.Number++
+		if err := f.difference.add([]row.Op{{Kind: row.Migrate, Row: next.TextAfter(had)}}, true); err != nil {
+			return err
+		}
+		had = next
 	}
 	f.difference.Version, f.heirs = version, make([]*table, len(schema.Tables))
 	var ops []row.Op

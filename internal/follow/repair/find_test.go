@@ -3,13 +3,13 @@ package repair
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +22,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
+
+var seeds = flag.Int("seeds", 6, "how many random cases to run")
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
@@ -176,11 +178,22 @@ func (r *rig) find() (*Difference, error) {
 	return Find(r.Context(), Options{Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: snapshot, Dir: r.TempDir(), Workers: 4, rangeKeys: r.rangeKeys})
 }
 
+// pastMigrations tries again while the tailer is behind a migration, or a backfill is under way.
+func (r *rig) pastMigrations(do func() error) {
+	r.Helper()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if err := do(); err == nil || !strings.Contains(err.Error(), "migration") || time.Since(began) > time.Minute {
+			r.must(err)
+			return
+		}
+	}
+}
+
 // repair applies the difference as another node would get it, and returns how many ops it had.
 func (r *rig) repair() int {
 	r.Helper()
-	found, err := r.find()
-	r.must(err)
+	var found *Difference
+	r.pastMigrations(func() (err error) { found, err = r.find(); return err })
 	defer found.Release()
 	d, err := Receive(r.TempDir(), found.Open())
 	r.must(err)
@@ -216,19 +229,29 @@ func (r *rig) rows() map[string]uint64 {
 // verify compares the copy with a new one.
 func (r *rig) verify() {
 	r.Helper()
-	var mu sync.Mutex
-	extra := r.rows()
-	_, err := r.db.Copy(r.Context(), r.tail.Epoch().ID, upstream.CopyOptions{Sink: func(_ int, t *row.Table, cells row.Row) error {
-		mu.Lock()
-		defer mu.Unlock()
-		id := fmt.Sprintf("%s %q", t.Name, cells)
-		if _, has := extra[id]; !has {
-			return fmt.Errorf("the copy lacks %.200s", id)
-		}
-		delete(extra, id)
-		return nil
-	}})
-	r.must(err)
+	var extra map[string]uint64
+	r.pastMigrations(func() error {
+		r.catchUp()
+		extra = r.rows()
+		_, err := r.db.Copy(r.Context(), r.tail.Epoch().ID, upstream.CopyOptions{
+			Begin: func(_ uint64, s *row.Schema) error {
+				filling := slices.ContainsFunc(s.Tables, func(t *row.Table) bool { return t.Hidden && t.Name != "" })
+				if filling || s.Number != r.copy.Origin().Epoch.Schema.Number {
+					return errors.New("a migration is under way")
+				}
+				return nil
+			},
+			Sink: func(_ int, t *row.Table, cells row.Row) error {
+				id := fmt.Sprintf("%s %q", t.Name, cells)
+				if _, has := extra[id]; !has {
+					return fmt.Errorf("the copy lacks %.200s", id)
+				}
+				delete(extra, id)
+				return nil
+			},
+		})
+		return err
+	})
 	for id := range maps.Keys(extra) {
 		r.Fatalf("the copy still has %.200s", id)
 	}
@@ -250,7 +273,6 @@ var changes = []string{
 	"insert into p values (N, 0) on conflict (id) do update set n = p.n + 1",
 }
 
-// These come only in the gap, where their backfills cannot be under way at a comparison.
 var upheavals = []string{
 	"vacuum freeze", "vacuum full a", "cluster b using b_pkey", "truncate p1", "truncate b; insert into b values (N, 'new', N)",
 	"alter table a add cN_R int default N", "alter table p add cN_R float8 default random()",
@@ -259,11 +281,11 @@ var upheavals = []string{
 
 func TestRandomGapsAreRepairedExactly(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, random := newRig(t, tablesSQL, "a", "b", "p"), rand.New(rand.NewPCG(seed, 0))
-			r.rangeKeys = int(seed) * 20
+			r.rangeKeys = int(seed%6) * 20
 			statements := 0
 			do := func(from []string, times int) {
 				for range times {
@@ -287,10 +309,10 @@ func TestRandomGapsAreRepairedExactly(t *testing.T) {
 				do(upheavals, round)
 				do(changes, 5)
 				r.retail()
+				do(upheavals, int(seed%3)*2)
 				do(changes, 5)
 				r.repair()
 				do(changes, 5)
-				r.catchUp()
 				r.verify()
 			}
 		})

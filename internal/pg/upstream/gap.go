@@ -172,7 +172,7 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
 			coalesce(bool_or(history = $2 and number = -1 and position < $1), false),
 			coalesce(bool_or(history = $2 and position >= $1), false),
-			coalesce(max(horizon::text::int8) filter (where position <= $1
+			coalesce(max(horizon::text::int8) filter (where history = $2 and position <= $1
 				and horizon::text::int8 > pg_snapshot_xmax(pg_current_snapshot())::text::int8 - (1 << 30)), 0) -- far from wrapping around
 		from levada.mark`, version, history).Scan(&revisions, &forked, &shared, &b.horizon)
 	switch {
