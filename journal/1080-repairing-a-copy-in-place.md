@@ -43,6 +43,7 @@ FIGURES
 
 - **Marks keyed by the second of the hour.** Two tailers within one second overwrote the only mark that a young copy had. They now take numbers from a sequence.
 - **Counting the copy first,** to size the fingerprints and to skip tables without deletes. That read the copy twice, on one core for each table, with a cache miss for each row. An estimate sizes them now, and sampled keys cut a table into ranges.
+- **That only a new epoch makes the slot jump.** A node that saw the new slot before it heard the tailer took itself to be cut off from the log, and sent its clients away. The test of a failover found it.
 - **Looking a table up by name** left out the ledger, which was then sent whole. That was right but slow, and a test that counts the ops found it.
 
 ## What is left

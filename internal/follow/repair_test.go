@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (
@@ -82,6 +83,19 @@ func TestAnotherNodeTakesOverARepair(t *testing.T) {
 	back := w.restart(nodes[0])
 	back.wantRepaired(w.grow(1), epoch)
 	back.want(0, 0, 0)
+}
+
+func TestANewSlotWhoseTailerIsNotYetHeardIsNoFaultOfTheNode(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.current()
+	w.loseSlot(dropSlot)
+	tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
+	must(t, err)
+	defer tail.Close()
+	await(t, "the dead tailer to be missed", func() bool { return !n.config.Log.HearsTailer() })
+	if (&ticker{Follower: n.Follower, epoch: n.state().epoch}).examineStall(t.Context()); n.Outdated() != "" {
+		t.Error(n.Outdated())
+	}
 }
 
 func TestALoneNodeRepairsItsCopyAtItsStart(t *testing.T) {

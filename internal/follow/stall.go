@@ -49,9 +49,10 @@ func (t *ticker) examineStall(ctx context.Context) {
 		// A tailer that started while the log was down does not know that. If this fails, the next look tries again.
 		_ = t.checkVersion(ctx, uint64(version))
 	case uint64(version) < now.Confirmed && !heard && !t.config.Log.HearsTailer():
-		// The slot of a new epoch starts further on, a moment before its tailer is heard. So that one must be seen to move.
+		// A new slot starts further on, a moment before its tailer is heard. So that one must be seen to move.
 		moved := t.unheardAt > uint64(version) && now.Confirmed > t.unheardAt
-		if t.unheardAt = now.Confirmed; !moved && t.checkVersion(ctx, uint64(version)) != nil {
+		t.unheardAt = now.Confirmed
+		if gap, err := t.config.Upstream.GapAfter(ctx, t.epoch, uint64(version)); !moved && (gap || err != nil) {
 			return
 		}
 		t.outdated.Store(&finding{version, "a tailer that it does not hear is delivering commits: " +

@@ -57,8 +57,10 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 func (t *ticker) openReader() {
 	t.reader = t.config.Log.ReadAndStage(t.epoch, t.copy.Version(), t.copy.Committed(), t.config.Dir, t.beginStage)
 	t.reader.Lost = func(ctx context.Context) bool {
-		_, err := t.findBase(ctx)
-		return err == nil
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		gap, _ := t.config.Upstream.GapAfter(ctx, t.epoch, t.copy.Version())
+		return gap
 	}
 }
 

@@ -143,6 +143,17 @@ func (g *guard) mark(ctx context.Context) error {
 const replaceMarkSQL = `on conflict (number) do update
 	set position = excluded.position, horizon = excluded.horizon, history = excluded.history`
 
+// GapAfter reports whether a slot was lost after a version. It fails as CheckVersion does unless the epoch is current.
+func (db *DB) GapAfter(ctx context.Context, epoch string, version uint64) (bool, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return false, err
+	}
+	defer hangUp(conn)
+	e, err := db.checkEpoch(ctx, conn, epoch)
+	return err == nil && version < e.began, err
+}
+
 // ErrNoRepair says that a copy cannot be repaired, and must be replaced.
 var ErrNoRepair = errors.New("the copy cannot be repaired")
 
