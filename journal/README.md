@@ -649,3 +649,4 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
+- [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy
