@@ -28,6 +28,8 @@ func changeRate(s *stack) {
 	fmt.Printf("the copy has %.0f bytes a row\n", folderBytes(s.dir+"/node")/float64(*rowCount))
 	for _, rate := range offeredRates() {
 		finish, used := probe(node), meter(tailer, log, node)
+		tailer.profile(fmt.Sprint("rate", rate), *seconds-1)
+		node.profile(fmt.Sprint("rate", rate), *seconds-1)
 		made := churn(rate, rate**seconds)
 		fmt.Printf("offered %d rows/s, Postgres made %.0f: %v%s\n", rate, made, finish(), used())
 	}
