@@ -221,6 +221,7 @@ func tailerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			go cores.Govern(cmd.Context())
 			return node.RunTailer(cmd.Context(), shared)
 		},
 	}
@@ -250,6 +251,7 @@ func logCommand() *cobra.Command {
 			if server.TLS, err = cluster.tls(); err != nil {
 				return err
 			}
+			go cores.Govern(cmd.Context())
 			running, err := changelog.StartServer(server)
 			if err != nil {
 				return err

@@ -277,3 +277,23 @@ func TestRandomOpenTransactionsAddUpToWhatPostgresHas(t *testing.T) {
 		})
 	}
 }
+
+// Jobs that load data commonly do these things too.
+func TestAJobsOwnTablesAndATruncationLeaveItStaged(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		f := followStreamed(t, triggered)
+		for _, beside := range []string{
+			"create temp table scratch as select 1 id; create index on scratch (id); drop table scratch",
+			"create table unsynced (id int primary key); insert into unsynced values (1); drop table unsynced",
+			"analyze other", "lock other", "truncate other",
+		} {
+			t.Log(beside)
+			f.exec("delete from other")
+			f.verify()
+			f.staged = 0
+			f.begin(beside, insertRange("other", 1, 10_000), beside, insertRange("other", 10_001, 20_000), "commit")
+			f.wantStages(0, 1)
+		}
+		f.verify()
+	})
+}
