@@ -3,8 +3,11 @@ package changelog
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -190,4 +193,33 @@ func TestATailerForgetsAStageOnlyOnceTheStreamHasIt(t *testing.T) {
 			t.Errorf("with the stream at %d, whether the stage is kept is %v", stored, p.stages.get(7) != nil)
 		}
 	}
+}
+
+func TestAStageNeedsNothingThatTheStreamHasTrimmed(t *testing.T) {
+	simulated(t, Config{MaxBytes: 1 << 20}, func(t *testing.T, l *Log) {
+		s := startScript(t, l, "e", 1, 0)
+		open, end := stageOf(7, 100)
+		s.send(open...)
+		for version := range uint64(30) {
+			s.send(commit(10+version, 100<<10))
+		}
+		awaitStored(t, l, 39)
+		r := stagingReader(t, l, 39, new(recorder))
+		s.send(end)
+		wantCommit(t, r, end, opsOf(open), nil)
+	})
+}
+
+func TestATailerWhoseDiskRefusesAStageEndsItsRun(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		open, _ := stageOf(7, 30)
+		err := l.publish(t.Context(), run{
+			database: "db", epoch: "e", dir: t.TempDir() + "/missing", buffered: func() bool { return false },
+			next:    func(context.Context) (row.Transaction, error) { return open[0], nil },
+			unstage: func(stage uint64, cause error) error { return fmt.Errorf("stage %d: %w", stage, cause) },
+		}, 0)
+		if !errors.Is(err, os.ErrNotExist) || !strings.HasPrefix(err.Error(), "stage 7") {
+			t.Errorf("the run ended with %v", err)
+		}
+	})
 }

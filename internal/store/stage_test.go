@@ -302,3 +302,28 @@ func TestATickListsAStagesSmallTablesAndOnlyNamesItsLargeOne(t *testing.T) {
 		t.Errorf("the tick has %d changes, and %d tables in which anything may have changed", len(tick.Changes), len(tick.Truncated))
 	}
 }
+
+func TestAStageOutlastsOnlyTheMigrationsOfOtherTables(t *testing.T) {
+	for table, fits := range map[int]bool{1: false, 2: true} {
+		f := newStageFixture(t)
+		ops := f.ops(row.Update, 0, 1000, "staged")
+		stage := f.stage(t, ops)
+		draft := f.Origin().Epoch.Schema.Clone()
+		draft.Number++
+		draft.Tables[table].Indexes = draft.Tables[table].Indexes[:2]
+		f.version++
+		tick, err := f.Apply([]row.Transaction{{Version: f.version, Ops: []row.Op{{Kind: row.Migrate, Row: draft.Text()}}}})
+		must(t, err)
+		tick.Snapshot.Release()
+		f.world.origin = f.Origin()
+		if tick, err = stage.Commit(f.version+1, time.Now()); fits {
+			must(t, err)
+			tick.Snapshot.Release()
+			f.committed(ops)
+		} else if !errors.Is(err, ErrUnfit) {
+			t.Errorf("the commit gave %v", err)
+		}
+		stage.Close()
+		f.checkStore(t, f.Store)
+	}
+}

@@ -70,7 +70,7 @@ func (d *detour) check(ctx context.Context, conn *pgx.Conn, confirmed uint64) er
 	return fmt.Errorf("%w, with streaming", ErrRestart)
 }
 
-var errUnreportedAbort = errors.New("Postgres has sent rows that were rolled back")
+var errUnreportedAbort = errors.New("the stream had rows that were rolled back")
 
 // checkSubtransactions makes sure that nothing in a committed transaction was rolled back. Postgres reports no abort of a
 // subtransaction that it streamed out of its own spill files, in more than one batch.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -296,4 +297,33 @@ func TestAJobsOwnTablesAndATruncationLeaveItStaged(t *testing.T) {
 		}
 		f.verify()
 	})
+}
+
+func TestATransactionThatTheCallerCannotStageComesWhole(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	s := f.begin(insertRange("other", 1, 20_000))
+	f.wantStages(1, 0)
+	f.wantError(f.tail.Unstage(slices.Collect(maps.Keys(f.stages))[0], os.ErrPermission), ErrRestart)
+	f.retail(TailOptions{})
+	f.wantStages(0, 0)
+	s.exec("commit")
+	f.wantStages(0, 0)
+	f.awaitStreaming()
+	f.verify()
+}
+
+func TestAClientsLargeWriteIsStagedWithItsLedgerRow(t *testing.T) {
+	t.Parallel()
+	f := followStreamed(t, true)
+	s := f.begin("insert into levada.ledger (client, last) values ('c', 1)", insertRange("other", 1, 20_000))
+	if f.wantStages(1, 0); len(f.copy) != 0 || ask[int](f, "select count(*) from levada.written") != 0 {
+		t.Fatal("the write has had an effect before its commit")
+	}
+	s.exec("commit")
+	f.wantStages(0, 1)
+	if written := ask[string](f, "select string_agg(name, ' ') from levada.written"); written != "other" {
+		t.Errorf("clients are known to have written %q", written)
+	}
+	f.verify()
 }
