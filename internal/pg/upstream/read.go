@@ -131,8 +131,10 @@ func (r *slotReader) endEpoch(cause error) error {
 
 func (r *slotReader) deliver(c commit) error {
 	err := r.guard.awaitStandbys(r.running, c.version)
-	if err == nil && r.poller == nil {
+	if err == nil && r.poller == nil && !r.guard.checked.shows(r.decoder.xid) {
+		unmute := r.stream.Mute()
 		err = r.guard.checkTriggers(r.running, r.decoder.xid)
+		unmute()
 	}
 	if err != nil {
 		return err
