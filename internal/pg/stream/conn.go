@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,8 +19,7 @@ const (
 
 	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
 	// transaction nothing can be delivered yet, so we let rows gather.
-	bulkPause  = 500 * time.Microsecond
-	mutedBytes = 256 << 10
+	bulkPause = 500 * time.Microsecond
 )
 
 // Options are the choices for a Conn. Its reader may change Silence and Pause between two messages.
@@ -38,8 +35,7 @@ type Options struct {
 // while the reader waits for a slow caller.
 type Conn struct {
 	Options
-	Postgres *pgconn.PgConn  // for commands before Start
-	Raw      syscall.RawConn // its socket, for Mute; may be nil
+	Postgres *pgconn.PgConn // for commands before Start
 
 	// These are set by Start.
 	PID      uint32
@@ -129,14 +125,10 @@ func (s *Conn) Start(ctx context.Context, slot string) error {
 
 // Read feeds the frontend. Until the stream has started, the deadlines are pgconn's.
 func (s *Conn) Read(p []byte) (int, error) {
-	pause := s.Pause
-	if s.bulk {
-		pause = bulkPause
-	}
-	if pause > 0 && s.drained && s.Socket != nil {
-		unmute := s.Mute()
-		time.Sleep(pause)
-		unmute()
+	if s.bulk && s.drained {
+		time.Sleep(bulkPause)
+	} else if s.Pause > 0 && s.drained && s.Socket != nil {
+		time.Sleep(s.Pause)
 	}
 	if s.Socket != nil {
 		_ = s.Socket.SetReadDeadline(time.Now().Add(s.Silence))
@@ -144,20 +136,6 @@ func (s *Conn) Read(p []byte) (int, error) {
 	n, err := s.source.Read(p)
 	s.drained = n < len(p)
 	return n, err
-}
-
-// Mute keeps what arrives from waking the process, until unmute is called. The reader calls it while it waits for something
-// else, and must not read in between. Go polls every socket, so each of Postgres's small messages would wake a thread for
-// nothing, and on one machine the walsender pays for that too.
-func (s *Conn) Mute() (unmute func()) {
-	s.wakeAt(mutedBytes)
-	return func() { s.wakeAt(1) }
-}
-
-func (s *Conn) wakeAt(bytes int) {
-	if s.Raw != nil { // it fails only for a socket that is closed or has no such option
-		_ = s.Raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
-	}
 }
 
 // Next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.

@@ -131,10 +131,8 @@ func (r *slotReader) endEpoch(cause error) error {
 
 func (r *slotReader) deliver(c commit) error {
 	err := r.guard.awaitStandbys(r.running, c.version)
-	if err == nil && r.poller == nil && !r.guard.checked.shows(r.decoder.xid) {
-		unmute := r.stream.Mute()
+	if err == nil && r.poller == nil {
 		err = r.guard.checkTriggers(r.running, r.decoder.xid)
-		unmute()
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package upstream
 import (
 	"context"
 	"io"
-	"syscall"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg/stream"
@@ -39,9 +38,6 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return watchIO(r, w) })
 	if err != nil {
 		return nil, err
-	}
-	if socket, ok := watched(s.Postgres.Conn()).Conn.(syscall.Conn); ok {
-		s.Raw, _ = socket.SyscallConn() // the stream works without it
 	}
 	if t.second {
 		slot, err = copySlot(ctx, s.Postgres)
