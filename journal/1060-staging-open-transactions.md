@@ -33,9 +33,14 @@ The longest wait of the bystander, in ms. Single runs on ten quiet cores of a sh
 | | update of 1,000,000 rows | 5,000,000 rows that are not synced | 20,000 rows | 20,000 wide rows | batches of 10,000 |
 |---|--:|--:|--:|--:|--:|
 | before | 10,870 | 5,710 | 211 | 572 | 137 |
-| streamed and staged | 90 | 27 | 44 | 44 and 187 | 57 |
+| streamed to the tailer, and not staged | 6,115 | 24 | 167 | | |
+| staged, with Postgres's default `logical_decoding_work_mem` of 64MB | 1,779 | 92 | 267 | | |
+| **staged, with 256kB** | **90** | **27** | **44** | **44; in another run 187** | **57** |
 
 The last client of a commit of 20,000 rows had it within 80 ms, or 177 if they were wide; before, within 245 and 579. In the million-row update the tailer peaked at 83 MiB and the node at 159; before, at 168 and 218.
+Behind an update of a million wide rows, which took 25 s, the bystander waited 95 ms. The node's anonymous memory then peaked at 736 MiB, from 460 just after its first copy.
+
+A node of ee4c080f, fed by the new tailer, took the same jobs from the log at its old speed, with the right answers.
 
 ## The options that lost
 
