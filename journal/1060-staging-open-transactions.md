@@ -66,5 +66,5 @@ Postgres labels those with the top transaction's id. So the tailer reads that st
 ## What is left
 
 - A transaction that also migrates a synced table is not staged. It no longer waits for Postgres's decoding, but is applied after its commit.
-- Postgres sends each row by a system call of its own, about 5.7 µs a row here, and makes a narrow insert in 1.3. So a million-row insert leaves the walsender seconds behind, whatever Levada does. The node staged it with a third of a core.
+- Postgres sends each row by a system call of its own, about 5.7 µs a row here, and makes a narrow insert in 1.3. So a million-row insert leaves the walsender seconds behind ([1061](1061-the-tailers-wakeups.md)). The node staged it with a third of a core.
 - The engine is told of up to 131,072 changes one by one. Beyond that it is told only which tables changed, and computes their views again.

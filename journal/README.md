@@ -639,6 +639,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1002](1002-cells-or-only-keys.md) Cells, or only keys: why thin rows are not built
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
+- [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
