@@ -40,6 +40,9 @@ The longest wait of the bystander, in ms. Single runs on ten quiet cores of a sh
 The last client of a commit of 20,000 rows had it within 80 ms, or 177 if they were wide; before, within 245 and 579. In the million-row update the tailer peaked at 83 MiB and the node at 159; before, at 168 and 218.
 Behind an update of a million wide rows, which took 25 s, the bystander waited 95 ms. The node's anonymous memory then peaked at 736 MiB, from 460 just after its first copy.
 
+Later runs, with other changes to the node and a busier machine, were slower behind the smaller commits: 56 to 112 ms for 20,000 rows, and 119 to 288 for batches that follow each other at 70,000 to 110,000 rows a second.
+The idle wait at p99 had also gone from 15 ms to between 25 and 35. We have not found which change did that.
+
 A node of ee4c080f, fed by the new tailer, took the same jobs from the log at its old speed, with the right answers.
 
 ## The options that lost
