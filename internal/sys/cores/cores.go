@@ -26,6 +26,7 @@ var (
 	most   = runtime.GOMAXPROCS(0)
 	unused atomic.Int32 // how many fewer than the most the process runs on
 	rushes = make(chan struct{}, 1)
+	rushed atomic.Bool // since awaitCalm last looked
 )
 
 // Most returns how many cores the process may use. Size work by this, since runtime.GOMAXPROCS comes and goes.
@@ -36,6 +37,7 @@ func InUse() int { return most - int(unused.Load()) }
 
 // Rush says that work for every core is about to start.
 func Rush() {
+	rushed.Store(true)
 	select {
 	case rushes <- struct{}{}:
 	default:
@@ -49,6 +51,7 @@ func Rush() {
 // treats the process.
 func Govern(ctx context.Context) {
 	slacken()
+	go keepHeapGathered(ctx)
 	// Setting GOMAXPROCS takes about 2 ms off the median wait. It is not the default because a node then used 0.96
 	// cores in place of 0.83. Set it if the node has its cores to itself. See journal/172-fewer-cores.md.
 	if os.Getenv("GOMAXPROCS") != "" {
@@ -83,6 +86,27 @@ func Govern(ctx context.Context) {
 		}
 		due = time.Since(started) + pause
 		alarm.Reset(pause)
+	}
+}
+
+// keepHeapGathered follows the heap as it grows.
+func keepHeapGathered(ctx context.Context) {
+	const gatherEvery = 5 * time.Second
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gatherEvery):
+			gatherHeap()
+		}
+	}
+}
+
+// awaitCalm returns once there has been no Rush for a while.
+func awaitCalm() {
+	const quiet = 500 * time.Millisecond
+	for rushed.Swap(false) {
+		time.Sleep(quiet)
 	}
 }
 

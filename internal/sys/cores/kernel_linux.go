@@ -1,10 +1,17 @@
 package cores
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // timerSlack is how late the kernel may end any thread's sleep. After each pause in the work, the runtime's monitor
@@ -15,4 +22,50 @@ const timerSlack = time.Millisecond
 // slacken does nothing in a program that was built with cgo, where the runtime cannot reach every thread.
 func slacken() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}
+
+const gatherRest = 4
+
+// gatherHeap has the kernel put Go's heap and the slabs in huge pages. Each row, view and socket that a commit reaches lies in a
+// page of its own, and in a virtual machine finding a small page takes longer than reading from it.
+//
+// It leaves alone the parts that are not nearly full, so memory that the runtime has given back stays so. It does
+// nothing before Linux 6.1, or if the operator has turned huge pages off.
+func gatherHeap() {
+	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	if !bytes.Contains(setting, []byte("[madvise]")) {
+		return // with "always" there is nothing to do
+	}
+	gather(heapMapping())
+	for _, start := range slab.Arenas() {
+		gather(start, start+slab.ArenaSize)
+	}
+}
+
+func gather(start, end uintptr) {
+	resident := make([]byte, mapped.HugePage/os.Getpagesize())
+	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
+		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
+			awaitCalm() // page faults wait while a page is collapsed, and a crowd of clients causes many
+			began := time.Now()
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
+			if took := time.Since(began); took > time.Millisecond {
+				time.Sleep(gatherRest * took) // meanwhile it had a core, and page faults waited
+			}
+		}
+	}
+}
+
+// heapMapping returns the mapping that holds the heap, or nothing.
+func heapMapping() (start, end uintptr) {
+	// Stacks lie in the heap. The address is older than the list, which the heap may outgrow while it is read.
+	inside := uintptr(unsafe.Pointer(&start))
+	mappings, _ := os.ReadFile("/proc/self/maps")
+	for line := range bytes.Lines(mappings) {
+		if _, err := fmt.Sscanf(string(line), "%x-%x", &start, &end); err == nil && start <= inside && inside < end {
+			return start, end
+		}
+	}
+	return 0, 0
 }

@@ -36,11 +36,20 @@ var space = struct {
 	used         atomic.Int32
 }{kept: map[int][]number{}}
 
-const (
-	// Slabs are mapped a few at a time, since one large reservation fails under ulimit -v.
-	arenaSize = 64 << 20
-	mostWarm  = 64
-)
+// ArenaSize is how much is mapped for slabs at a time. One large reservation would fail under ulimit -v.
+const ArenaSize = 64 << 20
+
+const mostWarm = 64
+
+// Arenas returns where those mappings start. They last as long as the process.
+func Arenas() (starts []uintptr) {
+	space.Lock()
+	defer space.Unlock()
+	for n := 1; n <= space.small; n += ArenaSize / slabSize {
+		starts = append(starts, places[n].start)
+	}
+	return starts
+}
 
 // Full reports whether the process has used most of the numbers for blocks, which cover 16 GiB. Whoever takes on new work
 // must then refuse it, since Alloc panics once they are all gone.
@@ -82,11 +91,7 @@ func takeSlab(heap uint32, size int) number {
 	}
 	if n == 0 {
 		if len(space.arena) == 0 {
-			// Each row that a change reaches lies in a page of its own, and in a virtual machine finding a small page takes
-			// longer than reading from it. The first slabs stay in small ones, so that a quiet process stays small.
-			if space.arena = mustMap(arenaSize); space.small > 0 {
-				mapped.AdviseHuge(space.arena, true)
-			}
+			space.arena = mustMap(ArenaSize)
 		}
 		n = number(newNumber(&space.small))
 		places[n].start, space.arena = startOf(space.arena), space.arena[slabSize:]
