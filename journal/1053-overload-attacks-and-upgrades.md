@@ -1,0 +1,48 @@
+# Overload, attacks and upgrades under the one controller
+
+## Three times the load
+
+**Problem.** A node with one core served Tallyboard at twice its usual load. At three times, deliveries fell from 30,800 a second to 20,600, and it dropped over half of its clients.
+
+Each column is one run of `levada-lab run --node-cores 1 --churn 0.015 --warmup 10 --seconds 30`, with `--scale 0.025`, `--clients 5000` and `--commits 300` multiplied. Each had five cores of a busy machine to itself.
+
+| | controller, 2× | 3× | … with slabs, the pacer and a mended lab, 2× | 3× |
+|---|--:|--:|--:|--:|
+| deliveries a second | 34,900 | 30,300 | 36,300 | 42,300 |
+| … in the last ten seconds | 33,000 | 20,000 | 35,000 | 37,000 |
+| commit to client, p99, s | 1.5 | 47 | 0.8 | 1.4 |
+| connections dropped; all misses | 0; 0 | 2,781; 4,134 | 0; 0 | 0; 0 |
+| told to come back | 0 | 1,640 | 0 | 1,133 |
+
+At three times the node keeps its clients, and takes in fewer than leave. So it sinks from 15,000 to about 9,500, which is what its core can serve. The others wait in [the line](1051-one-controller-for-arrivals.md), or are told to come back.
+
+**The collapse was partly the lab's.** We first blamed the node for the second column. But its load process lagged by 16 s, and had spent 36 s in `connect`.
+Linux gives connections even ports first, and searches all 14,000 of those before it takes an odd one. The stalled clients took their node for silent and dialed again, which stalled them further.
+A load process with over 10,000 clients now dials from two addresses. The first figure above had the same fault, so we do not know how much of its fall was the node's.
+The node did stand 6 s behind twice in that run, at the pace of its collections, and with slabs it no longer does.
+
+## A flood of dials
+
+**Problem.** The controller at first signed for the newest handshake, as the gate before it had. With the scenario `strangers`, honest dials then timed out.
+A stranger dials again as soon as it is refused, and so is always newer than whoever waits. Holding handshakes back on a late node made that worse.
+
+- Handshakes now go in order, and only those that have waited for 1.5 s go last. That keeps what newest-first was for: in a line that never ends, each signature still comes in time.
+- A late node gives handshakes a fifth of its cores. Only one that is 2 s behind cuts that to a twentieth.
+- A user who has asked for a turn to load within 2 s is passed by the others, for up to 2 s.
+
+K4RESULT
+
+## Clients that leave a starved node
+
+P51RESULT
+
+## An upgrade beside a long job
+
+**Problem.** An upgrade ends the epoch, and the next one's slot waits for every open transaction that has written. Beside a job of 60 s on an unsynced table, all clients stood still for 59 s.
+
+The upgrade now waits for such transactions first, while the earlier release goes on serving. It waits for at most three generations of them, and not at all if no tailer holds a slot.
+
+**That does not meet the bound of 1 s.** The upgrade from `ee4c080f` still begins an epoch, and so every node copies the tables again: 2.6 s in `make upgrade`, and minutes at the target.
+This release changes the notes, the publication and the event triggers, and tailers of both releases would have to agree on all three within one epoch. A later release that changes only functions could keep its epoch, if the script stopped dropping `levada.epoch`.
+
+ROLLING
