@@ -34,7 +34,20 @@ K4RESULT
 
 ## Clients that leave a starved node
 
-P51RESULT
+**Problem.** On a machine that is short of cores, a few clients took their node for silent ([P51](bugs/P51-heartbeats-withheld-for-a-moments-lateness.md)). We suspected that their frames had arrived and not been read.
+
+That was one cause. The Go client ran its timers at any step, also while frames waited in the kernel or in its own queue. It now looks at both before it gives a node up, or lets a spare take over, and so does the lab's thin client.
+The TypeScript client already gave waiting frames a last call.
+
+| everything on three cores, shared with other work; one run each | before | after |
+|---|--:|--:|
+| a rolling restart under 4,000 clients: dropped | 254 | 6 |
+| … the load's own lag, p99, s | 2.1 | 1.4 |
+| the migrations of `lab/known/p51.sh`: dropped | 15 | 6 |
+| … heartbeats that the nodes withheld | 95 | 17 |
+
+The machine was less busy for the second runs, so the table overstates the gain. **All four runs failed, and P51 stays open.** A node that is starved for over a second withholds heartbeats on purpose, so that its clients leave.
+That is of no use when every node is starved, but no node can tell that from its own lateness. We did not make a starved node refuse spares, since a drain uses those too.
 
 ## An upgrade beside a long job
 

@@ -137,11 +137,13 @@ func (c *arrival) takeTurn() error {
 	switch stop(); {
 	case refusal != nil:
 		return refusal
-	case c.socket.isClosed() || c.reader.input.hungUp():
+	case c.isGone():
 		return errGone
 	}
 	return nil
 }
+
+func (c *arrival) isGone() bool { return c.socket.isClosed() || c.reader.input.hungUp() }
 
 const copyReview = 20 * time.Millisecond
 
@@ -256,7 +258,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 			loaded()
 		}
 	}()
-	if c.socket.isClosed() {
+	if c.isGone() {
 		return errGone
 	}
 	defer c.startReadAhead()()
