@@ -40,3 +40,13 @@ The crash of [1050](1050-why-the-crash-became-slower.md), in single runs on ten 
 The others' p99 comes from one second in which the node used only 1.3 of its 2 cores. We suspect the kernel's collapsing of huge pages, which the node then asked for every 5 s, but did not prove it.
 
 A run of the controller alone took 18.9 s, and we cannot use it. Its median was already 400 ms before the kill, with a quarter of the cores idle, while the machine's load was 130.
+
+## The steady load sets the time
+
+One more run, after slabs, the pacer and the search of a group's own sets had landed, took **12.5 s**. The others' p99 was 339 ms, 12.5% was resent, and 336 dials timed out.
+The two nodes' steady load was 1.87 cores, where it had been 1.28 at the same rate of deliveries. That left the survivor about 0.4 of its 2 cores. A handshake and a socket write cost 8 to 18% more than before, so the host explains only a part.
+
+**So the bound of 3 s is not met.** The controller keeps the cores full and the others served, and what is left for the crowd decides the rest.
+
+**Holding changes longer beside a crowd** is not in the product, since it has had no crash. With a hold of 120 ms in place of 35, one node made 32% fewer patches, but used only 6% less time, and its p99 went from 83 to 202 ms.
+That might give the crowd a fifth more time, and would use up most of the others' 250 ms.

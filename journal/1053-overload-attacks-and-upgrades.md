@@ -30,7 +30,13 @@ A stranger dials again as soon as it is refused, and so is always newer than who
 - A late node gives handshakes a fifth of its cores. Only one that is 2 s behind cuts that to a twentieth.
 - A user who has asked for a turn to load within 2 s is passed by the others, for up to 2 s.
 
-K4RESULT
+| `lab/known/k4.sh`'s run: the longest, s | first load | open | commit | honest waits over 1 s |
+|---|--:|--:|--:|--:|
+| newest first, on cores shared with other work | 4.2 | 1.7 | 1.0 | 270, and 5 dials timed out |
+| now, on five cores of its own | 1.4 | 0.8 | 0.5 | 5 |
+| the same again | 2.0 | 1.3 | 0.6 | 44 |
+
+The first row is no fair comparison. **K4 stays open.** No honest query was refused, and every long wait began in the attack's first two seconds. Queries of connected clients are late then too, so admission alone cannot end it.
 
 ## Clients that leave a starved node
 
@@ -58,4 +64,6 @@ The upgrade now waits for such transactions first, while the earlier release goe
 **That does not meet the bound of 1 s.** The upgrade from `ee4c080f` still begins an epoch, and so every node copies the tables again: 2.6 s in `make upgrade`, and minutes at the target.
 This release changes the notes, the publication and the event triggers, and tailers of both releases would have to agree on all three within one epoch. A later release that changes only functions could keep its epoch, if the script stopped dropping `levada.epoch`.
 
-ROLLING
+## A rolling restart
+
+We changed nothing in the drain itself, and have no run of one on quiet cores. The runs above handed over about 6,000 clients each, and stalled some for 5 to 7 s, on cores that the nodes shared with the load.

@@ -649,5 +649,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
+- [1053](1053-overload-attacks-and-upgrades.md) Overload, attacks and upgrades under the one controller
+- [1054](1054-affinity-and-spare-sockets.md) Affinity and spare sockets: two designs that are not built
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
 - [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy

@@ -30,3 +30,5 @@ One withheld round and the load's 470 ms add up to the 2.07 s that the soak saw.
 
 **What is left.** In two runs, clients left although no node had logged a silence of 2 s. The load lagged by 1.0 and 1.8 s in those, so the frames had most likely arrived and not been read, or the clients' own messages had not yet left.
 We did not prove that, and changed nothing in the clients. `lab/known/p51.sh` stays, and shows this only by chance.
+
+**Narrowed again.** The Go client no longer leaves a node whose frames it has yet to read (`TestAClientDoesNotTakeItsOwnPauseForItsNodesSilence`). [1053](../1053-overload-attacks-and-upgrades.md) has the runs, which still fail.
