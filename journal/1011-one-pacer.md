@@ -44,3 +44,14 @@ The slice at scale 0.1, with 10,000 clients, 900 commits a second and TLS, on th
 A longer hold for full cores was asked for, to help a crowd of arrivals. We left it out: one costly query can fill idle cores, and would then delay everybody.
 
 **Not tried:** the stretch for a full link, which only separate machines have. It keeps about what those had before, 105 ms against 80 to 160.
+
+## With the rest of the flat engine
+
+The same run at `c6db936c`, one of each. The node's three cores were its own, but the machine's load was over 100 on 32 cores, which makes all work slower.
+
+| | commit: median; p99 | hot row: median; worst | a bystander's longest wait | open; first load, p99 | cores |
+|---|---|---|--:|---|--:|
+| as it is | 29; 67 | 68; 97 | 76 | 17; 44 | 1.16 |
+| `GOMAXPROCS=3` | 30; 76 | worst 99 | | 24; 54 | 1.35 |
+
+Earlier runs had stalls of 100 to 500 ms with only one core busy. We suspected that the node ran on too few cores ([172](172-fewer-cores.md)). But all three cores did no better, and these runs had no such stall. By then the heap was no longer collapsed into huge pages every 5 s, which is the likelier cause.

@@ -18,6 +18,6 @@ From these we guessed that searching would cost the slice 20 ms a second more th
 Keeping each set's mask of tables in the group, so that other sets are not read, made that 65 in a run that was 8% slower. The benchmark could not tell the two apart.
 
 **We chose to search.** It takes 4% more of a node's time, and saves 7% of its memory and 130 lines. That node had 66 KB a client with it, against a bound of 70, while the bound on cores is out of reach either way.
-If memory comes to have room, the counts are the faster way. The search grows with a client's sets that have the changed table, and its user is charged for that.
+Later savings brought it to 51 KB, so the counts may now be the better way. They would need a bound on their rows, and a place in the slabs. The search grows with a client's sets that have the changed table, and its user is charged for that.
 
 **Published deltas were not built,** and their buffer is deleted. The first column is all that one could save for a small change: 0.2 µs, beside the 13 µs of the frame. Groups that share a view follow each other in the queue, so its two sets are in the cache.
