@@ -103,7 +103,7 @@ func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name
 	t.postgresScans.Add(1)
 	difference, err := repair.Find(ctx, repair.Options{
 		Upstream: t.config.Upstream, Epoch: t.epoch, Base: base, Copy: snapshot, Dir: t.config.Dir,
-		Workers: min(cores.Most(), maxCopyWorkers),
+		Workers: min(2*cores.Most(), maxCopyWorkers), // a key costs Postgres more than it does the node
 	})
 	if err == nil && t.checkpointServer != nil {
 		t.checkpointServer.differences.open(name, difference, t.current.secret, t.config.Secret)

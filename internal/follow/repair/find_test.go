@@ -362,6 +362,29 @@ func TestABackfillThatAGapHasCutIsFinished(t *testing.T) {
 	}
 }
 
+func TestATableWithoutAPlanIsRepairedButForItsGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tablesSQL, "a", "b")
+	r.exec(`create function helper(text) returns text immutable language sql as 'select $1';
+		create function norm(text) returns text immutable language sql as 'select helper($1)';
+		create statistics st on (norm(body)), id from a`)
+	r.mark()
+	r.loseSlot()
+	r.exec("update a set n = 0 where id = 1; delete from a where id = 2; delete from b where n = 3")
+	r.retail()
+	if _, err := r.find(); err == nil || !strings.Contains(err.Error(), "ALTER FUNCTION") {
+		t.Fatalf("the first scan gave %v", err)
+	}
+	r.repair()
+	if r.copy.Origin().Epoch.Schema.Table("a").Column("twice") >= 0 {
+		t.Error("the generated column is served")
+	}
+	r.exec("alter function norm set search_path = public")
+	if r.verify(); r.copy.Origin().Epoch.Schema.Table("a").Column("twice") < 0 {
+		t.Error("the generated column has not come back")
+	}
+}
+
 func TestACopyThatLacksAnOldRowIsNotRepaired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tablesSQL, "p")

@@ -109,7 +109,7 @@ func unconvertible(err error) bool {
 	return sqlState(err) == notInRepertoire || sqlState(err) == untranslatable
 }
 
-// whyUnreadable returns the reason to end an epoch for an error of its stream, or "". The slot would fail at that commit
+// whyUnreadable returns the reason to give up the slot for an error of its stream, or "". The slot would fail at that commit
 // for ever, and only a new one starts past it.
 func whyUnreadable(err error) string {
 	switch {
@@ -178,9 +178,14 @@ func (c *copier) hideOversized(ctx context.Context, p part, cause error) error {
 	} else {
 		c.db.warnOversized(p.table.Name, column)
 	}
-	_, err = conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('spoiled',
+	return c.spoil(ctx, conn, p.table, column)
+}
+
+// spoil has a column hidden until it has been backfilled anew.
+func (c *copier) spoil(ctx context.Context, conn *pgx.Conn, t *row.Table, column string) error {
+	_, err := conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('spoiled',
 		coalesce(note->'spoiled', '{}') || jsonb_build_object($2::int, note->'number')), false)
-		from levada.synced where name = $1`, p.table.Name, c.state.Entries[p.table.Name].Note.Shape.named(column).Number)
+		from levada.synced where name = $1`, t.Name, c.state.Entries[t.Name].Note.Shape.named(column).Number)
 	return err
 }
 

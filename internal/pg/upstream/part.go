@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -64,7 +63,10 @@ func (c *copier) plan(ctx context.Context) error {
 			c.progress.TotalBytes += size
 			if i := slices.IndexFunc(c.planless, func(r planless.Relation) bool { return r.OID == leaf.OID }); i >= 0 && size > 0 {
 				if c.state.Entries[t.Name].Note.Shape.syncsGenerated(t) {
-					return errors.New(cannotCopy(c.planless[i]).String())
+					if err := c.leaveToBackfill(ctx, t, c.planless[i]); err != nil {
+						return err
+					}
+					continue
 				}
 				c.parts = slices.Insert(c.parts, 0, part{table: t, leaf: leaf.Name, bytes: size, planless: leaf.Name}) // long parts go first
 				continue

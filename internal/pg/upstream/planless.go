@@ -60,6 +60,28 @@ func (p part) copyPlanless(ctx context.Context, conn *pgx.Conn, sink func(*row.T
 	})
 }
 
+// leaveToBackfill is for a table with generated columns, which only a query can read. If it is hidden and its backfill has yet
+// to begin, the copy can do without its rows. Otherwise this copy fails, and has those columns hidden for the next.
+func (c *copier) leaveToBackfill(ctx context.Context, t *row.Table, cause planless.Relation) error {
+	var begun bool
+	err := c.workers[0].QueryRow(ctx, `select count(*) > 0 from levada.fill
+		where (epoch, birth) = ($1, $2) and (after is not null or ended)`, c.epoch, t.Birth).Scan(&begun)
+	if err != nil || t.Hidden && !begun {
+		return err
+	}
+	conn, err := c.db.connect(ctx, "copy", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	for _, column := range t.Columns {
+		if column.Generated && err == nil {
+			err = c.spoil(ctx, conn, t, column.Name)
+		}
+	}
+	return errors.Join(errors.New(cannotCopy(cause).String()), err)
+}
+
 // backfillPlanless sends a whole table as one chunk. If it cannot, it leaves a backfill that has not ended in levada.fill,
 // which planlessNeed reports.
 func (r *reconciler) backfillPlanless(f *backfill, e *entry, cause planless.Relation) (moved bool, _ error) {
@@ -161,7 +183,7 @@ func cannotBackfill(r planless.Relation) Need {
 }
 
 func cannotCopy(r planless.Relation) Need {
-	return Need{Why: r.Why + ", so its generated columns cannot be read, and no first copy ends", Command: r.Remedy}
+	return Need{Why: r.Why + ", so its generated columns cannot be read, and a copy or a repair hides them", Command: r.Remedy}
 }
 
 // syncsGenerated reports whether a table that has this shape syncs a generated column.

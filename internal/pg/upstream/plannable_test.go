@@ -125,8 +125,21 @@ func TestAGeneratedColumnWithoutAPlanAsksForTheFunctionsPath(t *testing.T) {
 	if e, err := f.db.Examine(f.ctx); err != nil || len(e.Planless) != 1 || e.Planless[0].Warning {
 		t.Fatalf("the examination gave %+v, %v", e, err)
 	}
+	f.await("a copy succeeds without it", func() bool {
+		f.catchUp()
+		copied, schema, version, err := f.snapshot()
+		if err == nil {
+			f.copy, f.schema, f.version = copied, schema, version
+		}
+		return err == nil
+	})
+	if served := columnsOf(f.schema.Table("t")); !strings.Contains(served, "name") || strings.Contains(served, "twice") {
+		t.Fatalf("%q are served", served)
+	}
 	obeyPlanlessNeed(f)
-	f.verify()
+	if f.verify(); !strings.Contains(columnsOf(f.schema.Table("t")), "twice") {
+		t.Fatalf("%q are served", columnsOf(f.schema.Table("t")))
+	}
 }
 
 func TestABackfillWithoutAPlanMissesNoWriteBesideIt(t *testing.T) {

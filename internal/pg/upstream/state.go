@@ -33,7 +33,7 @@ type note struct {
 	Empty      []uint32 // those of its new leaves that have no rows
 	Rewritten  []uint32 `json:",omitempty"` // the last note's files that an event trigger saw being rewritten
 	Filled     uint32   // the birth of a hidden table that has all its rows
-	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
+	// Spoiled changes for a column, by its number, when a first copy cannot read it.
 	Spoiled map[int]uint64 `json:",omitempty"`
 	admission
 }

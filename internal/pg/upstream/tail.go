@@ -256,7 +256,7 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 	return message, nil
 }
 
-// streamFailed keeps the next Tail from failing in the same way, if need be by ending the epoch. The DDL poller may call
+// streamFailed keeps the next Tail from failing in the same way, if need be by giving up the slot. The DDL poller may call
 // it, so it has its own connection.
 func (t *Tail) streamFailed(ctx context.Context, err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -277,11 +277,12 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 		return errors.Join(err, failure)
 	}
 	defer hangUp(conn)
-	if lacksWAL(err) {
-		_, failure = conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"' where id = $1", t.epoch.ID)
-		return errors.Join(fmt.Errorf("%w, since %s", ErrRestart, reason), err, failure)
+	t.db.log.Warn("giving up the slot", "reason", reason)
+	_, failure = conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"' where id = $1", t.epoch.ID)
+	if failure != nil {
+		return errors.Join(err, failure)
 	}
-	return errors.Join(ended("%s", reason), err, endEpoch(ctx, conn, t.epoch.ID, reason))
+	return errors.Join(fmt.Errorf("%w, since %s", ErrRestart, reason), err)
 }
 
 func weight(ops []row.Op) (bytes int64) {

@@ -21,9 +21,15 @@ func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.
 				"create database app template template0 locale_provider libc locale 'C' encoding "+encoding)
 			f := followAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", tables("t"))
 			f.exec("insert into t values (7, 1, " + value + ")")
-			_, err := f.untilFailure()
-			f.wantError(err, ErrEpochEnded, "UTF-8")
-			f.retail(TailOptions{})
+			var err error
+			for err == nil {
+				_, err = f.next()
+			}
+			f.wantError(err, ErrRestart, "UTF-8")
+			epoch := f.tail.Epoch().ID
+			if f.retail(TailOptions{}); f.tail.Epoch().ID != epoch || f.tail.Start() <= f.version {
+				t.Fatal("the epoch did not go on after a gap")
+			}
 			f.await("a copy succeeds", func() bool {
 				f.copy, f.schema, f.version, err = f.snapshot()
 				return err == nil

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -13,7 +11,7 @@ func TestOneLongRowStopsNoOtherTable(t *testing.T) {
 		v, epoch := w.holdTable(`{"from": "t"}`), w.value(theEpoch)
 		w.exec("INSERT INTO t VALUES (1, 'a', ('[' || array_to_string(array_fill('1e131071'::text, ARRAY[9000]), ',') || ']')::jsonb)")
 		v.wantRowsWithin(60*time.Second, "SELECT id, v FROM t")
-		if w.value(theEpoch) != epoch {
+		if w.value(theEpoch) != epoch || w.stat("postgres_copies") != 1 {
 			t.Errorf("a value of %s bytes on disk, in a column that is not synced, made every node copy again", w.value("SELECT pg_column_size(u) FROM t"))
 		}
 	})
