@@ -70,7 +70,7 @@ func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
 	t.reader = t.config.Log.Read(t.epoch, difference.Version, time.Time{}, t.config.Dir)
 	following, err := t.readLog(ctx)
 	if err == nil && t.reader.History() != base.History { // nothing in the log names a snapshot
-		err = errors.New("Postgres has restarted during the repair")
+		err = errors.New("the repair has met a restart of Postgres")
 	}
 	if err != nil {
 		difference.Release()

@@ -129,7 +129,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	if base := c.options.Base; base != nil && base.History != e.history {
-		return 0, errors.New("Postgres has restarted since the repair began")
+		return 0, errors.New("the repair has met a restart of Postgres")
 	}
 	if c.state, err = latestState(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
