@@ -77,7 +77,8 @@ func (t *ticker) close() {
 	}
 }
 
-// read waits for transactions. After a lost slot, it first gives the pieces of a repair.
+// read waits for transactions.
+// After a lost slot, it first gives the pieces of a repair.
 func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err error) {
 	if len(t.rest) > 0 {
 		return t.rest, nil
