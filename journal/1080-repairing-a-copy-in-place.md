@@ -37,7 +37,17 @@ These were weighed, and not built.
 
 ## Figures
 
-On a busy, shared machine, with a million rows, 300 clients, 100 commits a second and two nodes of one core, the scan took 1.0 to 1.4 s, and no socket closed.
+Single runs of the lab's fault `lose-slot`, with 300 clients and two nodes of one core, on a busy, shared machine. No socket closed, and the checker found no wrong answer.
+
+| rows | from the loss until every client is current | of that, the scan | a first copy |
+|---|--:|--:|--:|
+| 1 million, as first built | 6.8 s | 2.3 s | |
+| 5 million; the log's reader no longer waits 3 s for the gap to close, and the copy is read once | 5.2 s | 4.1 s | 14 s |
+| 15 million; two connections for each core | 6.2 s | 5.1 s | 41 s, and 7 for the checkpoint |
+
+`BenchmarkFind` has one table of 3 million rows, of which 1% changed. With four workers on ten quiet cores it ran at 5.6 million rows a second. Fifty million rows would take 9 s at that rate, and 17 s on one core. That size was not run, nor was a cold disk.
+
+A commit that Postgres cannot send now gives up the slot too, in place of the epoch.
 
 ## Wrong guesses
 
@@ -48,6 +58,6 @@ On a busy, shared machine, with a million rows, 300 clients, 100 commits a secon
 
 ## What is left
 
-- A failover that lost commits still copies afresh.
+- A failover that lost commits, or went to a standby that was not awaited, still copies afresh.
 - A transaction that was open for long before the loss holds the horizon back, and every row written since is sent again.
 - A machine that is restored together with its memory keeps its run. If its slot is lost too, and its WAL passes the nodes' versions before any of them looks, only the comparison of keys can notice.
