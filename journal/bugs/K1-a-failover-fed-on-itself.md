@@ -40,3 +40,5 @@ and only 300 clients, so that the lab is not short of cores. On nodes of one cor
 A node that has lost its slot cannot tell which rows changed meanwhile, so it must read them all, and no fixed time can hold for every size. Only a faster copy would move the limit.
 
 **The attack** also found [F31](F31-an-outage-without-end.md).
+
+**Closed** by [repairing copies in place](../1080-repairing-a-copy-in-place.md). That test then passed, in 6.2 s, and went; the fault `lose-slot` now requires that no socket closes.
