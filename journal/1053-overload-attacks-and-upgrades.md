@@ -67,3 +67,4 @@ This release changes the notes, the publication and the event triggers, and tail
 ## A rolling restart
 
 We changed nothing in the drain itself, and have no run of one on quiet cores. The runs above handed over about 6,000 clients each, and stalled some for 5 to 7 s, on cores that the nodes shared with the load.
+A third, whose load lagged by 3.8 s, dropped 9 clients and stalled some for 11 s. None had a wrong answer.
