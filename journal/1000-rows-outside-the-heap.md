@@ -48,13 +48,13 @@ All are from a **shared machine** whose load was 30 to 100 on 32 cores, one run 
 | | before | after |
 |---|--:|--:|
 | hydrating a list of 100 rows, µs | 75 | 83 |
-| garbage for each such open, with its patch, KB | 18.8 | 12.2 |
+| garbage for each such open, with its patch, KB (prepared queries are part of this gain) | 18.8 | 12.2 |
 | garbage for a repair and its patch, bytes | 1,030 | 430 |
 | … in a list of 10,000 rows | 28,700 | 1,020 |
 | a commit to a list of 100; of 10,000, µs | 9.4; 22.8 | 10.4; 23.5 |
 
 So **interning first made hydration a tenth dearer.** A row's slot is a miss of both the cache and the page table, which took 215 ns of its 350. 980 had found that batches gain nothing, but its tables were warmer.
-A list now fetches the slots of 16 rows ahead, and interning went from 1.3 to 0.8 times the cost of finding the rows. That is about 15 µs of those 83. Repairs did not get cheaper.
+A list now fetches the slots of 16 rows ahead, and interning went from 1.3 to 0.8 times the cost of finding the rows. That is about 12 µs of those 83. Repairs did not get cheaper.
 
 **A real node,** in KB a client with all its anonymous memory. The rows after the first also have other changes of the same hours, which are named.
 
@@ -64,9 +64,9 @@ A list now fetches the slots of 16 rows ahead, and interning went from 1.3 to 0.
 | slabs, with the collector still steered | 102 | | | |
 | one rule for the collector ([1001](1001-the-collector.md)), with a floor of 64 MB | 89 | 103 | 148 | 205 |
 | the changes below, a floor of 32 MB, smaller views and subscriptions, and no directory | 69 | 76 | 106 | 142 |
-| … of which in slabs | 27 | 13 | 21 | 25 |
+| … of which in the slabs of rows | 27 | 13 | 21 | 25 |
 
-About 70 MB of each node does not depend on its clients, which is most of the last column. Tallyboard's clients share more rows at scale 0.2 than on the slice, where 980's census gives about 40 KB in slabs.
+By our estimate, 70 MB of each node does not depend on its clients, which is 58 KB of each figure in the last column. Tallyboard's clients share more rows at scale 0.2 than on the slice, where 980's census gives about 40 KB in slabs.
 **So we expect the slice at about 80 KB, which is over its bound of 70.** [1002](1002-cells-or-only-keys.md) says why thin rows were not built.
 A collection of Tallyboard's heap takes 0.1 to 0.35 s, where it took two.
 

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/slab"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -44,7 +45,7 @@ func (r *run) stats(h *hub.Hub) map[string]int64 {
 		"views": views.Views, "views_polled": views.Polled, "views_hydrating": views.Hydrating,
 		"hydrations": views.Hydrations, "rehydrations": views.Rehydrations, "hydration_work": views.HydrationWork,
 		"repairs": views.Repairs, "vain_repairs": views.VainRepairs, "repair_work": views.RepairWork, "hits": views.Hits,
-		"rows_held": views.Rows, "view_bytes": int64(h.Memory()), "slab_bytes": int64(r.env.Rows.Heap().Usage().Taken),
+		"rows_held": views.Rows, "view_bytes": int64(h.Memory()), "slab_bytes": slab.Taken(),
 	}
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()

@@ -18,7 +18,6 @@ type Heap struct {
 	id      uint32
 	classes []class
 	large   usage
-	taken   atomic.Int64 // the bytes of its slabs and large blocks
 	resting quarantine
 }
 
@@ -111,7 +110,6 @@ func (h *Heap) Alloc(size int) Block {
 }
 
 func (h *Heap) countLarge(blocks, bytes int) {
-	h.taken.Add(int64(bytes))
 	h.large.Lock()
 	defer h.large.Unlock()
 	h.large.blocks, h.large.bytes = h.large.blocks+blocks, h.large.bytes+bytes
@@ -122,7 +120,6 @@ func (h *Heap) carve(c *class, size int) Block {
 	defer c.Unlock()
 	if c.open == 0 {
 		c.open = takeSlab(h.id, size)
-		h.taken.Add(slabSize)
 	}
 	n := c.open
 	s := &states[n]
@@ -193,22 +190,18 @@ func (h *Heap) reuse(b Block) {
 		c.remove(n)
 	}
 	if c.Unlock(); empty {
-		h.taken.Add(-slabSize)
 		giveBack(n)
 	}
 }
 
-// Usage is how much a heap has.
-type Usage struct {
-	Blocks, Bytes int // that are in use
-	Taken         int // the bytes of its slabs, with their free room
-}
+// Usage is the blocks that a heap has in use.
+type Usage struct{ Blocks, Bytes int }
 
 // Usage is exact while nobody allocates or frees.
 func (h *Heap) Usage() Usage {
 	h.resting.Lock()
 	defer h.resting.Unlock()
-	total := Usage{-h.resting.blocks, -h.resting.bytes, int(h.taken.Load())}
+	total := Usage{-h.resting.blocks, -h.resting.bytes}
 	add := func(u *usage) {
 		u.Lock()
 		defer u.Unlock()

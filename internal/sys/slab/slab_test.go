@@ -54,14 +54,14 @@ func TestASmallBlockWastesLittle(t *testing.T) {
 
 func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
 	const total = 8 * mostResting
-	h, before := New("owner"), space.used.Load()
+	h, before := New("owner"), Taken()
 	for _, size := range []int{64, 1024, 3 * slabSize, 2 * mostKept} {
 		blocks := make([]Block, total/size)
 		for i := range blocks {
 			blocks[i] = h.Alloc(size)
 		}
-		if u := h.Usage(); u.Blocks != len(blocks) || u.Bytes != size*len(blocks) || u.Taken > total+mostResting+2*slabSize {
-			t.Errorf("blocks of %d bytes: %+v", size, u)
+		if u := h.Usage(); u.Blocks != len(blocks) || u.Bytes != size*len(blocks) || Taken()-before > total+mostResting+2*slabSize {
+			t.Errorf("blocks of %d bytes: %+v in %d bytes", size, u, Taken()-before)
 		}
 		for _, b := range blocks[1:] {
 			h.Free(b)
@@ -73,8 +73,8 @@ func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
 	}
 	h.Alloc(20)
 	h.Alloc(2 * slabSize)
-	if h.Close(); space.used.Load() != before {
-		t.Errorf("%d slabs are left", space.used.Load()-before)
+	if h.Close(); Taken() != before {
+		t.Errorf("%d bytes are left", Taken()-before)
 	}
 }
 

@@ -34,6 +34,7 @@ var space = struct {
 	kept         map[int][]number // freed large blocks that are still mapped, by their mappedSize
 	unmapped     []number         // the numbers of the others
 	used         atomic.Int32
+	taken        atomic.Int64
 }{kept: map[int][]number{}}
 
 // ArenaSize is how much is mapped for slabs at a time. One large reservation would fail under ulimit -v.
@@ -54,6 +55,14 @@ func Arenas() (starts []uintptr) {
 // Full reports whether the process has used most of the numbers for blocks, which cover 16 GiB. Whoever takes on new work
 // must then refuse it, since Alloc panics once they are all gone.
 func Full() bool { return space.used.Load() > mostSlabs/8*7 }
+
+// Taken returns the bytes of all heaps' slabs and large blocks, with their free room.
+func Taken() int64 { return space.taken.Load() }
+
+func count(n number, more int32) {
+	space.used.Add(more)
+	space.taken.Add(int64(more) * int64(max(places[n].size, slabSize)))
+}
 
 func pop(numbers *[]number) (n number) {
 	if last := len(*numbers) - 1; last >= 0 {
@@ -97,7 +106,7 @@ func takeSlab(heap uint32, size int) number {
 		places[n].start, space.arena = startOf(space.arena), space.arena[slabSize:]
 	}
 	places[n].size, places[n].heap, states[n] = uint32(size), heap, state{}
-	space.used.Add(1)
+	count(n, 1)
 	return n
 }
 
@@ -118,7 +127,7 @@ func takeLarge(heap uint32, size int) number {
 	n := pop(&kept)
 	if n != 0 {
 		space.kept[mappedSize(size)], places[n].size, places[n].heap = kept, uint32(size), heap
-		space.used.Add(1)
+		count(n, 1)
 	}
 	if space.Unlock(); n != 0 {
 		clear((Block(n) << offsetBits).memory())
@@ -131,7 +140,7 @@ func takeLarge(heap uint32, size int) number {
 		n = number(mostSlabs - newNumber(&space.large))
 	}
 	places[n] = place{startOf(memory), uint32(size), heap}
-	space.used.Add(1)
+	count(n, 1)
 	return n
 }
 
@@ -139,7 +148,7 @@ func takeLarge(heap uint32, size int) number {
 func giveBack(n number) {
 	size := mappedSize(max(int(places[n].size), slabSize))
 	memory := unsafe.Slice((*byte)(unsafe.Add(nil, places[n].start)), size)
-	space.used.Add(-1)
+	count(n, -1)
 	space.Lock()
 	defer space.Unlock()
 	if places[n].heap = 0; size == slabSize && len(space.warm) < mostWarm {
