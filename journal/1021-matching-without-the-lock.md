@@ -47,6 +47,20 @@ Each range is now due when one core would have reached it, or at once if that is
 Boxes on a map, or the pages of a ladder, share one key and differ by their ranges. Each change passed over all of them. A bucket in which changes have passed over 64 times its length is now sorted by the ranges' starts, with one covering range for each 16.
 Among 5,000 ranges, a change takes 3.9 µs in the place of 49, on a busy shared machine. We chose that over an interval tree because a list's range moves with nearly every repair. Here a range that shrinks costs nothing, and one that grows only widens its run.
 
+## Eight cores against two
+
+The method is that of [689](689-eight-cores-against-two.md): Silverfold at scale 0.5, with clients replaced faster than the node can load them. Each is one run of 15 s, with the node on quiet cores, and the load partly on busy ones. No answer was wrong.
+
+| the node's cores | how many were busy | view work a second, millions | hydrations a second | against 2 cores | in 689 |
+|--:|--:|--:|--:|--:|--:|
+| 2 | 1.82 | 1.18 | 8,585 | | |
+| 8 | 6.23 | 4.63 | 34,675 | **3.9** | 2.9 |
+
+That meets the aim of 3.4, but the gain is not this change's alone: the admission of arrivals changed too, and 689 suspected its 32 places. The lock was held for 7% of the processor time, and waited for during 5%.
+
+**Tiny repairs still do not scale.** When one commit changes a row in each of 4,000 views, eight cores do 1.2 times the work of two. A repair with its patch takes about 6 µs under the lock and 16 outside, spread over the queue, the view and the group.
+The benchmark that opens views gains 1.7 times, but one goroutine makes all its requests.
+
 ## Where it leaves two workloads
 
 One run each at scale 1, with three of ten quiet cores for the node. They include all other work up to this commit, such as streamed transactions, narrower routes and flat rows, so they do not show what this change gained by itself.
