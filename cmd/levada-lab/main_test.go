@@ -103,14 +103,15 @@ func passing(t *testing.T, line string) *report.Report {
 	return r
 }
 
-var copyOfPages = regexp.MustCompile(
-	`^copy \(select [^()]+ from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+// scanOfPages is a repair's statement, which reads a row whole only if it has changed.
+var scanOfPages = regexp.MustCompile(`^copy \(select case when age\(t\.xmin\) [^"]+\sthen record_send\(row\([^()]+\)\) end, [^()]+ ` +
+	`from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
-// mintsLock reads no row. A new epoch takes it for each table, and again whenever one was busy, as with an autovacuum.
-var mintsLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in share update exclusive mode( nowait)?$`)
+// scansLock reads no row.
+var scansLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in access share mode nowait$`)
 
-// checkReads allows only one thing: that each node copies each table once, for each epoch that a fault ended.
-// The tests' tables are so small that one statement copies each.
+// checkReads allows only one thing: that each node scans each table once, for each slot that a fault has lost.
+// The tests' tables are so small that one statement scans each.
 func checkReads(t *testing.T, r *report.Report) {
 	t.Helper()
 	var allowed int64
@@ -121,14 +122,14 @@ func checkReads(t *testing.T, r *report.Report) {
 	}
 	copies := map[string]int64{}
 	for sql, n := range r.UpstreamReadsBySQL {
-		if allowed > 0 && mintsLock.MatchString(sql) {
+		if allowed > 0 && scansLock.MatchString(sql) {
 			continue
 		}
-		match := copyOfPages.FindStringSubmatch(sql)
+		match := scanOfPages.FindStringSubmatch(sql)
 		if match == nil {
 			t.Errorf("Postgres was read %d times by %s", n, sql)
 		} else if copies[match[1]] += n; copies[match[1]] > allowed {
-			t.Errorf("%s was copied %d times, and may be %d times", match[1], copies[match[1]], allowed)
+			t.Errorf("%s was scanned %d times, and may be %d times", match[1], copies[match[1]], allowed)
 		}
 	}
 }
@@ -266,8 +267,8 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 func TestTallyboardThroughFaultsOfNodesAndPostgres(t *testing.T) {
 	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+
 		"--fault pause-node,wipe-node,stale-disk,corrupt-disk,restart-postgres,failover-postgres")
-	if len(r.Failure.Windows) != 10 || r.Events[load.NewEpoch] == 0 || r.MissesByKind["full resync"] != 0 {
-		t.Error("want ten injuries, and a new epoch after the failover, in which every client keeps its replica")
+	if len(r.Failure.Windows) != 10 || r.Events[load.NewEpoch] != 0 || r.MissesByKind["full resync"] != 0 {
+		t.Error("want ten injuries, after which the epoch goes on and every client keeps its replica")
 	}
 }
 
