@@ -62,7 +62,21 @@ func (b *batch) compilable() []sqlgen.Write {
 // stride is what a queue has learned from its batches.
 type stride struct {
 	reach      float64   // how many writes the next may have; at least 1
-	aloneUntil time.Time // it has failed, and may not share a transaction with other clients before then
+	aloneUntil time.Time // it may not share a transaction with other clients before then
+}
+
+// note keeps a client out of groups after a slow transaction, whether it had company or not. So whoever is slow stays out, and
+// is charged for its own time, and whoever only had slow company spends a small part of its time on that.
+func (s *stride) note(took time.Duration) {
+	if took > batchTime {
+		s.stayAlone(min(heavyFactor*took, aloneTime))
+	}
+}
+
+func (s *stride) stayAlone(d time.Duration) {
+	if until := time.Now().Add(d); until.After(s.aloneUntil) {
+		s.aloneUntil = until
+	}
 }
 
 // together returns how many of a batch's writes it has saved, from the first.
@@ -114,11 +128,12 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 		inert = inert && policy.SeemsInert(p.write)
 	}
 	if inert && b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
-		worked, alone := w.share(ctx, b, policy)
-		if worked > 0 {
-			return worked
-		} else if alone {
-			s.aloneUntil = time.Now().Add(aloneTime)
+		took, members := w.share(ctx, b, policy)
+		if took > 0 {
+			s.note(took)
+			return took/time.Duration(members) + 1
+		} else if members == 1 && policy.SeemsInert(b.writes[0].write) { // so the fault was its own
+			s.stayAlone(aloneTime)
 			return 0
 		}
 	}
@@ -134,12 +149,13 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 			statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user(), hopeful: true,
 		})
 		if r.err == nil {
+			s.note(r.took)
 			return r.took
 		} else if !noteActive(policy, statements, r) {
 			break
 		}
 	}
-	s.aloneUntil = time.Now().Add(aloneTime)
+	s.stayAlone(aloneTime)
 	return 0
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -243,4 +244,30 @@ func TestATriggerForWhichABatchHasWaitedIsNoticed(t *testing.T) {
 	commit()
 	running.Wait()
 	f.want(ledgered, "2 [1, 2]")
+}
+
+func TestAClientWhoseWritesAreSlowStaysOutOfGroups(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION slow() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.06); RETURN true; END';
+		ALTER TABLE event ADD CHECK (slow())`) // as a foreign key without an index is
+	w := f.node(Config{Connections: 1})
+	q, _ := f.open(w, "a")
+	q.Submit(&protocol.Write{ID: 1, Barrier: true}, personOne)
+	f.untilLast("a", "1")
+	q.Submit(ops(2, strings.Repeat(`{"insert": "event", "row": {"n": 1}},`, 7)+`{"insert": "event", "row": {"n": 1}}`), personOne)
+	f.untilLast("a", "2")
+
+	leave, err := w.pool.places.take(f.Context(), "", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer leave()
+	q.Submit(event(3), personOne)
+	f.until("it waits for the connection", func() bool {
+		w.pool.users.mu.Lock()
+		defer w.pool.users.mu.Unlock()
+		if _, shares := w.pool.users.users[sharers]; shares {
+			t.Fatal("others could join it, and would wait for it")
+		}
+		return len(w.pool.users.users) > 1
+	})
 }

@@ -36,7 +36,7 @@ type group struct {
 	ledger  uint32
 	members []member // guarded by sharing.mu while the group is open
 	done    chan struct{}
-	worked  time.Duration // set before done is closed, if it was saved
+	took    time.Duration // set before done is closed, if it was saved
 }
 
 type member struct {
@@ -46,12 +46,11 @@ type member struct {
 
 var errUnfit = errors.New("a member's socket has closed, or its write will be rejected")
 
-// share saves a batch in a group, and returns the batch's part of Postgres's time. If that is 0 it may not have been saved,
-// and alone says whether that was its own fault.
-func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (worked time.Duration, alone bool) {
+// share saves a batch in a group, and returns how long that took. If that is 0 it may not have been saved.
+func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (took time.Duration, members int) {
 	g, leads := w.sharing.join(member{b, ctx}, policy)
 	if g == nil {
-		return 0, false
+		return 0, 0
 	} else if leads {
 		var statements []sqlgen.Statement
 		r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: policy.Of, admit: func(a *attempt) (err error) {
@@ -62,13 +61,13 @@ func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (wo
 		}})
 		w.sharing.close(g)
 		if r.err == nil {
-			g.worked = r.took/time.Duration(len(g.members)) + 1
+			g.took = r.took
 		}
 		w.sharing.learn(r.err == nil || noteActive(policy, statements, r))
 		close(g.done)
 	}
 	<-g.done
-	return g.worked, len(g.members) == 1 && policy.SeemsInert(b.writes[0].write)
+	return g.took, len(g.members)
 }
 
 // compile fails for a member whose socket has closed, since that may be for a restore which its writes must not outlive.
