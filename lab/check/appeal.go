@@ -27,15 +27,14 @@ const (
 // appeal asks whether a write had the wrong outcome. The node tried it at some time between its sending and its
 // commit, so the appeal wins only if SQL disagrees at every version between. Whatever is not certain dismisses it.
 type appeal struct {
-	write              *write
-	from               uint64
-	rows               []rowName
-	tables             []string // in which any change concerns it
-	sittings           int
-	cleared            []atomic.Bool // for each op of a saved write, that its rule may have allowed it
-	doubtedIfUncleared bool          // it shares its commit with writes that concern it
-	dismissed          atomic.Bool
-	doubted            atomic.Bool // it was dismissed for a doubt, and not for a cause of the outcome
+	write     *write
+	from      uint64
+	rows      []rowName
+	tables    []string // in which any change concerns it
+	sittings  int
+	cleared   []atomic.Bool // for each op of a saved write, that its rule may have allowed it
+	dismissed atomic.Bool
+	doubted   atomic.Bool // it was dismissed for a doubt, and not for a cause of the outcome
 }
 
 // sending is what the checker knows of the first time that a write was sent.
@@ -140,13 +139,8 @@ func (as *appeals) begin(version uint64) (due []*appeal) {
 
 // touchedBy returns the appeals whose answer a commit may have changed.
 func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
-	e := as.eraAt(tx.End)
-	for _, a := range as.open {
-		if a.write.version == tx.End && !a.write.rejected && as.applied[tx.End] > 1 && a.restsOnOthers(tx, e) {
-			a.doubtedIfUncleared = true
-		}
-	}
 	as.open = slices.DeleteFunc(as.open, func(a *appeal) bool { return a.dismissed.Load() || a.write.version <= tx.End })
+	e := as.eraAt(tx.End)
 	for _, a := range as.open {
 		concerns := func(c change) bool { return a.concerns(&c, e.catalog[c.Table]) }
 		if e.from != tx.End && !slices.ContainsFunc(tx.Changes, concerns) {
@@ -160,22 +154,6 @@ func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
 		}
 	}
 	return due
-}
-
-// restsOnOthers reports whether the write's commit has changes that concern it besides one for each of its own rows. Another
-// write of that commit may then have made it right, in a state that no version shows.
-func (a *appeal) restsOnOthers(tx *transaction, e *era) bool {
-	changed := map[rowName]bool{}
-	for i := range tx.Changes {
-		c := &tx.Changes[i]
-		t := e.catalog[c.Table]
-		name := nameRow(t, c.Key)
-		if a.concerns(c, t) && (changed[name] || !slices.Contains(a.rows, name)) {
-			return true
-		}
-		changed[name] = true
-	}
-	return false
 }
 
 func (a *appeal) concerns(c *change, t *table) bool {
@@ -284,8 +262,6 @@ func (as *appeals) close() {
 			as.findings.add(Violation{NoNeedlessNo, w.client, w.version, w.firstRow(), fmt.Sprintf(
 				"write %d was rejected as %s, though nothing called for that since version %d",
 				w.number, w.code, a.from)})
-		case uncleared >= 0 && a.doubtedIfUncleared:
-			a.dismiss(true)
 		case uncleared >= 0:
 			as.findings.add(Violation{WriteRulesHold, w.client, w.version, w.firstRow(), fmt.Sprintf(
 				"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -96,21 +97,54 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 	}
 }
 
-func TestAWriteMayRestOnAnEarlierOneOfItsCommit(t *testing.T) {
+func TestEachWriteOfASharedCommitIsJudgedInItsTurn(t *testing.T) {
 	t.Parallel()
-	const insertSQL = `INSERT INTO "Note" (id, team) VALUES (7, 1);`
-	for id, wrong := range map[string]int{"7": 0, "9": 1} {
-		t.Run(id, func(t *testing.T) {
+	type step struct{ op, sql string }
+	insert := step{`{"insert": "Note", "row": {"id": 7, "team": 1}}`, `INSERT INTO "Note" (id, team) VALUES (7, 1);`}
+	set := func(id int, column string, value int) step {
+		return step{fmt.Sprintf(`{"update": "Note", "row": {"id": %d, %q: %d}}`, id, column, value),
+			fmt.Sprintf(`UPDATE "Note" SET %q = %d WHERE id = %d;`, column, value, id)}
+	}
+	remove := func(id int) step {
+		return step{fmt.Sprintf(`{"delete": "Note", "row": {"id": %d}}`, id), fmt.Sprintf(`DELETE FROM "Note" WHERE id = %d;`, id)}
+	}
+	lose := func(s step) step { return step{op: s.op} }
+	join := step{`{"insert": "Team Member", "row": {"team": 2, "who": "ann"}}`, `INSERT INTO "Team Member" VALUES (2, 'ann');`}
+	for name, c := range map[string]struct {
+		steps           []step
+		forbidden, lost int
+	}{
+		"it rests on an insert":       {steps: []step{insert, set(7, "order", 1)}},
+		"it rests on a grant":         {steps: []step{join, set(9, "order", 1), remove(9)}},
+		"a row comes and goes":        {steps: []step{remove(7), insert, set(1, "order", 1), remove(7), remove(7), insert}},
+		"another's row":               {steps: []step{insert, set(9, "order", 1)}, forbidden: 1},
+		"another's row twice":         {steps: []step{set(9, "order", 1), set(9, "order", 2)}, forbidden: 2},
+		"the grant comes later":       {steps: []step{set(9, "order", 1), join}, forbidden: 1},
+		"it grants itself, twice":     {steps: []step{set(9, "team", 1), set(9, "team", 1)}, forbidden: 1},
+		"another's row is deleted":    {steps: []step{remove(9), remove(9), insert}, forbidden: 1},
+		"a delete is lost":            {steps: []step{insert, lose(remove(7))}, lost: 1},
+		"a second delete is lost":     {steps: []step{insert, remove(7), insert, lose(remove(7))}, lost: 1},
+		"a value's return is lost":    {steps: []step{set(1, "order", 1), set(1, "order", 2), lose(set(1, "order", 1))}, lost: 1},
+		"two updates are out of turn": {steps: []step{{set(1, "order", 1).op, set(1, "order", 2).sql}, {set(1, "order", 2).op, set(1, "order", 1).sql}}, lost: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), writtenRules)
+			f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), `{"Team Member": {"read": true, "write": true}, `+writtenRules[1:])
 			f.connect(`{"sub": "ann"}`)
 			f.patch(protocol.Patch{}, nil)
-			f.write(false, `[{"insert": "Note", "row": {"id": 7, "team": 1}}]`)
-			f.write(false, `[{"update": "Note", "row": {"id": `+id+`, "title": "x"}}]`)
-			f.commit(f.claim(false) + insertSQL + `UPDATE "Note" SET title = 'x' WHERE id = ` + id)
+			sql := ""
+			for _, s := range c.steps {
+				f.write(false, "["+s.op+"]")
+				sql += s.sql
+			}
+			f.commit(f.claim(false) + sql)
 			f.settle(false, nil)
-			f.recorder.Reported(1, history.Saved, "", nil)
-			if r := f.finish(); r.ViolationCount != wrong || r.ByPromise[WriteRulesHold] != wrong {
+			for id := uint64(1); id < f.last; id++ {
+				f.recorder.Reported(id, history.Saved, "", nil)
+			}
+			r := f.finish()
+			if r.ViolationCount != c.forbidden+c.lost || r.ByPromise[WriteRulesHold] != c.forbidden || r.ByPromise[NoneLost] != c.lost ||
+				r.CheckedSaves != len(c.steps) {
 				t.Error(r)
 			}
 		})

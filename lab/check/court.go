@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -68,10 +70,22 @@ func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, app
 	if err := hearAll(appeals.begin(tx.End)); err != nil {
 		return err
 	}
-	if err := c.add(ctx, tx); err != nil {
+	spans, unplaced := effects.place(tx)
+	rest, due := *tx, appeals.within(tx, spans)
+	for _, state := range slices.Sorted(maps.Keys(due)) {
+		part := transaction{Changes: tx.Changes[len(tx.Changes)-len(rest.Changes) : state]}
+		rest.Changes = tx.Changes[state:]
+		if err := cmp.Or(c.replay.add(ctx, &part), c.wait()); err != nil { // after which most of them have been dismissed
+			return err
+		}
+		if err := hearAll(slices.DeleteFunc(due[state], func(a *appeal) bool { return a.dismissed.Load() })); err != nil {
+			return err
+		}
+	}
+	if err := c.add(ctx, &rest); err != nil {
 		return err
 	}
-	for _, idle := range effects.audit(tx) {
+	for _, idle := range effects.audit(tx, spans, unplaced) {
 		if err := c.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
 			return err
 		}

@@ -155,7 +155,7 @@ func (t *valueType) sameText(a, b string) bool {
 const RestoreMark = "restore"
 
 // audit checks one commit. It returns the effects that changed nothing, which is right if the row was as they leave it.
-func (e *effects) audit(tx *transaction) (idle []*effect) {
+func (e *effects) audit(tx *transaction, spans map[*write]span, unplaced []*effect) (idle []*effect) {
 	seen := map[*effect]int{}
 	e.migrated(tx)
 	restores := slices.Contains(tx.Marks, RestoreMark)
@@ -177,11 +177,13 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 		for i, planned := range e.ofWrite[w] {
 			_, ok := seen[planned]
 			overwritten := slices.ContainsFunc(e.ofWrite[w][i+1:], planned.sameRow)
+			changed := false
+			if s, shared := spans[w]; shared && planned.mayBeIdle() {
+				ok, changed = e.holdsWithin(tx, planned, s)
+			}
 			switch {
-			case ok || overwritten:
-			case (planned.verb == "delete" || planned.verb != "insert" && len(planned.values) == 0) &&
-				e.applied[tx.End] > 1 && e.isChanged(tx, planned): // by a later write of the commit
-			case planned.verb == "delete" || planned.verb != "insert" && len(planned.values) == 0:
+			case ok && !slices.Contains(unplaced, planned) || overwritten:
+			case planned.mayBeIdle() && !changed:
 				idle = append(idle, planned)
 			default:
 				e.findings.add(planned.lost())
@@ -189,13 +191,6 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 		}
 	}
 	return idle
-}
-
-// isChanged reports whether a commit inserts or deletes the row of an effect.
-func (e *effects) isChanged(tx *transaction, planned *effect) bool {
-	return slices.ContainsFunc(tx.Changes, func(c change) bool {
-		return (c.Op == opInsert || c.Op == opDelete) && nameRow(e.eraAt(tx.End).catalog[c.Table], c.Key) == nameRow(planned.table, planned.key)
-	})
 }
 
 // migrated takes note of what a migration left, since it may bring back a write's values without repeating it.
