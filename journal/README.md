@@ -645,6 +645,7 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
 - [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
 - [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
+- [1075](1075-trying-shared-transactions.md) Trying shared transactions
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals

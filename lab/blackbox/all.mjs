@@ -30,6 +30,7 @@ const RUNS = [
   ["--scene writes --seconds 60 --faults lock"],
   ["--scene writes --seconds 40 --faults outage"],
   ["--scene writes --seconds 30"],
+  ["--scene shared --seconds 60"],
   ["--scene hostile"],
   ["--scene tabs --seconds 40"],
   ["--scene shapes --seconds 45 --trigger yes"],
@@ -63,6 +64,7 @@ const PLANT_FAULTS = {
 const SCENE_PLANTS = {
   "byte-order": ["words --locale icu --seconds 4", "one-version"], "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"], "half-commit": ["writes --seconds 4", "whole-or-nothing"],
   "rounded-json": ["writes --seconds 4", "untouched-stays"], "give-up": ["writes --seconds 4 --faults brief-outage", "right-outcome"], "stale-read": ["writes --seconds 6", "no-lost-update"],
+  "open-crew": ["shared --seconds 4 --faults none", "write-rules-hold"],
   "silent-quota": ["tabs --seconds 10", "queued-is-sent"], "lost-mark": ["feed --seconds 6", "one-version"], "late-detach": ["shapes --seconds 15", "one-version"],
   "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
   "early-resume": ["dumps --seconds 4", "writes-wait", "17"], "old-sequence": ["dumps --seconds 4", "fresh-ids", "17"], "made-up-null": ["pending --seconds 4 --faults none", "no-made-up-values"],
@@ -78,6 +80,7 @@ const COVERS = {
   "refused-alone": "B5 10", "no-needless-refusal": "46 69 71 77", "declared-only": "71 D23", "no-needless-resync": "B8 B11 16 69", "keeps-the-epoch": "45 69", "only-needed-rows": "B11 B14 11",
   "only-readable-rows": "17 24 61 D11 D12", aggregates: "79", pages: "60", "real-ids": "75 D4 D5", "catch-up": "76", "hands-over": "34", "caught-up-first": "B15 D22", convergence: "22 26 41 65 D14 D16 D17 D18 D21",
   "says-so": "34 44", "majority-goes-on": "41", "whole-or-nothing": "3 31", "upsert-takes-effect": "3 21", "no-lost-update": "D9", "untouched-stays": "33", "queued-is-sent": "26 57 59 D29",
+  "write-rules-hold": "21", "nothing-carries-over": "21",
   "delays-only-itself": "40 D52", "bounded-memory": "40 68",
   "only-named-columns": "D40 83", "named-columns-arrive": "83",
   "writes-wait": "8 26 85 D55", "fresh-ids": "86 D57", "no-made-up-values": "D60", "never-holds-up": "D63", "awaits-the-standby": "39",

@@ -11,6 +11,7 @@ import { faults, keepDisks } from "./faults.mjs";
 import { get } from "./model.mjs";
 import { everyone, stopAll, until } from "./process.mjs";
 import { say } from "./scene.mjs";
+import { keepWal, walHistory } from "./wal.mjs";
 import { PlainSocket, spoiler } from "./wire.mjs";
 const { createClient, queries } = await levada("client");
 
@@ -162,7 +163,7 @@ async function historyOf(db, tables) {
 function commitsAt(commits, version) {
   let low = 0, high = commits.length;
   while (low < high) { const mid = (low + high) >> 1; if (commits[mid].lsn < version) low = mid + 1; else high = mid; }
-  return [low - 2, low - 1].filter((n) => n >= 0);
+  return commits[0].exact ? [low - 1] : [low - 2, low - 1].filter((n) => n >= 0);
 }
 
 /** Replays the history in copies of the tables, and gives each commit the `answers` that some state needs. */
@@ -204,11 +205,13 @@ async function judgeStates(s, db, tables, commits) {
 /** Gives each write the `commits` that last applied it, and the restore that it was then `lostAt`, if any. Only a restore takes rows out of `trace`. */
 function judgeWrites(s, commits) {
   const traces = new Map(), outcomes = (s.figures.writes = {});
-  commits.forEach(({ changes }, n) => {
+  let traced = 0;
+  commits.forEach(({ changes, exact }, n) => {
     for (const [table, old, row] of changes) {
       if (table !== "trace") continue;
       const { device, tag, part } = row ?? old, trace = get(traces, `${device} ${tag}`, () => []);
-      if (row) trace.push({ n, part }); else for (const each of trace) each.lostAt ??= n;
+      if (row) trace.push({ n, part, turn: exact ? traced++ : n }); // where triggers stamp the commits, each write has its own
+      else for (const each of trace) each.lostAt ??= n;
     }
   });
   for (const d of s.devices) {
@@ -226,23 +229,24 @@ function judgeWrites(s, commits) {
       if (w.status === "rejected" && n !== undefined && !w.lostAt) s.wrong("rejected-has-no-effect", w.what);
       if (w.status === "saved" && !(n <= commitsAt(commits, w.version).at(-1))) s.wrong("saved-means-committed", w.what);
       if (w.status !== "saved") continue;
-      if (n <= before) s.wrong("in-order", w.what);
-      before = n ?? before;
+      if (trace[0]?.turn <= before) s.wrong("in-order", w.what);
+      before = trace[0]?.turn ?? before;
     }
   }
 }
 
 /**
  * Runs a scene, and exits as a run of the bank does. `play` makes the devices, the load and the faults. `judge` may then look further at the record.
- * The scene's `sql` calls `oracle.record` for each table of `recorded`, whose key must be `id`.
+ * The scene's `sql` calls `oracle.record` for each table of `recorded`, whose key must be `id`. With `fromWal` it does not, and no table of the scene has a trigger.
  */
-export async function stage({ sql, rules, tables = {}, recorded = Object.keys(rules), relations = {}, backend, cluster, play, judge }) {
+export async function stage({ sql, rules, tables = {}, recorded = Object.keys(rules), fromWal, relations = {}, backend, cluster, play, judge }) {
   const seed = Number(flags.seed), dir = flags.out ? (mkdirSync(flags.out), resolve(flags.out)) : mkdtempSync(`${tmpdir()}/promises-`), s = new Stage();
   const triggered = flags.trigger ? flags.trigger === "yes" : seed % 2 === 1, apart = seed % 4 < 2, problems = [];
   say(`seed ${seed}: ${triggered ? "with" : "without"} the event trigger, tailers ${apart ? "apart" : "in the nodes"}, from ${new Date().toISOString()}, in ${dir}`);
-  const all = { trace: TRACE_RULES, ...rules }, more = { sql: SQL + sql, backend, rules: all, tables: Object.fromEntries(Object.keys(all).map((name) => [name, tables[name] ?? {}])) };
+  const all = { trace: TRACE_RULES, ...rules }, more = { sql: SQL + (fromWal ? "drop trigger copy on trace;" : "") + sql, backend, rules: all, tables: Object.fromEntries(Object.keys(all).map((name) => [name, tables[name] ?? {}])) };
   const c = (s.c = new Cluster({ dir, port: Number(flags.port), seed, problems, triggered, apart, anyQuery: true, logMib: "256", standby: "", locale: flags.locale, plant: flags.plant, more, ...cluster }));
   await c.start();
+  if (fromWal) await keepWal(c, ["trace", ...recorded]);
   s.schema = c.generate();
   for (const table in relations) s.schema[table].relations = relations[table];
   s.q = queries(s.schema);
@@ -266,7 +270,7 @@ export async function stage({ sql, rules, tables = {}, recorded = Object.keys(ru
   for (const [promise, text] of problems) s.wrong(promise, text);
   await Promise.all([...c.all, c.backend].map((proc) => proc.stop()));
 
-  const db = await c.pg.connect("postgres", c.pg.primary.port), commits = await historyOf(db, ["trace", ...recorded]);
+  const db = await c.pg.connect("postgres", c.pg.primary.port), commits = await (fromWal ? walHistory(db) : historyOf(db, ["trace", ...recorded]));
   await judgeStates(s, db, ["trace", ...recorded], commits);
   judgeWrites(s, commits);
   await judge?.(s, commits, db);
@@ -277,7 +281,7 @@ export async function stage({ sql, rules, tables = {}, recorded = Object.keys(ru
   const broken = Object.fromEntries([...s.broken].map(([promise, texts]) => [promise, texts.length]));
   const figures = { verdict: s.broken.size ? "BROKEN" : "held", broken, seed, faults: s.struck, devices: s.devices.length, commits: commits.length, ...s.figures, socket_ends: s.ends };
   writeFileSync(`${dir}/result.json`, JSON.stringify({ figures }));
-  if (s.broken.size) writeFileSync(`${dir}/record.json`, JSON.stringify({ broken: [...s.broken], commits, writes: s.devices.flatMap((d) => d.writes) }));
+  if (s.broken.size) writeFileSync(`${dir}/record.json`, JSON.stringify({ broken: [...s.broken], commits, writes: s.devices.flatMap((d) => d.writes) }, (_, value) => (typeof value === "bigint" ? `${value}` : value)));
   console.log(`\n${JSON.stringify(figures)}`);
   for (const name of readdirSync(dir)) if (!/\.(json|log)$/.test(name)) rmSync(`${dir}/${name}`, { recursive: true, force: true });
   if (!s.broken.size && !flags.out) rmSync(dir, { recursive: true });

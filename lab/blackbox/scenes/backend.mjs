@@ -1,4 +1,4 @@
-// The mutators of writes.mjs. On a device they do nothing. Started as a process, this is their backend.
+// The mutators of writes.mjs and shared.mjs. On a device they do nothing. Started as a process, this is their backend.
 import { createServer } from "node:http";
 import { SECRET, levada, need, sleep } from "../app.mjs";
 const { createMutatorHandler, sql, toNodeHandler } = await levada("server"), { poolOf } = await levada("server", "orm"), { queries } = await levada("client");
