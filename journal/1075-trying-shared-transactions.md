@@ -13,6 +13,7 @@ Its faults include a commit in doubt: the proxy holds back Postgres's answers, a
 |---|--:|--:|--:|--:|--:|
 | 1, before the change below, and with no mutators | 10 | 22,400 | 1,797 | 10,065 | 0 |
 | 2 | 11 | 15,500 | 418 | 6,686 | 0 |
+| 3 | 10 | 15,300 | 537 | 6,315 | 0 |
 
 ## A slow write kept its place in groups
 
@@ -27,6 +28,11 @@ Its time was charged to the groups, so its user never counted as heavy, and four
 
 A commit that waits over 50 ms for a standby now also ends sharing between clients. The first slow write still delays its own group.
 
+## A domain's code went unseen
+
+A table counted as inert although a column's domain had a default or a check that called the app's function. Such a function could then read a local setting that another user's write had left.
+The test now follows the columns' types too, through arrays and base domains.
+
 ## The lab's checker had become laxer
 
 It left a write undecided if another of its commit touched the same row, or a table that its rule reads. Two forbidden updates of one row passed, and so did a delete that was lost after its own insert.
@@ -38,3 +44,8 @@ The changed tests of the TypeScript client and of the gateway's rate are as stri
 ## One `now()`
 
 The guide's own list is ordered by a column with `DEFAULT now()` and has random keys, so rows that were made offline would tie and come in any order. The guide now uses `clock_timestamp()`, and the changelog tells apps to.
+
+## Not mended
+
+The TypeScript client's queue of 10,000 serial inserts was profiled once, on the busy machine. Of 14.7 s of work, 6.0 s replay all pending writes at each patch, about 3.5 s rebuild the tables of real ids, and 2.2 s collect garbage.
+So mending the tables of ids alone would not reach the bound of 2 s.

@@ -475,6 +475,6 @@ Single runs with the seal, named standbys and pending values are in [962](962-ch
 Single runs after [writes began to share transactions](1072-writes-that-share-a-transaction.md), on a very busy machine: the bank with reloads and three restores, and the scenes `writes`, `dumps` and `tabs`. All held.
 The check's own deferred trigger keeps row writes apart, so these runs say nothing of shared transactions.
 
-## Seeds 1 and 2 of the scene `shared`
+## Seeds 1 to 3 of the scene `shared`
 
-Its first runs, of 60 s each, on a very busy machine. Both held. See [1075](1075-trying-shared-transactions.md).
+Its first runs, of 60 s each, on a very busy machine. All held. See [1075](1075-trying-shared-transactions.md).

@@ -145,12 +145,17 @@ func TestClientsShareATransactionOnlyIfNoneCanTell(t *testing.T) {
 		return fmt.Sprintf(`{"insert": "notice", "row": {"id": %d, "author": %d}}`, id, author)
 	}
 	for name, c := range map[string]struct{ ddl, second, outcomes, transactions string }{
-		"an inert table":           {"SELECT", notice(3, 1), "{none,none,none}", "1"},
-		"one is forbidden":         {"SELECT", notice(3, 2), "{none,forbidden,none}", "2"},
-		"a hidden row":             {"SELECT", `{"update": "notice", "row": {"id": 1, "author": 1}}`, "{none,forbidden,none}", "2"},
-		"a row given away":         {"INSERT INTO notice VALUES (0, 1)", `{"update": "notice", "row": {"id": 0, "author": 2}}`, "{none,forbidden,none}", "2"},
-		"a deferred key":           {"ALTER TABLE notice ADD UNIQUE (id, author) INITIALLY DEFERRED", notice(3, 1), "{none,none,none}", "3"},
-		"a default that runs code": {"CREATE FUNCTION f() RETURNS int8 LANGUAGE sql RETURN 1; ALTER TABLE notice ADD n int8 DEFAULT f()", notice(3, 1), "{none,none,none}", "3"},
+		"an inert table":   {"SELECT", notice(3, 1), "{none,none,none}", "1"},
+		"one is forbidden": {"SELECT", notice(3, 2), "{none,forbidden,none}", "2"},
+		"a hidden row":     {"SELECT", `{"update": "notice", "row": {"id": 1, "author": 1}}`, "{none,forbidden,none}", "2"},
+		"a row given away": {"INSERT INTO notice VALUES (0, 1)", `{"update": "notice", "row": {"id": 0, "author": 2}}`, "{none,forbidden,none}", "2"},
+		"a deferred key":   {"ALTER TABLE notice ADD UNIQUE (id, author) INITIALLY DEFERRED", notice(3, 1), "{none,none,none}", "3"},
+		"a domain's default": {"CREATE FUNCTION f() RETURNS int8 LANGUAGE sql RETURN 1; CREATE DOMAIN d int8 DEFAULT f(); ALTER TABLE notice ADD n d",
+			notice(3, 1), "{none,none,none}", "3"},
+		"a check of a domain's base": {`CREATE FUNCTION f() RETURNS boolean LANGUAGE sql RETURN true; CREATE DOMAIN d int8 CHECK (f());
+			CREATE DOMAIN e d; ALTER TABLE notice ADD n e[] DEFAULT '{1}'`, notice(3, 1), "{none,none,none}", "3"},
+		"a domain that runs no code": {"CREATE DOMAIN d int8 DEFAULT 1 CHECK (VALUE > 0); ALTER TABLE notice ADD n d", notice(3, 1), "{none,none,none}", "1"},
+		"a default that runs code":   {"CREATE FUNCTION f() RETURNS int8 LANGUAGE sql RETURN 1; ALTER TABLE notice ADD n int8 DEFAULT f()", notice(3, 1), "{none,none,none}", "3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, c.ddl)

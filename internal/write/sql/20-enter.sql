@@ -108,8 +108,15 @@ BEGIN
       WHERE tgrelid = target AND tgtype & CASE WHEN deletes THEN 8 ELSE 20 END <> 0
         AND (tgdeferrable OR NOT tgisinternal OR proname !~ '^RI_FKey_(check|noaction|restrict)_'))
     OR NOT deletes AND EXISTS (
-      SELECT FROM pg_depend own, pg_depend calls JOIN pg_proc p ON p.oid = calls.refobjid
-      WHERE (own.refclassid, own.refobjid) = ('pg_class'::regclass, target) AND (calls.classid, calls.objid) = (own.classid, own.objid)
-        AND own.classid IN ('pg_attrdef'::regclass, 'pg_constraint'::regclass) AND calls.refclassid = 'pg_proc'::regclass
-        AND provolatile <> 'i' AND prolang <> (SELECT oid FROM pg_language WHERE lanname = 'c'));
+      WITH RECURSIVE holders (class, id) AS ( -- the table and its columns' types; built-in ones have no dependencies
+        SELECT 'pg_class'::regclass::oid, target::oid
+        UNION SELECT refclassid, refobjid FROM holders JOIN pg_depend ON (classid, objid) = (class, id)
+        WHERE refclassid = 'pg_type'::regclass),
+      parts (class, id) AS (
+        TABLE holders
+        UNION ALL SELECT classid, objid FROM holders JOIN pg_depend ON (refclassid, refobjid) = (class, id)
+        WHERE classid IN ('pg_attrdef'::regclass, 'pg_constraint'::regclass))
+      SELECT FROM parts JOIN pg_depend calls ON (calls.classid, calls.objid) = (class, id) JOIN pg_proc p ON p.oid = calls.refobjid
+      WHERE calls.refclassid = 'pg_proc'::regclass
+        AND provolatile <> 'i' AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')));
 END $$;
