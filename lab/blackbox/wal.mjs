@@ -10,7 +10,9 @@ export async function keepWal(c, tables) {
 /** Reads the fields of one message of pgoutput. */
 function reader(bytes) {
   let at = 0;
-  const take = (n) => bytes.subarray(at, (at += n)), int = (n) => take(n).readUIntBE(0, n), letter = () => `${take(1)}`;
+  const take = (n) => bytes.subarray(at, (at += n)),
+    int = (n) => take(n).readUIntBE(0, n),
+    letter = () => `${take(1)}`;
   const name = () => `${take(bytes.indexOf(0, at) + 1 - at)}`.slice(0, -1);
   const list = (read) => Array.from({ length: int(2) }, read);
   return { take, int, letter, name, list, tuple: () => list(() => (letter() === "t" ? `${take(int(4))}` : null)) };
@@ -18,18 +20,36 @@ function reader(bytes) {
 
 /** The commits, as the triggers of stage.mjs would have them. Each is `exact`: a version has it if it is past its `lsn`. */
 export async function walHistory(db) {
-  const { rows } = await db.query("select data from pg_logical_slot_peek_binary_changes('oracle', null, null, 'proto_version', '1', 'publication_names', 'oracle')");
-  const commits = [{ lsn: 0, exact: true, changes: [] }], relations = new Map(), stored = new Map();
+  const { rows } = await db.query(
+    "select data from pg_logical_slot_peek_binary_changes('oracle', null, null, 'proto_version', '1', 'publication_names', 'oracle')",
+  );
+  const commits = [{ lsn: 0, exact: true, changes: [] }],
+    relations = new Map(),
+    stored = new Map();
   for (const { data } of rows) {
-    const { take, int, letter, name, list, tuple } = reader(data), kind = letter();
+    const { take, int, letter, name, list, tuple } = reader(data),
+      kind = letter();
     if (kind === "B") commits.push({ lsn: Number(take(8).readBigUInt64BE()), exact: true, changes: [] });
-    if (kind === "R") relations.set(int(4), { schema: name(), table: name(), identity: letter(), columns: list(() => ({ flags: int(1), name: name(), type: int(4), modifier: int(4) })) });
+    if (kind === "R")
+      relations.set(int(4), {
+        schema: name(),
+        table: name(),
+        identity: letter(),
+        columns: list(() => ({ flags: int(1), name: name(), type: int(4), modifier: int(4) })),
+      });
     if (!"IUD".includes(kind)) continue;
     const { table, columns } = relations.get(int(4));
-    if (letter() !== "N" && kind === "U") tuple(), letter();
-    const texts = tuple(), row = Object.fromEntries(columns.map(({ name, type }, i) => [name, texts[i] !== null && INTEGERS.includes(type) ? Number(texts[i]) : texts[i]]));
+    if (letter() !== "N" && kind === "U") (tuple(), letter());
+    const texts = tuple(),
+      row = Object.fromEntries(
+        columns.map(({ name, type }, i) => [
+          name,
+          texts[i] !== null && INTEGERS.includes(type) ? Number(texts[i]) : texts[i],
+        ]),
+      );
     row._ = `(${texts.map((text) => (text === null ? "" : `"${text.replace(/["\\]/g, "\\$&")}"`))})`;
-    const key = `${table} ${row.id}`, next = kind === "D" ? null : row;
+    const key = `${table} ${row.id}`,
+      next = kind === "D" ? null : row;
     commits.at(-1).changes.push([table, stored.get(key) ?? null, next]);
     stored.set(key, next);
   }
