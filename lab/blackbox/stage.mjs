@@ -8,10 +8,10 @@ import { parseArgs } from "node:util";
 import { PASSING, isShutOut, levada, need, random, sign, sleep } from "./app.mjs";
 import { Cluster } from "./cluster.mjs";
 import { faults, keepDisks } from "./faults.mjs";
+import { historyOf, keepWal, walHistory } from "./history.mjs";
 import { get } from "./model.mjs";
 import { everyone, stopAll, until } from "./process.mjs";
 import { say } from "./scene.mjs";
-import { keepWal, walHistory } from "./wal.mjs";
 import { PlainSocket, spoiler } from "./wire.mjs";
 const { createClient, queries } = await levada("client");
 
@@ -238,17 +238,6 @@ class Stage {
     });
     return amiss().length === 0;
   }
-}
-
-/** The commits, each with its changes of the scene's tables. */
-async function historyOf(db, tables) {
-  await db.query("analyze oracle.commit, oracle.change");
-  const { rows } = await db.query(
-    `select lsn::float8, coalesce(changes, '[]') changes from oracle.commit left join
-    (select xid, jsonb_agg(jsonb_build_array(tbl, old, new) order by ord) changes from oracle.change where tbl = any($1) group by xid) h using (xid) order by seq`,
-    [tables],
-  );
-  return rows;
 }
 
 /** The two neighbouring commits that a version can name; see `commitsAt` in check.mjs. */

@@ -1,5 +1,16 @@
-// A history that needs no trigger. A slot of the check's own keeps the WAL, and Postgres decodes it once the run is over.
+// A scene's history. Triggers write it, or else a slot of the check's own keeps the WAL, which Postgres decodes once the run is over.
 const INTEGERS = [20, 21, 23];
+
+/** The commits, each with its changes of the scene's tables. */
+export async function historyOf(db, tables) {
+  await db.query("analyze oracle.commit, oracle.change");
+  const { rows } = await db.query(
+    `select lsn::float8, coalesce(changes, '[]') changes from oracle.commit left join
+    (select xid, jsonb_agg(jsonb_build_array(tbl, old, new) order by ord) changes from oracle.change where tbl = any($1) group by xid) h using (xid) order by seq`,
+    [tables],
+  );
+  return rows;
+}
 
 /** From now on, the changes of these tables are kept. They must be empty, and their key must be `id`. */
 export async function keepWal(c, tables) {
@@ -18,7 +29,7 @@ function reader(bytes) {
   return { take, int, letter, name, list, tuple: () => list(() => (letter() === "t" ? `${take(int(4))}` : null)) };
 }
 
-/** The commits, as the triggers of stage.mjs would have them. Each is `exact`: a version has it if it is past its `lsn`. */
+/** The commits, as `historyOf` has them. Each is `exact`: a version has it if it is past its `lsn`. */
 export async function walHistory(db) {
   const { rows } = await db.query(
     "select data from pg_logical_slot_peek_binary_changes('oracle', null, null, 'proto_version', '1', 'publication_names', 'oracle')",
