@@ -16,7 +16,13 @@ func (r *run) check() {
 		cells   string
 	}
 	counts, mentions := make(map[rowVersion]int32, r.result.Rows.Len()), map[string]int32{}
-	name := func(of rows.Row) rowVersion { return rowVersion{of.Table(), of.Version(), string(of.Cells())} }
+	name := func(of rows.Row) rowVersion {
+		// Two operators can have the same piece from two versions of its row, since one of them may have ignored the change.
+		if slices.ContainsFunc(r.plan.nodes, func(n *Node) bool { return n.Query.Families != 0 && n.Query.Table.ID == of.Table() }) {
+			return rowVersion{of.Table(), 0, string(of.Cells())}
+		}
+		return rowVersion{of.Table(), of.Version(), string(of.Cells())}
+	}
 	for i := range r.lists {
 		if totals := r.lists[i].totals; totals != nil {
 			r.checkTotals(&r.lists[i], func(of rows.Row) { counts[name(of)]++ })

@@ -46,7 +46,7 @@ func (p *Plan) MayNarrow() bool {
 }
 
 func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
-	if n.Hidden && !differ(c, n.reads) {
+	if n.ignores(c) {
 		return false
 	}
 	had, has := f.passes(n, c.Old.Row), f.passes(n, c.New.Row)
@@ -90,14 +90,14 @@ func (f *Filter) locate(v *View, n *Node, cells row.Row) position {
 // sieve returns the part of the Filter that needs no view's values, for a route.Template. It is nil if there is none.
 func (n *Node) sieve() func(*store.Change) bool {
 	tests := slices.DeleteFunc(slices.Clone(n.Source.Tests), func(test *query.Cond) bool { return !isConstant(test) })
-	if len(tests) == 0 && !n.Hidden {
+	if len(tests) == 0 && !n.ignoresSome() {
 		return nil
 	}
 	passes := func(cells row.Row) bool {
 		return cells != nil && !slices.ContainsFunc(tests, func(test *query.Cond) bool { return !test.Test(n.Query.Table, cells) })
 	}
 	return func(c *store.Change) bool {
-		return (passes(c.Old.Row) || passes(c.New.Row)) && (!n.Hidden || differ(c, n.reads))
+		return !n.ignores(c) && (passes(c.Old.Row) || passes(c.New.Row))
 	}
 }
 

@@ -63,6 +63,7 @@ type Node struct {
 	decides []int      // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
 	reads    []int          // those, and the columns of the tests
+	heeds    []int          // those, and the columns of the families that it keeps (piece.go)
 	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
 	// Of a subquery:
@@ -80,6 +81,9 @@ func NewPlan(form query.Form) *Plan {
 	p.childSites = map[*access.Cover]*site{}
 	for _, root := range form.Generic() {
 		p.addList(root, nil)
+	}
+	for _, n := range p.nodes {
+		n.planColumns()
 	}
 	p.planRoutes()
 	p.planMerges()

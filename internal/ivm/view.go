@@ -406,7 +406,7 @@ func (e *Env) OverBudget() error {
 
 func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {
 	for _, n := range p.nodes {
-		if n.Query.Table == c.Table && (!n.Hidden || differ(c, n.reads)) && (n.passes(r, c.New.Row) || n.passes(r, c.Old.Row)) {
+		if n.Query.Table == c.Table && !n.ignores(c) && (n.passes(r, c.New.Row) || n.passes(r, c.Old.Row)) {
 			return true
 		}
 	}
@@ -418,11 +418,24 @@ func (n *Node) passes(r *access.Reader, cells row.Row) bool {
 	return cells != nil && r.Passes(n.Query.Table, n.Source.Tests, cells)
 }
 
-// differ reports whether a change adds or removes its row, or alters one of some columns.
+// differ reports whether a change adds or removes its row, or alters one of some columns, which are sorted.
 func differ(c *store.Change, columns []int) bool {
-	return c.Old.Row == nil || c.New.Row == nil || slices.ContainsFunc(columns, func(column int) bool {
-		return !sameCell(c.Old.Row.Cell(column), c.New.Row.Cell(column))
-	})
+	old, now := c.Old.Row, c.New.Row
+	if old == nil || now == nil {
+		return true
+	}
+	var was, is row.Cell
+	read := 0
+	for _, column := range columns {
+		for ; read <= column; read++ {
+			was, old = old.Next()
+			is, now = now.Next()
+		}
+		if !sameCell(was, is) {
+			return true
+		}
+	}
+	return false
 }
 
 func sameCell(a, b row.Cell) bool { return (a == nil) == (b == nil) && string(a) == string(b) }
