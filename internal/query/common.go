@@ -197,6 +197,8 @@ type anonymizer struct {
 	lists  bool           // of lists too, and not only of the user's id
 	shared claimSet       // that are left in the root; a relation that depends on any other belongs to the personal part anyway
 	tests  []replacedTest // by tokenKind.number
+
+	rootNamesUser bool
 }
 
 type replacedTest struct {
@@ -209,7 +211,7 @@ type replacedTest struct {
 // "my read mark", are left as they are, and so become the personal part.
 func (a *anonymizer) query(q *Query, isRoot bool) *Query {
 	before, where := len(a.tests), q.Where
-	if q.Aggregate == nil { // which never forgets a mention, and would soon have every user's
+	if q.Aggregate == nil || a.mentionsFew(q, isRoot) {
 		where = a.cond(where, q.Table, func(test *Cond) bool { return test.claims&fromSubject != 0 })
 	}
 	useless := where.allClaims()&fromSubject != 0 || where.needsUser()
@@ -222,7 +224,7 @@ func (a *anonymizer) query(q *Query, isRoot bool) *Query {
 		}
 	}
 	if isRoot {
-		a.shared = where.allClaims()
+		a.shared, a.rootNamesUser = where.allClaims(), q.Where.allClaims()&fromSubject != 0
 	}
 	if useless || where.allClaims()&^a.shared != 0 {
 		a.tests = a.tests[:before]
@@ -236,6 +238,16 @@ func (a *anonymizer) query(q *Query, isRoot bool) *Query {
 		}
 	}
 	return &out
+}
+
+// mentionsFew reports whether an aggregate is worth trying without the user's id. It mentions whoever sets any of its rows
+// apart, and never forgets. Under "not hidden, or mine" those are the authors of hidden rows, who lose nothing by having their
+// own views, unless the root needs a common view to be shared at all. But under "not read by me" they are soon everybody,
+// and a root under "in my teams, or mine" would read the rows of all teams.
+func (a *anonymizer) mentionsFew(q *Query, isRoot bool) bool {
+	return !a.rootNamesUser && !q.Where.anywhere(func(c *Cond) bool {
+		return c.Query != nil && c.Query.Where.allClaims()&fromSubject != 0 || isRoot && c.FromAccess()
+	})
 }
 
 // takesAccessList reports whether a test has a list from a gate or a claim.

@@ -30,8 +30,10 @@ func TestUsersWithTheSameAnswerShareOneView(t *testing.T) {
 		"not mine":                {`true`, `true`, `, "where": ["author", "!=", {"auth": "sub"}]`, 1, 10},
 		"in my teams, and not signed off": {
 			`{"or": [` + public + `, ` + inMyTeam + `]}`, `true`, `, "where": {"not": ` + signed + `}`, 3, 10},
-		"with the replies in my teams":  {`true`, inMyTeam, `, "related": {"r": {` + replies + `}}`, 3, 13},
-		"with a count of those":         {`true`, inMyTeam, `, "related": {"r": {` + replies + `, "aggregate": ["count"]}}`, 3, 13},
+		"with the replies in my teams": {`true`, inMyTeam, `, "related": {"r": {` + replies + `}}`, 3, 13},
+		"with a count of those":        {`true`, inMyTeam, `, "related": {"r": {` + replies + `, "aggregate": ["count"]}}`, 3, 13},
+		"with a count of the public ones and mine": {
+			`true`, `{"or": [` + public + `, ["team", "=", {"auth": "sub"}]]}`, `, "related": {"r": {` + replies + `, "aggregate": ["count"]}}`, 4, 16},
 		"of one team, with its replies": {`true`, inMyTeam, `, "where": ["team", "=", 0], "related": {"r": {` + replies + `}}`, 2, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
