@@ -47,6 +47,8 @@ Single runs of the lab's fault `lose-slot`, with 300 clients and two nodes of on
 
 `BenchmarkFind` has one table of 3 million rows, of which 1% changed. With four workers on ten quiet cores it ran at 5.6 million rows a second. Fifty million rows would take 9 s at that rate, and 17 s on one core. That size was not run, nor was a cold disk.
 
+The black-box check, with 45 devices, went through five dropped slots, six failovers and six deaths of nodes. Every promise held, and only the deaths disconnected anybody.
+
 A commit that Postgres cannot send now gives up the slot too, in place of the epoch.
 
 ## Wrong guesses
