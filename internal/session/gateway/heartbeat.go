@@ -14,8 +14,8 @@ const (
 	// roundSlices spreads a round over its time, so that sockets which fell silent together are no burst.
 	roundSlices = 10
 	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
-	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 400 ms.
-	idleRounds, quickRounds = 15, 8
+	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
+	idleRounds, quickRounds = 15, 7
 	// A socket that the node has been late with for over lateRounds gets no heartbeat (starvation.go). To know that when
 	// one is due, the node looks at the socket lookAheadRounds before.
 	lateRounds, lookAheadRounds = 6, 4
@@ -25,7 +25,7 @@ const (
 
 	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
 	// late for lateFor afterwards, which is the time that it needs to reach them all again.
-	lateAfter = 400 * time.Millisecond
+	lateAfter = 600 * time.Millisecond
 	lateFor   = 2 * time.Second
 )
 

@@ -262,7 +262,7 @@ func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloOf(1))
 		wantBeats := func(after string) {
-			for i, ms := range []time.Duration{1600, 1600, 1600, 1600, 3000, 3000} {
+			for i, ms := range []time.Duration{1400, 1400, 1400, 1400, 3000, 3000} {
 				var beat *protocol.Beat
 				gap := elapsed(func() { beat = expect[*protocol.Beat](p) })
 				if early := ms*time.Millisecond - gap; early < 0 || early > longestRound/roundSlices || beat.Idle != (i >= egress.QuickHeartbeats) {

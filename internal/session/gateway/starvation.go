@@ -31,7 +31,7 @@ var errStarved = admit.Overloaded(5*time.Second, "this node gets too little proc
 // A node that is at work keeps its clients, however late it is. In an overload, a migration or a huge transaction they
 // would only come back and add to the work.
 //
-// Nor does a moment's lateness count. An active client waits only two rounds for a heartbeat that is due, and on a busy
+// Nor does a moment's lateness count. An active client waits only three rounds for a heartbeat that is due, and on a busy
 // machine a message can wait that long for the engine's lock.
 func (c *session) isUnserved() bool {
 	if c.lateness() <= c.server.heartbeats.mayBeLate {
