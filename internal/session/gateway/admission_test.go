@@ -49,6 +49,17 @@ func TestArrivalsGoAtTheEnginesPace(t *testing.T) {
 	})
 }
 
+func TestACrowdGivesWayWhileTheEngineIsLate(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.change(func(s *State) { s.Late = time.Second })
+		if r.lineUp(40, helloOf); len(r.joins) != 4 {
+			t.Errorf("%d are loading on a late node", len(r.joins))
+		}
+		r.change(func(s *State) { s.Late = 0 })
+		r.await("clients_loading", 32)
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 32, time.Hour })
+}
+
 func TestASlowGroupDoesNotHoldUpAnIdleEngine(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		for user := range 3 {

@@ -240,6 +240,24 @@ func TestAResumeThatEndsBeforeItsTurnCountsAsAJoin(t *testing.T) {
 	})
 }
 
+// A record is fetched before its client's first turn, so that must count too.
+func TestAResumeThatNeverHasATurnCountsAsAJoin(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		expect[*protocol.Welcome](r.greet(helloOf(2)))
+		loading := receive(t, r.joins)
+		for range 4 {
+			p := r.greet(resuming("", "ab", "", ""))
+			expect[*protocol.Welcome](p)
+			p.expectError(protocol.Overloaded)
+			r.await("sockets", 1)
+		}
+		loading.Loaded()
+		r.greet(helloOf(1)).expectError(protocol.Overloaded)
+	}, func(cfg *Config) {
+		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 3, 1, time.Hour, 200*time.Millisecond
+	})
+}
+
 func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
 	everyWay(t, func(t *testing.T, r *rig) {
 		_, deaf := r.connect(helloOf(1))

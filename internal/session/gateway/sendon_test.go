@@ -68,10 +68,15 @@ func TestNobodyIsSentOnWhoHasMoreToLoseThanAPlace(t *testing.T) {
 		r.greet(helloOf(3))
 		receive(t, r.joins)
 		handedOver.send(helloWithQueries(2, 0, 30)) // too many to pass the line
-		time.Sleep(2 * settledWait)
-		if waiting, sent := r.Stats()["clients_waiting"], r.SendOn(10); waiting != 2 || sent != 0 {
-			t.Errorf("%d were waiting, and %d were sent on", waiting, sent)
+		wantNone := func(when string) {
+			time.Sleep(2 * settledWait)
+			if waiting, sent := r.Stats()["clients_waiting"], r.SendOn(10); waiting != 2 || sent != 0 {
+				t.Errorf("%s the upload %d were waiting, and %d were sent on", when, waiting, sent)
+			}
 		}
+		wantNone("during")
+		uploading.send(&protocol.Have{Content: contentOf("ab")})
+		wantNone("after")
 	}, oneEndlessTurn, noReadAhead)
 }
 
