@@ -45,7 +45,8 @@ func (r *run) stats(h *hub.Hub) map[string]int64 {
 		"views": views.Views, "views_polled": views.Polled, "views_hydrating": views.Hydrating,
 		"hydrations": views.Hydrations, "rehydrations": views.Rehydrations, "hydration_work": views.HydrationWork,
 		"repairs": views.Repairs, "vain_repairs": views.VainRepairs, "repair_work": views.RepairWork, "hits": views.Hits,
-		"rows_held": views.Rows, "view_bytes": int64(h.Memory()), "slab_bytes": slab.Taken(),
+		"rows_held": views.Rows, "view_bytes": int64(h.Memory()),
+		"slab_bytes": slab.Taken(), "slab_used_bytes": int64(r.env.Rows.Heap().Usage().Bytes),
 	}
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()

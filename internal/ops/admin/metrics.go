@@ -91,6 +91,7 @@ var metrics = []metric{
 	one("hydration_work_total", "hydration_work", "Rows read from the copy for those."),
 	one("rows_held", "rows_held", "Rows that views hold. One that two views need counts twice."),
 	one("slab_bytes", "slab_bytes", "Memory of the rows and views that lie outside Go's heap."),
+	one("slab_used_bytes", "slab_used_bytes", "Of that, what rows and views use now. The rest is routes, and room between blocks."),
 	one("view_memory_bytes", "view_bytes", "Memory of views and queries, as it counts against budget.node_mib."),
 
 	one("patches_total", "patches", "Patches made."),
