@@ -27,6 +27,7 @@ Its time was charged to the groups, so its user never counted as heavy, and four
 | Whoever was in a transaction that took over 50 ms stays out for twenty times as long, up to 10 s | Chosen. It needs no culprit: the slow client is slow alone too, and so stays out. |
 
 A commit that waits over 50 ms for a standby now also ends sharing between clients. The first slow write still delays its own group.
+On the very busy machine, 500 users saved 3,600 and 4,100 writes a second before the change, and 4,300 and 3,600 after it. The builds also differed by other changes, and we have no run on quiet cores.
 
 ## A domain's code went unseen
 
