@@ -24,8 +24,8 @@ type routing struct {
 
 const hasEnded = 1
 
-// mark is what takesAll names a tick by.
-func (t *tick) mark() uint32 { return uint32(t.number) << 1 }
+// mark is what takesAll names a tick by. It is never 0 or hasEnded. Marks come round, so a view drops its own after each step.
+func (t *tick) mark() uint32 { return uint32(t.number)<<2 | 2 }
 
 type way uint8
 

@@ -109,3 +109,26 @@ func TestATestWithoutValuesIsDecidedOnceForAllViews(t *testing.T) {
 	f.work()
 	f.expect("and of one that passes, and rows", []any{f.Stats.Hits, last.rowsAt(tick)}, []any{100, 1})
 }
+
+// A node reaches tick 2³¹ in four months, and matching knows a tick by only some bits of its number.
+func TestNoViewMissesATickWhoseNumberHasComeRound(t *testing.T) {
+	for bits := 24; bits <= 33; bits++ {
+		f := newFixture(t)
+		quiet, flooded := f.board(1), f.board(2)
+		f.work()
+		var ops []row.Op
+		for id := range 90 {
+			ops = append(ops, f.post(id, 2))
+		}
+		flood := f.commit(ops...)
+		f.work()
+		for i, number := range []int64{1 << bits, 1<<bits + flood} {
+			f.commit()
+			last := f.ticks.latest()
+			last.number, last.whole.Tick = number-1, number-1
+			f.commit(f.post(100+i, 1), f.post(200+i, 2))
+			f.work()
+			f.expect(fmt.Sprint("their rows at tick ", number), []int{quiet.rowsAt(number), flooded.rowsAt(number)}, []int{1 + i, 91 + i})
+		}
+	}
+}

@@ -208,6 +208,7 @@ func (s *step) apply() {
 // goOn follows a step that has succeeded.
 func (s *step) goOn() {
 	v := s.view
+	v.takesAll.Store(0)
 	s.follow()
 	v.plan.registry.isAhead = v.plan.registry.isAhead || s.tick.number > v.plan.registry.ticks.published.number
 	v.plan.registry.freezer.add(v)
