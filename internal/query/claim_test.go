@@ -78,6 +78,9 @@ func TestAnUnusableClaimGrantsNothing(t *testing.T) {
 			`{"org": true}`: "none", `{"org": {"id": 7}}`: "none", `{"org": ["seven"]}`: "none",
 		})
 	}
+	// A part that a rule has twice must deny under a negation, although it was first met outside one.
+	const part = `{"or": [["id", "=", 1], ` + test + `]}`
+	checkGrants(t, `{"and": [`+part+`, `+not(exists(part))+`]}`, map[string]string{`{"org": 7}`: "some", `{"org": "seven"}`: "none", `{}`: "none"})
 	// The other branches of a rule still grant, and so do the other elements of a list.
 	checkGrants(t, `{"or": [["id", "=", 1], `+not(exists(test))+`]}`, map[string]string{`{}`: "some"})
 	checkGrants(t, `["org", "in", {"auth": "orgs"}]`, map[string]string{`{"orgs": [1, "x"]}`: "some"})

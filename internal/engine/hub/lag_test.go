@@ -31,20 +31,32 @@ func (n *node) starve(v *registry.View) {
 }
 
 func TestAPersonalPartThatSkipsToAnEarlierTickFollowsItsListFromThere(t *testing.T) {
-	n, d, _, personal := openLatest(t)
+	t.Run("by a repair", func(t *testing.T) { starveAPersonalPartTwice(t, false) })
+	t.Run("by hydrating", func(t *testing.T) { starveAPersonalPartTwice(t, true) })
+}
+
+func starveAPersonalPartTwice(t *testing.T, hydrates bool) {
+	n, d, _, personal := openLatest(t, func(c *Config) { c.Views.Env.Tuning.Slack = int(bit(hydrates)) })
 	next := 10
 	d.onPatch = func() { n.expect("rows after a patch", d.rows(), 20) }
 	for range 2 {
 		n.starve(personal)
 		for end := n.now() + 1200*time.Millisecond; n.now() < end; next++ {
-			n.commit(n.op(row.Insert, "task", next, 1, next))
+			ops := []row.Op{n.op(row.Insert, "task", next, 1, next)}
+			if hydrates {
+				ops = append(ops, n.op(row.Delete, "tag", next, 7), n.op(row.Insert, "tag", next, 7))
+			}
+			n.commit(ops...)
 			n.wait(50 * time.Millisecond)
 		}
+		before := *n.stats
 		n.unstick()
 		n.wait(0)
+		n.expect("steps that passed over ticks, and the hydrations among them",
+			[]int64{n.stats.Merges - before.Merges, n.stats.Skips - before.Skips}, []int64{3, 3 * int64(bit(hydrates))})
 	}
 	n.wait(time.Minute)
-	n.expect("whether it passed over ticks each time, and the client is current", []bool{n.stats.Merges >= 2, d.isCurrent()}, []bool{true, true})
+	n.expect("whether the client is current", d.isCurrent(), true)
 	for item, cells := range d.replica.Confirmed() {
 		if task := int(row.Row(cells).Cell(0).Int()); item.Table != 0 && task < next-10 {
 			t.Errorf("the client has a row of table %d for task %d, which has left the list", item.Table, task)

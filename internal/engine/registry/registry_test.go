@@ -298,13 +298,13 @@ func TestAViewFailsAloneOverItsBudgetOrWithItsColumn(t *testing.T) {
 
 func TestAViewThatIsHitTooOftenIsPolledAndStaysRight(t *testing.T) {
 	f := newFixture(t)
-	f.config.LargeTick = hitBurst // or its views would be hydrated again, and not be hit at all
 	greedy, modest := f.open(`["board", "!=", 0]`), f.board(1)
 	f.work()
-	for batch := range 3 {
+	const size = manyChanges - 1 // with more, the views would be hydrated again, and not be hit at all
+	for batch := range 3 * hitBurst / 2 / size {
 		var ops []row.Op
-		for i := range hitBurst / 2 {
-			ops = append(ops, f.post(1+batch*hitBurst+i, 0))
+		for i := range size {
+			ops = append(ops, f.post(1+batch*size+i, 0))
 		}
 		f.commit(ops...)
 		f.work()
@@ -317,16 +317,23 @@ func TestAViewThatIsHitTooOftenIsPolledAndStaysRight(t *testing.T) {
 }
 
 func TestTheRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
-	f := newFixture(t)
-	f.config.LargeTick = 8 * bulkViews // so that they are queued at once
-	var ops []row.Op
-	for board := range 4 * bulkViews {
-		f.board(board)
-		ops = append(ops, f.post(board, board))
+	for _, views := range []int{manyChanges - 1, 4 * manyChanges} {
+		f := newFixture(t)
+		_, moves := f.boards(views)
+		var ops []row.Op
+		for board := range views {
+			ops = append(ops, f.post(len(moves)+board, board))
+		}
+		f.commit(ops...)
+		before, ran := f.Stats.Repairs, map[sched.Class]int{}
+		for run := f.queue.Next(); run != nil; run = f.queue.Next() {
+			if v, isView := run.Job().(*View); isView {
+				ran[v.task.Class()]++
+			}
+			f.finish(run)
+		}
+		f.expect("repairs, upkeep and bulk", []any{f.Stats.Repairs - before, ran[sched.Upkeep], ran[sched.Bulk]}, []int{views, 0, views})
 	}
-	f.work()
-	f.commit(ops...)
-	f.expect("upkeep and bulk", []int{f.queue.Waiting(sched.Upkeep), f.queue.Waiting(sched.Bulk)}, []int{0, 4 * bulkViews})
 }
 
 func TestAViewAtRestIsOneSmallObject(t *testing.T) {

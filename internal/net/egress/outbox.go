@@ -144,13 +144,6 @@ func (o *Outbox) length() int {
 	return o.waiting()
 }
 
-// Backlogged reports whether many frames that users wait for have yet to leave.
-func (o *Outbox) Backlogged() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.waiting()-o.queues[idle].length() >= burstLength
-}
-
 // Delay returns for how long the socket that is next in any queue has been due.
 func (o *Outbox) Delay() (longest time.Duration) {
 	o.mu.Lock()
