@@ -91,6 +91,8 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 		if value, ok := os.LookupEnv(name); ok && !flag.Changed && err == nil {
 			if err = flags.Set(flag.Name, value); err != nil {
 				err = fmt.Errorf("%s: %w", name, err)
+			} else if flag.Deprecated != "" { // cobra shows that notice only for the command line
+				fmt.Fprintf(os.Stderr, "%s has been deprecated, %s\n", name, flag.Deprecated)
 			}
 		}
 	})

@@ -100,7 +100,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&options.Hold, "hold", 0,
 		"how long a change waits to share its patch, for a client that gets many (default 35ms); less takes more cores")
 	flags.Duration("patch-gap", 0, "")
-	_ = flags.MarkDeprecated("patch-gap", "it has no effect; see --hold") // the flag exists
+	_ = flags.MarkDeprecated("patch-gap", "it has no effect: give that time to --hold, or leave both out") // the flag exists
 	// This spares an app from declaring its queries. It gains no speed that we measured. It is off because a user can
 	// then aim any query at hidden rows, and make the node build indexes. Turn it on in development, or if you trust
 	// every user. See journal/534-declared-queries.md.
