@@ -84,3 +84,15 @@ func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 		t.Error("a client that has gone is taken for a link that is backed up")
 	}
 }
+
+// The pacer holds changes by this figure.
+func TestASentFrameCountsAsUseOfTheLink(t *testing.T) {
+	r := newRig(t)
+	p, g := r.connect(helloOf(1))
+	if use := r.LinkUse(); use != 0 {
+		t.Fatalf("an idle node uses %v of its link", use)
+	}
+	g.Socket.SendPatch([]byte("one"), false)
+	p.frame()
+	eventually(t, func() bool { return r.LinkUse() > 0 }, func() any { return "the frame was not counted" })
+}
