@@ -326,14 +326,14 @@ The older entries use words of their own, most of which the code has since given
 | debt; stands out; debtor; set aside | a user's usage; over the soft quota; over the hard quota; of a view, stopped to be opened again |
 | stranger; hello; beat | an unauthenticated connection; the handshake's first message; a heartbeat |
 | pace; lane; burst | the rate at which a node sends frames; a priority queue of sockets; one change for very many clients |
-| gap; hold | the least time between two patches to a client; a delay that lets changes share a frame |
+| gap; hold | in earlier entries, the least time between two patches to a client; a delay that lets changes share a frame |
 | steering; shedding; hand-over | sending an arriving client to another node; moving connected clients; one such move |
 | storm; the line | many clients reconnecting at once; their queue at a node |
 | guess | a client's optimistic result of a write, or an attacker's try at a hidden value |
 
 ## All entries
 
-Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and are named by their bugs' IDs. Each tells how one bug showed, what caused it, how it was fixed and what that cost.
+Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not listed, and are named by their bugs' IDs. Each tells how one bug showed, what caused it, how it was fixed and what that cost.
 
 - [001](001-one-row-encoding.md) One encoding for a row, from the log to the socket
 - [002](002-views-as-windows.md) A view is a tree of windows, over rows held by content
@@ -623,34 +623,35 @@ Add each new entry at the end. The notes in [bugs](bugs/) are not listed, and ar
 - [977](977-reading-a-table-without-a-plan.md) Reading a table without a plan
 - [978](978-twenty-five-connections.md) Fitting a Postgres of 25 connections
 - [979](979-four-small-stalls.md) Four small stalls, and a position that is not trusted
-- [980](980-the-flat-engines-interface.md) The flat engine's interface
+- [980](980-the-flat-engines-interface.md) The plan for a flat engine, and its trials; 1000, 1002, 1012 and 1022 say what was built instead
 - [985](985-what-the-safety-designs-cost-the-main-job.md) What the seal, the relay and the rest cost the main job
-- [1020](1020-a-view-that-is-behind-takes-its-ticks-as-one.md) A view that is behind takes its ticks as one
-- [1021](1021-matching-without-the-lock.md) Matching ticks without the lock, and large ticks on all cores
-- [1022](1022-smaller-views.md) Smaller views, and routes outside Go's heap
-- [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
-- [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
+- [1000](1000-rows-outside-the-heap.md) Rows outside Go's heap
+- [1001](1001-the-collector.md) The collector, once the rows are gone
+- [1002](1002-cells-or-only-keys.md) Cells, or only keys: why thin rows are not built
 - [1010](1010-what-a-delivery-costs-under-the-lock.md) What a delivery costs under the lock
 - [1011](1011-one-pacer.md) One pacer
 - [1012](1012-reference-counts-again.md) Reference counts, again
 - [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
-- [1000](1000-rows-outside-the-heap.md) Rows outside Go's heap
-- [1001](1001-the-collector.md) The collector, once the rows are gone
-- [1002](1002-cells-or-only-keys.md) Cells, or only keys: why thin rows are not built
+- [1020](1020-a-view-that-is-behind-takes-its-ticks-as-one.md) A view that is behind takes its ticks as one
+- [1021](1021-matching-without-the-lock.md) Matching ticks without the lock, and large ticks on all cores
+- [1022](1022-smaller-views.md) Smaller views, and routes outside Go's heap
+- [1025](1025-a-second-reading-of-the-redesigns.md) A second reading of the redesigns, and a tick that every view missed
+- [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
+- [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
-- [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
-- [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
-- [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
-- [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
-- [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
-- [1075](1075-trying-shared-transactions.md) Trying shared transactions
-- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
 - [1053](1053-overload-attacks-and-upgrades.md) Overload, attacks and upgrades under the one controller
 - [1054](1054-affinity-and-spare-sockets.md) Affinity and spare sockets: two designs that are not built
+- [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
+- [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
+- [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
+- [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
+- [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
+- [1075](1075-trying-shared-transactions.md) Trying shared transactions
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
 - [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy
+- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
