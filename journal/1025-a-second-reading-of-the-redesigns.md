@@ -25,6 +25,6 @@ Three other counters come round harmlessly. A set's lineage only chooses a lock,
 | A view that is hit too often | It raised the size from which a tick is large. | It has the default, and smaller commits. |
 | The repairs of a wide change are bulk work | The same, so nothing tested the class of a large tick's repairs. | It has the default, with a tick on each side of it. |
 | A repeated part of a rule | It went with its cache, but also showed that such a part denies under a negation. | That case is among those of unusable claims. |
-| Frames that crowd the link | Nothing showed any more that a sent frame counts as use of the link, which the pacer reads. | The gateway has that test again. |
+| Frames that crowd the senders | It went with that measure, so nothing showed that a sent frame reaches any figure which the pacer reads. | A test shows that for the link. Ours failed at first, since loopback does not count as one. |
 
 The simulation excuses a refusal for waiting only if the node had work all the while. A tick that is staged now counts as work. That is right, since no new view can be shown before the tick is published.

@@ -85,13 +85,13 @@ func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 	}
 }
 
-// The pacer holds changes by this figure.
+// The pacer holds changes by this figure. Loopback counts as a link only if a rate is set.
 func TestASentFrameCountsAsUseOfTheLink(t *testing.T) {
-	r := newRig(t)
-	p, g := r.connect(helloOf(1))
+	r := newRig(t, func(c *Config) { c.Limits.FramesPerSecond = 24_000 })
 	if use := r.LinkUse(); use != 0 {
-		t.Fatalf("an idle node uses %v of its link", use)
+		t.Fatalf("a node that has sent nothing uses %v of its link", use)
 	}
+	p, g := r.connect(helloOf(1))
 	g.Socket.SendPatch([]byte("one"), false)
 	p.frame()
 	eventually(t, func() bool { return r.LinkUse() > 0 }, func() any { return "the frame was not counted" })
