@@ -69,12 +69,12 @@ func TestAValueThatIsTooLongHidesOnlyItsColumnUntilItIsMended(t *testing.T) {
 	)
 	for _, c := range []struct {
 		name, column, value string
-		firstCopy, newEpoch bool
+		firstCopy           bool
 	}{
 		{name: "in the stream", column: "meta", value: "('[' || huge(4000) || ']')::jsonb"},
 		{name: "numerics in the stream", column: "amounts", value: "('{' || huge(9000) || '}')::numeric[]"},
 		{name: "in a first copy", column: "meta", value: "('[' || huge(4000) || ']')::jsonb", firstCopy: true},
-		{name: "that Postgres cannot send", column: "meta", value: "('[' || huge(9000) || ']')::jsonb", newEpoch: true},
+		{name: "that Postgres cannot send", column: "meta", value: "('[' || huge(9000) || ']')::jsonb"},
 	} {
 		t.Run(c.name, func(t *testing.T) { // in turn, since Postgres needs a gigabyte for each
 			a, poison := boxes, fmt.Sprintf("UPDATE box SET title = 'long', %s = %s WHERE id = 30;", c.column, c.value)
@@ -104,8 +104,8 @@ func TestAValueThatIsTooLongHidesOnlyItsColumnUntilItIsMended(t *testing.T) {
 			w.exec("UPDATE box SET " + c.column + " = NULL WHERE id = 30")
 			u.agree(all, wholeRows)
 			w.untilStatus(node, "All is well")
-			if got := w.value("SELECT id FROM levada.epoch") != epoch; got != c.newEpoch {
-				t.Errorf("a new epoch began: %v", got)
+			if w.value("SELECT id FROM levada.epoch") != epoch {
+				t.Error("a new epoch began")
 			}
 		})
 	}
