@@ -95,6 +95,11 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 			if got := columnsOf(f.schema.Table(m.table)); triggered && got != m.atOnce {
 				f.Fatalf("at once, %q are served; want %q", got, m.atOnce)
 			}
+			if loses := strings.Contains(m.sql, "detach") || m.sql == "drop table t3"; triggered && pruned != loses {
+				f.Fatalf("at once, pruned is %v", pruned)
+			} else if pruned {
+				f.wantSameKeys("t")
+			}
 			f.verify()
 			if got := columnsOf(f.schema.Table(m.table)); got != cmp.Or(m.inTheEnd, m.atOnce) {
 				f.Fatalf("in the end, %q are served", got)

@@ -2,11 +2,27 @@ package upstream
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
+
+// wantSameKeys compares the copy as it stands with SQL, for a served table whose key is (id, part).
+func (f *fixture) wantSameKeys(table string) {
+	f.Helper()
+	served, held := f.schema.Table(table), []string{}
+	for id, r := range f.copy {
+		if id.table == storage(served) {
+			held = append(held, fmt.Sprint(r.Cell(served.Column("id")).Int(), r.Cell(served.Column("part")).Int()))
+		}
+	}
+	want := ask[[]string](f, "select array(select id || ' ' || part from "+table+")")
+	if !slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(want))) {
+		f.Fatalf("the copy has the keys %q, and the table %q", held, want)
+	}
+}
 
 func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 	t.Parallel()

@@ -190,27 +190,41 @@ func TestHeartbeatsFreeTheWALOfOtherTables(t *testing.T) {
 }
 
 func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
+	t.Run("staged", func(t *testing.T) { cutMillionRows(t, true) })
+	t.Run("after its commit", func(t *testing.T) { cutMillionRows(t, false) })
+}
+
+func cutMillionRows(t *testing.T, staged bool) {
 	const n = 1_000_000
 	f := follow(t, pgtest.Database(t, "create table t (id int primary key, v text)"), tables("t"))
 	options := TailOptions{SpoolDir: t.TempDir()}
 	f.retail(options)
-	f.exec(fmt.Sprintf("insert into t select i, 'row ' || i from generate_series(1, %d) i", n))
+	insert := fmt.Sprintf("insert into t select i, 'row ' || i from generate_series(1, %d) i", n)
+	if !staged {
+		insert = "alter table t add extra int; " + insert
+	}
+	f.exec(insert)
 	firstPiece := func() (tx row.Transaction) {
 		for len(tx.Ops) == 0 {
 			var err error
 			tx, err = f.next()
 			f.must(err)
+			tx.Ops = slices.DeleteFunc(tx.Ops, func(op row.Op) bool { return op.Kind == row.Migrate })
 		}
 		return tx
 	}
-	var err error
-	var cut row.Transaction
-	for ; len(cut.Ops) == 0; f.must(err) { // the stage has not ended
-		cut, err = f.tail.Next(f.ctx)
+	if staged {
+		var err error
+		for piece := (row.Transaction{}); len(piece.Ops) == 0; f.must(err) { // the stage has not ended
+			piece, err = f.tail.Next(f.ctx)
+		}
+		f.tail.Confirm(ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
+		f.retail(options)
 	}
-	f.tail.Confirm(ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
-	f.retail(options)
-	cut = firstPiece()
+	cut := firstPiece()
+	if !staged { // only the fixture gives a stage's pieces a version, once the Tail has given them all
+		f.tail.Confirm(cut.Version)
+	}
 	f.retail(options)
 
 	next := int64(1)
@@ -230,6 +244,9 @@ func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
 		if !tx.More {
 			break
 		}
+	}
+	if (f.staged > 0) != staged {
+		t.Errorf("%d commits were staged", f.staged)
 	}
 	if left, _ := os.ReadDir(options.SpoolDir); len(left) > 0 {
 		t.Fatalf("left behind: %v", left)

@@ -148,15 +148,10 @@ func TestAPartitionIsGoneFromTheCommitThatBeginsToDetachIt(t *testing.T) {
 	f.awaitSQL("bool_or(inhdetachpending) from pg_inherits")
 	f.retail(TailOptions{})
 	f.catchUp()
-	served, held := f.schema.Table("t"), 0
-	for id := range f.copy {
-		if id.table == storage(served) {
-			held++
-		}
+	if !ask[bool](f, "select exists (table t1)") {
+		t.Fatal("the partition has no rows to lose")
 	}
-	if want := ask[int](f, "select count(*) from t"); held != want || want == ask[int](f, "select $1 + count(*) from t1", want) {
-		t.Fatalf("the copy has %d rows, and the table %d", held, want)
-	}
+	f.wantSameKeys("t")
 	_, err = reader.Exec(f.ctx, "commit")
 	f.must(err)
 	f.must(<-done)
