@@ -4,6 +4,8 @@ import (
 	"crypto/md5"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -53,6 +55,15 @@ INSERT INTO head VALUES (1, 0);
 	config: `{"tables": {"plain": {"sync_new_columns": true}, "parted": {"sync_new_columns": true}, "head": {}},
 "rules": {"plain": {"read": true, "write": true, ` + allColumns + `}, "parted": {"read": true},
   "head": {"read": true, "write": true, ` + allColumns + `}}}`,
+}
+
+// withIdleTables returns the app with so many further tables that a client is told only of those that it uses.
+func (a app) withIdleTables() app {
+	for i := range 70 {
+		a.ddl += fmt.Sprintf("; CREATE TABLE idle%d (id int PRIMARY KEY)", i)
+		a.config = strings.Replace(a.config, `"tables": {`, fmt.Sprintf(`"tables": {"idle%d": {}, `, i), 1)
+	}
+	return a
 }
 
 const sealSQL = "UPDATE head SET n = n"
@@ -105,16 +116,17 @@ type auditor struct {
 	whole   atomic.Int64      // the latest head with which all the queries were complete
 }
 
-func (w *world) audit(person int, addrs []string) *auditor {
-	a := &auditor{user: w.connect(person, client.Options{Addrs: addrs})}
-	a.head = a.complete(`{"from": "head"}`, nil)
+func (w *world) audit(person int, options client.Options) *auditor {
+	a := &auditor{user: w.connect(person, options)}
+	specs := []client.Spec{{Query: `{"from": "head"}`}}
 	for _, table := range ledgerTables {
-		var queries []*client.Query
 		for _, q := range ledgerQueries {
-			queries = append(queries, a.open(fmt.Sprintf(q.text, table), nil))
+			specs = append(specs, client.Spec{Query: fmt.Sprintf(q.text, table)})
 		}
-		a.queries = append(a.queries, queries)
 	}
+	all, err := a.OpenAll(specs)
+	w.must(err)
+	a.head, a.queries = all[0], slices.Collect(slices.Chunk(all[1:], len(ledgerQueries)))
 	done := make(chan struct{})
 	w.Cleanup(func() { <-done })
 	go func() {
@@ -128,6 +140,15 @@ func (w *world) audit(person int, addrs []string) *auditor {
 		}
 	}()
 	return a
+}
+
+// awaitWhole waits until all the queries have been complete at the latest commit.
+func (a *auditor) awaitWhole() {
+	w := a.world
+	last, _ := strconv.ParseInt(w.value("SELECT n FROM head"), 10, 64)
+	if w.until("the last commit is shown whole", func() bool { return w.Failed() || a.whole.Load() >= last }); w.Failed() {
+		w.FailNow()
+	}
 }
 
 func (a *auditor) judge(s *client.Snapshot) bool {

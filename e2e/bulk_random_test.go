@@ -1,14 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -36,7 +38,7 @@ func TestRandomBulkJobsShowOnlyCommittedVersions(t *testing.T) {
 			t.Parallel()
 			options := devcluster.Options{LogServers: 1, Tailers: 2, Nodes: 2}
 			options.Postgres.Settings = bulkSettings
-			w := start(t, ledgers.with("poll_for_migrations", fmt.Sprint(polling)), options)
+			w := start(t, ledgers.withIdleTables().with("poll_for_migrations", fmt.Sprint(polling)), options)
 			w.runBulkJobs(rand.New(rand.NewPCG(*bulkSeed, uint64(i))), w.hitOneProcess)
 		})
 	}
@@ -71,7 +73,10 @@ func TestRandomBulkJobsAcrossAFailover(t *testing.T) {
 
 // runBulkJobs makes a fault in each round but the first two, in which something must be staged.
 func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
-	auditors := []*auditor{w.audit(1, w.Addrs()[:1]), w.audit(2, w.Addrs()[1:]), w.audit(3, nil)}
+	auditors := []*auditor{
+		w.audit(1, client.Options{Addrs: w.Addrs()[:1]}), w.audit(2, client.Options{Addrs: w.Addrs()[1:]}), w.audit(3, client.Options{}),
+	}
+	visit := w.absentDevice()
 	writer := w.connect(4, client.Options{})
 	config := w.db.Config()
 	config.MaxConns = 8
@@ -101,19 +106,35 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 			fault(r)
 		}
 		all.Wait()
-		if round == 1 && w.stat("staged_commits") == 0 {
-			w.Error("nothing was staged")
-		}
-		last, _ := strconv.ParseInt(w.value("SELECT n FROM head"), 10, 64)
 		for _, a := range auditors {
-			w.until("the last commit is shown whole", func() bool { return w.Failed() || a.whole.Load() >= last })
+			a.awaitWhole()
 		}
-		if w.Failed() {
-			w.FailNow()
+		visit()
+		if round == 1 && (w.stat("staged_commits") == 0 || w.stat("resumed_by_record") == 0) {
+			w.Errorf("%d commits were staged, and %d resumes were by a record", w.stat("staged_commits"), w.stat("resumed_by_record"))
 		}
 	}
 	w.Logf("%s commits, of which the nodes have staged %d since they started; one client's answers were judged %d times",
 		w.value("SELECT n FROM head"), w.stat("staged_commits"), auditors[2].judged.Load())
+}
+
+// absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it is
+// sent a row again only if the row's version is after its position.
+func (w *world) absentDevice() (visit func()) {
+	var recorded atomic.Bool
+	options := client.Options{Storage: client.File(filepath.Join(w.TempDir(), "state"))}
+	options.Observer.Received = func(frame []byte, binary bool) {
+		recorded.CompareAndSwap(false, !binary && bytes.Contains(frame, []byte(`"stored"`)))
+	}
+	visit = func() {
+		u := w.connect(5, options)
+		defer u.Close()
+		q := u.open(`{"from": "plain", "where": ["id", "<", 11000], "select": ["id", "v"]}`, nil)
+		u.agree(q, "SELECT id, v FROM plain WHERE id < 11000 ORDER BY id")
+		w.until("the device has a record", recorded.Load)
+	}
+	visit()
+	return visit
 }
 
 func (w *world) hitOneProcess(r *rand.Rand) {
