@@ -7,7 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -118,20 +118,34 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 		w.value("SELECT n FROM head"), w.stat("staged_commits"), auditors[2].judged.Load())
 }
 
-// absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it is
-// sent a row again only if the row's version is after its position.
+// absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it
+// resumes by the versions of its rows.
 func (w *world) absentDevice() (visit func()) {
-	var recorded atomic.Bool
-	options := client.Options{Storage: client.File(filepath.Join(w.TempDir(), "state"))}
+	var recorded, away atomic.Bool
+	var socket atomic.Pointer[net.Conn]
+	options := client.Options{Dial: func(_ context.Context, network, address string) (net.Conn, error) {
+		if away.Load() {
+			return nil, net.ErrClosed
+		}
+		conn, err := net.Dial(network, address)
+		if err == nil {
+			socket.Store(&conn)
+		}
+		return conn, err
+	}}
 	options.Observer.Received = func(frame []byte, binary bool) {
 		recorded.CompareAndSwap(false, !binary && bytes.Contains(frame, []byte(`"stored"`)))
 	}
+	u := w.connect(5, options)
+	q := u.open(`{"from": "plain", "where": ["id", "<", 10500], "select": ["id", "v"]}`, nil)
 	visit = func() {
-		u := w.connect(5, options)
-		defer u.Close()
-		q := u.open(`{"from": "plain", "where": ["id", "<", 11000], "select": ["id", "v"]}`, nil)
-		u.agree(q, "SELECT id, v FROM plain WHERE id < 11000 ORDER BY id")
+		away.Store(false)
+		u.Resume()
+		w.must(u.CatchUp(w.ctx()))
+		u.agree(q, "SELECT id, v FROM plain WHERE id < 10500 ORDER BY id")
 		w.until("the device has a record", recorded.Load)
+		away.Store(true)
+		(*socket.Load()).Close()
 	}
 	visit()
 	return visit
@@ -254,9 +268,9 @@ func (j *job) run(statements []string) {
 	defer conn.Release() // which closes a connection that is still in a transaction
 	for _, sql := range slices.Concat([]string{"BEGIN"}, statements) {
 		if _, err := conn.Exec(ctx, sql); err != nil {
-			const deadlock, movedRow, noTable, noPartition, shutDown = "40P01", "40001", "42P01", "23514", "57P01"
-			const temporary = "0A000" // cannot be prepared
-			expected := []string{deadlock, movedRow, noTable, noPartition, shutDown, temporary, "42P07"}
+			const deadlock, movedRow, noTable, tableExists, noPartition = "40P01", "40001", "42P01", "42P07", "23514"
+			const shutDown, cannotPrepare = "57P01", "0A000"
+			expected := []string{deadlock, movedRow, noTable, tableExists, noPartition, shutDown, cannotPrepare}
 			if e := new(pgconn.PgError); errors.As(err, &e) && !slices.Contains(expected, e.Code) || ctx.Err() != nil {
 				j.w.Errorf("%s: %v", sql, err)
 			}

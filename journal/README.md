@@ -639,6 +639,9 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
+- [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
+- [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
+- [1065](1065-trying-stages-and-sets-of-tables.md) Trying stages, and a schema as a set of tables, from outside
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much

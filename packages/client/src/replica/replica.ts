@@ -16,29 +16,46 @@ type Undo = readonly [table: Table, id: Sortable, before: Row | undefined];
 const BULK_BYTES = 256 << 10;
 
 export class Replica {
-  readonly layout: string;
+  layout = "";
   readonly schema: Schema;
   /** Of the confirmed rows. */
   digest = 0;
   /** Each `rewind` begins a round. Within one, the confirmed rows stay the same, and guesses are only added. */
   round = 1;
   readonly #byNameOrId = new Map<string | number, Table>();
-  readonly tables: readonly Table[];
+  readonly tables: Table[] = [];
+  /** The layouts of `tables`, as JSON. */
+  #texts: string[] = [];
   #guesses: Undo[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
 
   /** With a schema, its tables and columns go by that schema's names for them. */
   constructor(layout: string, schema: Schema = {}) {
-    this.layout = layout;
     this.schema = schema;
-    this.tables = appLayout(schema, parseLayout(layout)).map((table) => new Table(table));
     // A table that only the app knows so far can have pending rows.
-    for (const table of parseLayout(guessLayout(schema))) {
-      if (!this.tables.some((known) => known.layout.name === table.name))
-        this.#byNameOrId.set(table.name, new Table({ ...table, id: -table.id }));
+    for (const table of parseLayout(guessLayout(schema)))
+      this.#byNameOrId.set(table.name, new Table({ ...table, id: -table.id }));
+    this.extend(layout);
+  }
+
+  /**
+   * Takes a layout that only adds tables, so that the others' rows and views stay the same objects. It returns false, and
+   * changes nothing, for any other.
+   */
+  extend(layout: string): boolean {
+    const tables = appLayout(this.schema, parseLayout(layout));
+    const texts = new Set(tables.map((table) => JSON.stringify(table)));
+    if (!this.#texts.every((text) => texts.has(text))) return false;
+    this.layout = layout;
+    this.#texts = [...texts];
+    for (const added of tables) {
+      if (this.#byNameOrId.has(added.id)) continue;
+      const table = new Table(added);
+      this.tables.push(table);
+      this.#byNameOrId.set(added.id, table).set(added.name, table);
     }
-    for (const table of this.tables) this.#byNameOrId.set(table.layout.id, table).set(table.layout.name, table);
+    return true;
   }
 
   has(name: string): boolean {

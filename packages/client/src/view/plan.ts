@@ -121,6 +121,12 @@ export class Plan {
     });
   }
 
+  /** Whether it reads a table that only the app knew, and that the node has since described. */
+  get stale(): boolean {
+    const below = [...this.#exists, ...this.related.map(([, plan]) => plan)];
+    return this.table !== this.replica.table(this.table.layout.name) || below.some((plan) => plan.stale);
+  }
+
   /** Finds a column that decides which rows the answer has, or their order. */
   #use(name: string): number {
     const column = this.table.column(name);

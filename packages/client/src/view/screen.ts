@@ -126,7 +126,8 @@ export class Screen {
 
   #apply(change: Change): void {
     if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
-      this.replica = new Replica(change.layout, this.#app.schema);
+      if (!this.sound || !this.replica.extend(change.layout))
+        this.replica = new Replica(change.layout, this.#app.schema);
       this.sound = true;
       const misfit = findMisfit(
         this.#app.schema,

@@ -213,9 +213,11 @@ function answerOf(list: List, gone: Gone): unknown {
 
 export class View {
   answer: unknown;
+  readonly plan: Plan;
   readonly #root: List;
 
   constructor(plan: Plan) {
+    this.plan = plan;
     this.#root = listFor(newLevel(plan), undefined);
     this.answer = answerOf(this.#root, []);
   }

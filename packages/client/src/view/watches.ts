@@ -49,6 +49,8 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
   let wasCounted = false;
   let view: View | undefined;
+  /** The replica's, at the last update. */
+  let layout = "";
   /** The view threw, and is made anew at the next update. */
   let failed = false;
   let result: Result<unknown> = { data: noAnswer(ast), status: "partial" };
@@ -89,6 +91,8 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       let verdict = refusal ?? verdicts[watch.handle!];
       const counted = aggregates && (verdict ? verdict === true : wasCounted);
       if (counted !== wasCounted) [wasCounted, moves] = [counted, undefined];
+      if (layout !== replica.layout && (!view || view.plan.stale)) moves = undefined;
+      layout = replica.layout;
       try {
         const accepted = verdict === true;
         if (moves && !failed && (view || !accepted)) view?.update(moves);
