@@ -279,7 +279,7 @@ func (j *job) run(statements []string) {
 	}
 }
 
-// write has a client write many rows at once. Its write may lose a deadlock, like any transaction.
+// write has a client write many rows at once. It must be saved, whatever deadlocks it meets.
 func (j *job) write(u *user) {
 	var ops []client.Op
 	for id := range 1 + j.IntN(900) {
