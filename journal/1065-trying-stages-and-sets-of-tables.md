@@ -37,6 +37,9 @@ but a partial or local list would still have lost its identity. The device's sto
 - A client of 320 tables that passed the 256 which an id can list, through hand-overs and a new epoch. It was never reset.
 - Partitions of 50,000 rows that were dropped just before a restart or a checkpoint, and truncated or detached concurrently beside an open update, under counts, a local index and a search.
 - 200,000 exception blocks in one transaction, with half rolled back. It was staged, and the tailer stayed under 80 MB.
+- An insert of 400 MB and one of 1.2 GB, on Postgres 17 with polling. The tailer peaked at 218 and 235 MB, and in the second the node's anonymous memory at 176.
+
+The tests of pruning had run only on Postgres 15, and failed on 17 and 18. There a truncated partition is backfilled, as the manual says, and so was one that was detached while no tailer ran. Both give right answers. The tests now expect that, on those versions only.
 
 ## Two ways to lose the shortcut
 

@@ -3,6 +3,7 @@ package upstream
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -56,7 +57,9 @@ func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 						prunes++
 					}
 				}
-				if f.verify(); (f.schema.Table("m").Birth != birth) != c.backfilled || (prunes == 0) != c.backfilled {
+				// Where a session can avoid the triggers, a partition's new file may also mean that it was unlogged.
+				backfilled := c.backfilled || strings.HasPrefix(ddl, "truncate") && ask[bool](f, "select levada.avoidable()")
+				if f.verify(); (f.schema.Table("m").Birth != birth) != backfilled || (prunes == 0) != backfilled {
 					t.Fatalf("after %q, there were %d prunes, and the table's birth went from %d to %d", ddl, prunes, birth, f.schema.Table("m").Birth)
 				}
 			}

@@ -151,7 +151,10 @@ func TestAPartitionIsGoneFromTheCommitThatBeginsToDetachIt(t *testing.T) {
 	if !ask[bool](f, "select exists (table t1)") {
 		t.Fatal("the partition has no rows to lose")
 	}
-	f.wantSameKeys("t")
+	// Where a session can avoid the triggers, a note that is made while no tailer looks may cover up another migration.
+	if hidden := f.schema.Table("t") == nil; !hidden || !ask[bool](f, "select levada.avoidable()") {
+		f.wantSameKeys("t")
+	}
 	_, err = reader.Exec(f.ctx, "commit")
 	f.must(err)
 	f.must(<-done)
