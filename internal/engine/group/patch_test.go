@@ -122,9 +122,10 @@ func (w *world) step() {
 }
 
 func between(before, after []rows.Set) *Sets {
-	sets := &Sets{After: after}
+	sets := &Sets{After: after, Counts: new(Counts)}
+	new(Maker).recount(&Sets{After: before, Counts: sets.Counts})
 	for place, old := range before {
-		sets.Tables = append(sets.Tables, TablesOf(after[place].Tables()))
+		sets.Tables = append(sets.Tables, ToSearch(place, after[place]))
 		if old != after[place] {
 			sets.Replaced = append(sets.Replaced, Replaced{place, old})
 		}
@@ -148,6 +149,7 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		for i := range w.db {
 			w.write(i)
 		}
+		var counts Counts
 		for range 40 {
 			before, version := w.views, w.version
 			for range 1 + w.IntN(3) {
@@ -156,13 +158,17 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 			from, to := union(before), union(w.views)
 
 			p := &protocol.Patch{Digest: from.digest()}
-			check(t, "a change", p, m.Diff(p, between(before, w.views)), from, to, nil)
+			sets := between(before, w.views)
+			sets.Counts = &counts
+			if check(t, "a change", p, m.Diff(p, sets), from, to, nil); !counts.AreOf(w.views) {
+				t.Fatal("the counts are not those of the sets")
+			}
 
 			var record Record
 			m.Keys(&record, before)
 			checkRecord(t, &record, before)
 			p = new(protocol.Patch)
-			check(t, "a resume", p, m.Resume(p, resume.ByKeys(record.Keys, version), schema, w.views), from, to,
+			check(t, "a resume", p, m.Resume(p, resume.ByKeys(record.Keys, version), schema, between(before, w.views)), from, to,
 				func(r rows.Row) bool { return r.Version() > version })
 
 			p = &protocol.Patch{Digest: from.digest()}
