@@ -47,6 +47,7 @@ type run struct {
 	alarmAt time.Duration
 	busy    time.Duration // all the time that workers have been awake
 	ticks   int64
+	patches pace.Rate
 
 	abandoned bool // a panic has stopped it
 }
@@ -241,8 +242,11 @@ func (r *run) tick(t store.Tick) {
 	if time.Duration(r.late.Load()) > strainedWhenLate {
 		r.strained.Store(int64(r.now()))
 	}
-	pacer := pace.New(r.config.Hold, r.config.Load())
-	if !r.do(func(h *hub.Hub) { h.Pacer = pacer; h.Stage(t) }) {
+	load := r.config.Load()
+	if !r.do(func(h *hub.Hub) {
+		h.Pacer = pace.New(r.config.Hold, load, r.patches.Note(h.Queue().Now, h.Stats.Patches))
+		h.Stage(t)
+	}) {
 		t.Snapshot.Release()
 		return
 	}

@@ -11,7 +11,7 @@ import (
 func TestOnAFullLinkChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
 	n := newNode(t)
 	const hold = 300 * time.Millisecond
-	n.Pacer = pace.New(hold/3, pace.Load{Link: 1})
+	n.Pacer = pace.New(hold/3, pace.Load{Link: 1}, 0)
 	n.insert("notice", 2, func(i int) []int { return []int{i, 0} })
 	d := n.connect(0)
 	d.open(notice, 0)
@@ -41,7 +41,7 @@ const busyHold = 50 * time.Millisecond
 // nodeAtWork has so many clients that watch notice 0, and returns one of them.
 func nodeAtWork(t *testing.T, clients int) (n *node, d *device) {
 	n = newNode(t)
-	n.Pacer = pace.New(busyHold, pace.Load{Cores: 0.5})
+	n.Pacer = pace.New(busyHold, pace.Load{Cores: 0.5}, 20_000)
 	n.insert("notice", 2, func(i int) []int { return []int{i, 0} })
 	for i := range clients {
 		d = n.connect(i)

@@ -15,10 +15,11 @@ const (
 	// Beat is the usual time between two ticks. Holds end on its multiples, so that their patches share a wake-up.
 	Beat = 5 * time.Millisecond
 
-	// An idle node uses idleShare of the budget, which spares a client hundreds of patches a second. A node uses all of it
-	// once it is at work, since its cores are then what it costs.
-	idleShare    = 0.3
+	// An idle node holds nothing. A node uses all of the budget once it is at work, since its cores are then what it costs.
 	idle, atWork = 0.05, 0.2
+	// Work of other kinds is no reason to hold: between so many patches a second, holding them comes to spare the cores.
+	// One client's alone are always fewer.
+	fewPatches, manyPatches = 250, 1000
 	// Between these uses of the link, the hold grows by linkStretch budgets, and comes to apply to every client. A link
 	// that overflows costs far more than that.
 	roomyLink, fullLink = 0.45, 0.85
@@ -47,10 +48,11 @@ type Pacer struct {
 	within time.Duration // the mean time between a client's changes, up to which they are held
 }
 
-// New returns the pacer for a load.
-func New(budget time.Duration, l Load) Pacer {
+// New returns the pacer for a load, and for so many patches a second.
+func New(budget time.Duration, l Load, patches float64) Pacer {
 	link := ramp(l.Link, roomyLink, fullLink)
-	hold := times(budget, idleShare+(1-idleShare)*ramp(max(l.Cores, l.Link), idle, atWork)+linkStretch*link)
+	cores := min(ramp(l.Cores, idle, atWork), ramp(patches, fewPatches, manyPatches))
+	hold := times(budget, max(cores, ramp(l.Link, idle, atWork))+linkStretch*link)
 	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link)}
 }
 
@@ -72,6 +74,22 @@ func (p Pacer) Unhurried(since time.Duration) time.Duration {
 
 // Partial returns when the answer to a query is due, if the client has others that are still to be answered.
 func (Pacer) Partial(ready time.Duration) time.Duration { return ready + 2*Beat }
+
+// Rate is how many patches a node has made in a second, as a running mean.
+type Rate struct {
+	mean  float64
+	at    time.Duration
+	total int64
+}
+
+// Note takes how many there have been in all, and returns the mean.
+func (r *Rate) Note(now time.Duration, total int64) float64 {
+	const span = time.Second
+	passed := now - r.at
+	r.mean += (float64(total-r.total) - r.mean*passed.Seconds()) / max(passed, span).Seconds()
+	r.at, r.total = now, total
+	return r.mean
+}
 
 // Rhythm is how often one client's rows change. It does not depend on whether they are held. The zero Rhythm is quiet.
 type Rhythm struct {

@@ -9,14 +9,33 @@ import (
 func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	const budget = 100 * time.Millisecond
 	for load, want := range map[Load]time.Duration{
-		{}: 30 * time.Millisecond, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: 3 * budget,
+		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: 3 * budget,
 	} {
-		if got := New(budget, load).Hold(); (got - want).Abs() > time.Microsecond {
+		if got := New(budget, load, 20_000).Hold(); (got - want).Abs() > time.Microsecond {
 			t.Errorf("at %+v it is %v", load, got)
 		}
 	}
 	if quick, slow := (Load{Link: 1}).TickGap(), (Load{Cores: 1}).TickGap(); quick != Beat || slow != 2*Beat {
 		t.Errorf("ticks are from %v to %v apart", quick, slow)
+	}
+}
+
+func TestTheRateFollowsThePatchesWhateverTheTicks(t *testing.T) {
+	var r Rate
+	var now time.Duration
+	var total int64
+	for _, c := range []struct {
+		gap     time.Duration
+		patches int64
+	}{{Beat, 100}, {time.Minute, 60}, {100 * time.Millisecond, 50}} {
+		var got float64
+		for end := now + 6*time.Second; now < end; {
+			now, total = now+c.gap, total+c.patches
+			got = r.Note(now, total)
+		}
+		if want := float64(c.patches) / c.gap.Seconds(); got < 0.99*want || got > 1.01*want {
+			t.Errorf("%.0f patches a second read as %.1f", want, got)
+		}
 	}
 }
 
@@ -37,17 +56,18 @@ func heldOf(t *testing.T, p Pacer, meanGap time.Duration) float64 {
 }
 
 func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
-	atWork := New(DefaultBudget, Load{Cores: 1})
+	atWork := New(DefaultBudget, Load{Cores: 1}, 20_000)
 	for name, c := range map[string]struct {
 		Pacer
 		gap         time.Duration
 		least, most float64
 	}{
-		"thirty a second":          {atWork, 33 * time.Millisecond, 0.99, 1},
-		"two a second":             {atWork, 500 * time.Millisecond, 0, 0.02},
-		"ten a second, while idle": {New(DefaultBudget, Load{}), 100 * time.Millisecond, 0, 0.05},
-		"rare, on a full link":     {New(DefaultBudget, Load{Link: 1}), time.Minute, 1, 1},
-		"with the zero Pacer":      {Pacer{}, time.Millisecond, 0, 0},
+		"thirty a second":                {atWork, 33 * time.Millisecond, 0.99, 1},
+		"two a second":                   {atWork, 500 * time.Millisecond, 0, 0.02},
+		"a hundred a second, while idle": {New(DefaultBudget, Load{}, 20_000), 10 * time.Millisecond, 0, 0},
+		"one client, beside other work":  {New(DefaultBudget, Load{Cores: 1}, float64(time.Second/Beat)), Beat, 0, 0},
+		"rare, on a full link":           {New(DefaultBudget, Load{Link: 1}, 0), time.Minute, 1, 1},
+		"with the zero Pacer":            {Pacer{}, time.Millisecond, 0, 0},
 	} {
 		if held := heldOf(t, c.Pacer, c.gap); held < c.least || held > c.most {
 			t.Errorf("%s: %.3f are held", name, held)

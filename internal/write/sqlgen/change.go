@@ -46,9 +46,11 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	}
 	for _, step := range steps {
 		b := &changeBuilder{checkBuilder: checkBuilder{rowBuilder: o.newRowBuilder()}}
+		spare := b.borrowText()
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
+		b.returnText(spare)
 		statements = append(statements, Statement{
 			SQL: sql, Args: b.args, Op: o.number, refusals: b.refusals, Upserts: b.upserts, inserts: b.inserts,
 			Table: o.table, Partial: b.partial,

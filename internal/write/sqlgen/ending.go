@@ -63,6 +63,7 @@ func leaveToCommit(statements []Statement) Statement {
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) Statement {
 	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.AtCommit}
+	defer b.returnText(b.borrowText())
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
 	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")", columnsRead(r.rule, r.table)...)

@@ -21,7 +21,7 @@ type rowBuilder struct {
 
 func (o *operation) newRowBuilder() rowBuilder {
 	return rowBuilder{
-		sqlBuilder: sqlBuilder{text: make([]byte, 0, 1024), args: make([][]byte, 0, len(o.columns)+4), grants: o.relies, op: o.number},
+		sqlBuilder: sqlBuilder{args: make([][]byte, 0, len(o.columns)+4), grants: o.relies, op: o.number},
 		operation:  o, name: tableName(o.table), row: subject{table: o.table, alias: "r"},
 		given: make([]string, len(o.table.Columns)),
 	}

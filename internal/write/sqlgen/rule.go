@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -38,6 +39,23 @@ type subject struct {
 func (b *sqlBuilder) add(parts ...string) {
 	for _, part := range parts {
 		b.text = append(b.text, part...)
+	}
+}
+
+// spareTexts has buffers for builders. A statement is some kilobytes, and growing one for each was a tenth of a node's garbage.
+var spareTexts = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrowText gives a new builder a buffer, in which its text is valid until returnText.
+func (b *sqlBuilder) borrowText() *[]byte {
+	spare := spareTexts.Get().(*[]byte)
+	b.text = (*spare)[:0]
+	return spare
+}
+
+func (b *sqlBuilder) returnText(spare *[]byte) {
+	const largestKept = 64 << 10
+	if *spare, b.text = b.text, nil; cap(*spare) <= largestKept {
+		spareTexts.Put(spare)
 	}
 }
 
