@@ -3,11 +3,13 @@ package engine
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
@@ -116,4 +118,37 @@ func TestManyWorkersKeepEveryClientInStep(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestChangesAreHeldOnlyByANodeThatIsAtWorkOnManyPatches(t *testing.T) {
+	const ticks = 400
+	for name, c := range map[string]struct {
+		load    pace.Load
+		clients int
+		held    bool
+	}{
+		"many clients, busy cores": {pace.Load{Cores: 1}, 20, true},
+		"many clients, idle cores": {pace.Load{}, 20, false},
+		"one client, busy cores":   {pace.Load{Cores: 1}, 1, false},
+		"one client, a full link":  {pace.Load{Link: 1}, 1, true},
+	} {
+		epoch, commit := newCounter(t)
+		synctest.Test(t, func(t *testing.T) {
+			e := begin(t, Config{Workers: 1, Load: func() pace.Load { return c.load }}, epoch, commit())
+			var patches atomic.Int64
+			for i := range c.clients {
+				join(t, e, i, counterQuery(0, 0), listener(func(protocol.Patch) { patches.Add(1) }))
+			}
+			time.Sleep(time.Second)
+			patches.Store(0)
+			for range ticks {
+				e.Tick(commit())
+				time.Sleep(pace.Beat)
+			}
+			synctest.Wait()
+			if each := int(patches.Load()) / c.clients; c.held && each > ticks/3 || !c.held && each != ticks {
+				t.Errorf("%s: each client got %d patches for %d ticks", name, each, ticks)
+			}
+		})
+	}
 }

@@ -67,6 +67,7 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 		"a hundred a second, while idle": {New(DefaultBudget, Load{}, 20_000), 10 * time.Millisecond, 0, 0},
 		"one client, beside other work":  {New(DefaultBudget, Load{Cores: 1}, float64(time.Second/Beat)), Beat, 0, 0},
 		"rare, on a full link":           {New(DefaultBudget, Load{Link: 1}, 0), time.Minute, 1, 1},
+		"rare, on a roomy link":          {New(DefaultBudget, Load{Cores: 1, Link: 0.3}, 20_000), time.Minute, 0, 0.001},
 		"with the zero Pacer":            {Pacer{}, time.Millisecond, 0, 0},
 	} {
 		if held := heldOf(t, c.Pacer, c.gap); held < c.least || held > c.most {
