@@ -136,6 +136,7 @@ func (b *sqlBuilder) relyOn(rule *query.Cond, s subject, test func()) {
 // keyOf returns a text that is the same for conditions that are alike.
 func keyOf(c *query.Cond, t *row.Table) string {
 	var alone sqlBuilder
+	defer alone.returnText(alone.borrowText())
 	alone.cond(c, subject{table: t, alias: "r"})
 	return t.Name + "\x00" + string(alone.text) + string(bytes.Join(alone.args, []byte{0}))
 }
