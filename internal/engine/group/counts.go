@@ -1,6 +1,7 @@
 package group
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -17,16 +18,19 @@ type Counts struct {
 	used    int
 }
 
-// tally has its key in halves, so as to take six bytes. It is free if its count is 0.
-type tally struct{ low, high, count uint16 }
+// tally has its key in bytes, so as to need no padding. It is free if its count is 0.
+type tally struct {
+	keyBytes [4]byte
+	count    uint8
+}
 
-func (t tally) key() rows.Key { return rows.Key(t.high)<<16 | rows.Key(t.low) }
+func (t *tally) key() rows.Key { return rows.Key(binary.LittleEndian.Uint32(t.keyBytes[:])) }
 
 const largestCounted = 512
 
 // isCounted leaves out the places beyond what a tally can count.
 func isCounted(place int, set rows.Set) bool {
-	return set.Len() <= largestCounted && place < math.MaxUint16
+	return set.Len() <= largestCounted && place < math.MaxUint8
 }
 
 // home scrambles the key, since a set yields its keys in order and would otherwise fill one stretch after another.
@@ -65,7 +69,7 @@ func (c *Counts) of(key rows.Key) int {
 }
 
 // A table is made with usualLoad of every hundred places in use, and made again when that is outside the other two.
-const leastLoad, usualLoad, mostLoad, fewestTallies = 40, 70, 85, 16
+const leastLoad, usualLoad, mostLoad, fewestTallies = 60, 78, 88, 16
 
 // add counts each of some keys once more.
 func (c *Counts) add(keys []rows.Key) {
@@ -77,7 +81,8 @@ func (c *Counts) add(keys []rows.Key) {
 		if t.count == 0 {
 			c.used++
 		}
-		*t = tally{uint16(key), uint16(key >> 16), t.count + 1}
+		binary.LittleEndian.PutUint32(t.keyBytes[:], uint32(key))
+		t.count++
 	}
 }
 
@@ -103,8 +108,9 @@ func (c *Counts) remove(key rows.Key) {
 
 func (c *Counts) resize(keys int) {
 	old := c.tallies
-	c.tallies = slices.Grow([]tally(nil), max(100*keys/usualLoad, fewestTallies))
-	c.tallies = c.tallies[:cap(c.tallies)]
+	size := max(100*keys/usualLoad, fewestTallies)
+	c.tallies = slices.Grow([]tally(nil), size)
+	c.tallies = c.tallies[:min(cap(c.tallies), size+size/8)] // Go rounds the size up anyway
 	for _, t := range old {
 		if t.count != 0 {
 			c.tallies[c.find(t.key())] = t

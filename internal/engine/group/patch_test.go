@@ -142,6 +142,8 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		switch seed % 20 {
 		case 0: // sets that grow to several pages, and shrink again
 			w.hasher.Distinct, w.db = 0, make([]rows.Row, 1536)
+		case 2: // more sets than are counted
+			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 8), make([]rows.Set, 600)
 		case 1: // many sets
 			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 250), make([]rows.Set, 192)
 		}
