@@ -43,14 +43,12 @@ func BenchmarkDiff(b *testing.B) {
 			var m Maker
 			var p protocol.Patch
 			order := rand.Perm(clients)
-			counts := make([]Counts, clients)
 			for c := range all {
 				all[c] = append(all[c][:setsEach], shared)
-				m.recount(&Sets{After: all[c], Counts: &counts[c]})
 			}
 			sets := Sets{Replaced: []Replaced{{Place: setsEach}}}
-			for place, set := range all[0] { // every client has the same
-				sets.Tables = append(sets.Tables, ToSearch(place, set))
+			for _, set := range all[0] { // every client has the same
+				sets.Tables = append(sets.Tables, TablesOf(set.Tables()))
 			}
 			for i := 0; b.Loop(); i++ {
 				c, from, to := order[i%clients], shared, other
@@ -58,7 +56,6 @@ func BenchmarkDiff(b *testing.B) {
 					from, to = to, from
 				}
 				sets.After, sets.Replaced[0].Old, all[c][setsEach] = all[c], from, to
-				sets.Counts = &counts[c]
 				m.Diff(&p, &sets)
 			}
 		})

@@ -1,9 +1,9 @@
 // Package group turns the results of a client group's views into patches and records.
 //
-// A group's replica is the union of some immutable sets of rows, one for each of its views. To make a patch, a Maker
-// compares each set that the client was last sent with that view's present set, and then finds out whether each row that
-// came or went is in the group's other sets. It keeps Counts of the small sets for that, and searches the large ones. So a
-// client of a shared list of 10,000 rows costs the node four bytes.
+// A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
+// row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
+// looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
+// needed, and a client of a shared list of 10,000 rows costs the node four bytes.
 //
 // Everything here is a function of its arguments. One goroutine at a time may use a Maker.
 package group
@@ -24,12 +24,9 @@ type Maker struct {
 	Pause func(rows, bytes int)
 
 	changes       table
-	counts        *Counts                 // during a Diff
-	counted       struct{ old, new bool } // of the two sets that are being compared
-	came, went    []rows.Key              // in the counted sets
-	unsure        []int32                 // the changes whose row may also be in a set that has not been compared
-	mayBe         [64]uint64              // a Bloom filter of their keys
-	places        []int                   // of the sets that have their tables
+	unsure        []int32    // the changes whose row may also be in a set that has not been compared
+	mayBe         [64]uint64 // a Bloom filter of their keys
+	places        []int      // of the sets that have their tables
 	searched      []rows.Row
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
@@ -41,51 +38,11 @@ type Maker struct {
 // The sets of each side are all of one version. The patch is valid until the Maker's next call.
 func (m *Maker) Diff(p *protocol.Patch, sets *Sets) (moved int) {
 	m.changes.reset()
-	m.counts, m.came, m.went = sets.Counts, m.came[:0], m.went[:0]
 	for _, r := range sets.Replaced {
-		after := sets.After[r.Place]
-		m.counted.old, m.counted.new = isCounted(r.Place, r.Old), isCounted(r.Place, after)
-		if rows.Diff(r.Old, after, m.note); m.counted.old != m.counted.new {
-			m.recountKept(r.Old, after)
-		}
+		rows.Diff(r.Old, sets.After[r.Place], m.note)
 	}
-	for _, key := range m.went {
-		m.counts.remove(key)
-	}
-	m.lookInOthers(sets) // the counts are now of the rows that stay in their sets
-	m.counts.add(m.came)
-	m.counts.trim()
+	m.lookInOthers(sets)
 	return m.fill(p)
-}
-
-// recountKept is for a set that has become large or small. Its rows that stay go out of the counts, or into them.
-func (m *Maker) recountKept(before, after rows.Set) {
-	small, large := before, after
-	if m.counted.new {
-		small, large = after, before
-	}
-	for member := range small.All() {
-		if _, stays := large.Has(member.Key); stays && m.counted.new {
-			m.counts.add([]rows.Key{member.Key})
-		} else if stays {
-			m.went = append(m.went, member.Key)
-		}
-	}
-	m.count(small.Len(), 0)
-}
-
-// recount makes the counts of a replica anew.
-func (m *Maker) recount(sets *Sets) {
-	m.came, *sets.Counts = m.came[:0], Counts{}
-	for place, set := range sets.After {
-		if isCounted(place, set) {
-			for member := range set.All() {
-				m.came = append(m.came, member.Key)
-			}
-		}
-	}
-	sets.Counts.add(m.came)
-	sets.Counts.trim()
 }
 
 func (m *Maker) note(old, new rows.Row) {
@@ -94,40 +51,27 @@ func (m *Maker) note(old, new rows.Row) {
 	}
 	either := cmp.Or(old, new)
 	either.Prefetch()
-	switch {
-	case old.IsZero() && m.counted.new:
-		m.came = append(m.came, new.Key)
-	case new.IsZero() && m.counted.old:
-		m.went = append(m.went, old.Key)
-	}
-	if old.IsZero() || new.IsZero() {
-		m.counts.prefetch(either.Key)
-	}
 	c := m.changes.entry(either)
 	c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new)
 }
 
 // lookInOthers completes each change that has only one side, if some set has its row both before and after the patch.
-// It goes over the large sets three times. A node has far more of them than its caches hold, and so the waits for memory overlap.
+// It goes over the sets three times. A node has far more of them than its caches hold, and so the waits for memory overlap.
 func (m *Maker) lookInOthers(sets *Sets) {
 	m.unsure = m.unsure[:0]
-	for i := range m.changes.list {
-		switch c := &m.changes.list[i]; {
-		case !c.isOneSided():
-		case m.counts.of(c.key) > 0:
-			c.old, c.new = c.row(), c.row()
-		default:
+	for i, c := range m.changes.list {
+		if c.isOneSided() {
 			m.unsure = append(m.unsure, int32(i))
 		}
 	}
-	if len(m.unsure) == 0 || slices.Max(sets.Tables) == 0 {
+	if len(m.unsure) == 0 {
 		return
 	}
 	var tables Tables
 	clear(m.mayBe[:])
 	for _, i := range m.unsure {
 		c := &m.changes.list[i]
-		tables |= tablesOf(rows.TableBit(c.row().Table()))
+		tables |= TablesOf(rows.TableBit(c.row().Table()))
 		m.mayBe[c.key/64%64] |= 1 << (c.key % 64)
 	}
 	m.places = m.places[:0]
@@ -183,9 +127,6 @@ func (m *Maker) lookIn(before, after rows.Set) {
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
 	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
 	for _, c := range m.changes.list {
-		if c.old == c.new {
-			continue
-		}
 		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
 		}
@@ -214,7 +155,6 @@ func (m *Maker) put(p *protocol.Patch, r rows.Row) {
 // Migrate is Diff for a patch under another schema, for which the client empties all tables but those that are kept.
 func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) bool) (moved int) {
 	m.gather(sets.After)
-	m.recount(sets)
 	p.Digest = 0
 	for place := range sets.After {
 		for member := range sets.before(place).All() {
@@ -232,9 +172,8 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 }
 
 // Resume is Diff for a client that has just connected, and whose replica is described by held.
-func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets *Sets) (moved int) {
-	m.gather(sets.After)
-	m.recount(sets)
+func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []rows.Set) (moved int) {
+	m.gather(sets)
 	m.puts, p.Digest = m.puts[:0], 0
 	for _, c := range m.changes.list {
 		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
@@ -285,8 +224,7 @@ func (m *Maker) count(rows, bytes int) {
 func (m *Maker) Reset() (rows, bytes int) {
 	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
 	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
-	m.counts = nil
-	if m.changes.reset(); cap(m.changes.list) > mostKeptRows || cap(m.came)+cap(m.went) > mostKeptBytes/4 || cap(m.puts)+cap(m.deletes) > mostKeptBytes {
+	if m.changes.reset(); cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes

@@ -122,10 +122,9 @@ func (w *world) step() {
 }
 
 func between(before, after []rows.Set) *Sets {
-	sets := &Sets{After: after, Counts: new(Counts)}
-	new(Maker).recount(&Sets{After: before, Counts: sets.Counts})
+	sets := &Sets{After: after}
 	for place, old := range before {
-		sets.Tables = append(sets.Tables, ToSearch(place, after[place]))
+		sets.Tables = append(sets.Tables, TablesOf(after[place].Tables()))
 		if old != after[place] {
 			sets.Replaced = append(sets.Replaced, Replaced{place, old})
 		}
@@ -142,8 +141,6 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		switch seed % 20 {
 		case 0: // sets that grow to several pages, and shrink again
 			w.hasher.Distinct, w.db = 0, make([]rows.Row, 1536)
-		case 2: // more sets than are counted
-			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 8), make([]rows.Set, 600)
 		case 1: // many sets
 			w.hasher.Distinct, w.db, w.views = 0, make([]rows.Row, 250), make([]rows.Set, 192)
 		}
@@ -151,7 +148,6 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		for i := range w.db {
 			w.write(i)
 		}
-		var counts Counts
 		for range 40 {
 			before, version := w.views, w.version
 			for range 1 + w.IntN(3) {
@@ -160,17 +156,13 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 			from, to := union(before), union(w.views)
 
 			p := &protocol.Patch{Digest: from.digest()}
-			sets := between(before, w.views)
-			sets.Counts = &counts
-			if check(t, "a change", p, m.Diff(p, sets), from, to, nil); !counts.AreOf(w.views) {
-				t.Fatal("the counts are not those of the sets")
-			}
+			check(t, "a change", p, m.Diff(p, between(before, w.views)), from, to, nil)
 
 			var record Record
 			m.Keys(&record, before)
 			checkRecord(t, &record, before)
 			p = new(protocol.Patch)
-			check(t, "a resume", p, m.Resume(p, resume.ByKeys(record.Keys, version), schema, between(before, w.views)), from, to,
+			check(t, "a resume", p, m.Resume(p, resume.ByKeys(record.Keys, version), schema, w.views), from, to,
 				func(r rows.Row) bool { return r.Version() > version })
 
 			p = &protocol.Patch{Digest: from.digest()}

@@ -11,23 +11,15 @@ import (
 // only those that do not are listed twice.
 type Sets struct {
 	After    []rows.Set
-	Tables   []Tables   // what ToSearch says of each of After
-	Counts   *Counts    // of the sets before the patch; a Maker turns them into those of After
+	Tables   []Tables   // of each of After
 	Replaced []Replaced // sorted by place
 }
 
 // Tables is a short form of rows.Set.Tables. A group keeps it beside each set, and so need not read most of those.
 type Tables uint16
 
-// ToSearch returns the tables for whose rows a set has to be searched. A set that is in the Counts has none.
-func ToSearch(place int, set rows.Set) Tables {
-	if isCounted(place, set) {
-		return 0
-	}
-	return tablesOf(set.Tables())
-}
-
-func tablesOf(mask uint64) Tables { return Tables(mask | mask>>16 | mask>>32 | mask>>48) }
+// TablesOf folds a mask of tables.
+func TablesOf(mask uint64) Tables { return Tables(mask | mask>>16 | mask>>32 | mask>>48) }
 
 // Replaced is the set that was at one place before the patch.
 type Replaced struct {

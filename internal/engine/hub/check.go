@@ -107,7 +107,6 @@ func (p *patchStep) check() {
 			require(union[k].SameCells(m.Row), "two views of one patch have a row at different versions")
 		}
 	}
-	require(p.sets.Counts.AreOf(p.sets.After), "a group has miscounted its rows")
 	require(digest == p.patch.Digest, "a patch does not lead to the union of its group's views")
 }
 

@@ -142,7 +142,7 @@ func (p *patchStep) addRows(migrates bool) {
 		if migrates {
 			held.Forget(kept)
 		}
-		p.replica.churn += p.maker.Resume(&p.patch, held, p.schema.Whole, &p.sets)
+		p.replica.churn += p.maker.Resume(&p.patch, held, p.schema.Whole, p.sets.After)
 	case migrates && !p.patch.First && slices.ContainsFunc(p.replica.told.Left.Tables, emptied):
 		p.replica.churn += p.maker.Migrate(&p.patch, &p.sets, kept)
 	default:

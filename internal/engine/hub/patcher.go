@@ -25,7 +25,6 @@ type patcher struct {
 	alarm  sched.Alarm // rings when the patch is due
 
 	slots   slots
-	counts  group.Counts // of the sent sets; only a patch's step touches them
 	replica replica
 	tables  row.Subset // that the client has been told of, or needs for a query
 	news    news
@@ -337,7 +336,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 	from := p.replica.position
 	p.reading = true
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
-	step.tables, step.sets.Counts = p.replica.tables, &p.counts
+	step.tables = p.replica.tables
 	step.patch = protocol.Patch{
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: p.replica.digest,
 		First: p.group.state == loading, Queries: p.news.endings,

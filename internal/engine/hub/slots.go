@@ -173,7 +173,7 @@ func (ss *slots) takeInPlace(sets *group.Sets) {
 
 func (ss *slots) replace(i int, set rows.Set, sets *group.Sets) {
 	if old := ss.sent[i]; old != set {
-		ss.tables[i] = group.ToSearch(i, set)
+		ss.tables[i] = group.TablesOf(set.Tables())
 		ss.size += countsFor(set) - countsFor(old)
 		ss.sent[i], sets.Replaced = set.Hold(), append(sets.Replaced, group.Replaced{Place: i, Old: old})
 	}
