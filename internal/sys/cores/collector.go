@@ -12,7 +12,7 @@ import (
 const (
 	// A collection is due when the garbage is garbagePercent of the live heap. Rows and sets lie outside the heap, so what
 	// is left is small, and soon marked.
-	garbagePercent = 35
+	garbagePercent = 50
 	// leastGarbage is how much may be allocated between two collections, however small the heap. The runtime allows twice
 	// that: a tailer keeps 3 MB, and would otherwise stop five times a second, with every commit waiting for its slowest thread.
 	leastGarbage = 32 << 20

@@ -13,8 +13,8 @@ func TestACollectionIsDueByTheGarbageAndBeforeTheRuntimeWouldStartOne(t *testing
 		since         time.Duration
 		due           bool
 	}{
-		{"little garbage", 300 * mib, 1000 * mib, time.Minute, false},
-		{"the usual garbage", 400 * mib, 1000 * mib, 0, true},
+		{"little garbage", 450 * mib, 1000 * mib, time.Minute, false},
+		{"the usual garbage", 550 * mib, 1000 * mib, 0, true},
 		{"a tiny heap", 30 * mib, 3 * mib, time.Minute, false},
 		{"the runtime's threshold", runtimeRoom(3*mib, true) - mib, 3 * mib, 0, true},
 		{"just before the runtime would collect", 0, 1000 * mib, 115 * time.Second, true},
