@@ -644,6 +644,12 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1065](1065-trying-stages-and-sets-of-tables.md) Trying stages, and a schema as a set of tables, from outside
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
+- [1045](1045-two-apps-that-the-engine-had-not-seen.md) Two apps that the engine had not seen
+- [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
+- [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
+- [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
+- [1075](1075-trying-shared-transactions.md) Trying shared transactions
+- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session

@@ -68,3 +68,19 @@ func TestUsersWithTheSameAnswerShareOneView(t *testing.T) {
 		})
 	}
 }
+
+// A count of rows that are "public, or mine" is shared until a user has a private row, however late that comes.
+func TestAUserLeavesASharedCountWithTheirFirstPrivateRow(t *testing.T) {
+	const count = `{"from": "reply", "aggregate": ["count"]}`
+	n := newNodeOf(t, `{"reply": {"read": {"or": [["hidden", "=", 0], ["author", "=", {"auth": "sub"}]]}}}`,
+		[]*row.Table{storetest.IntTable("reply", 1, []string{"id", "hidden", "author"})})
+	n.insert("reply", 100, func(i int) []int { return []int{i, 0, i} })
+	author, other := n.connect(1), n.connect(2)
+	author.open(count, 0)
+	other.open(count, 0)
+	n.wait(0)
+	hundred := other.last.Digest
+	n.expect("views", int(n.stats.Views), 1)
+	n.commit(n.op(row.Update, "reply", 1, 1, 1))
+	n.expect("who still counts 100", []bool{author.last.Digest == hundred, other.last.Digest == hundred}, []bool{true, false})
+}

@@ -105,6 +105,9 @@ func (b *Batch) appendKeys(keys []changeKey, of selection, isRegistered func(Key
 			}
 		}
 		for place, t := range templates {
+			if of.apart != nil && t.sieves(c) { // these keys are not kept, so no later plan can miss them
+				continue
+			}
 			start := len(keys)
 			keys = k.appendChange(keys, t.Template, c, int32(i))
 			for ; start < len(keys); start++ {

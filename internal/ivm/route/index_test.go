@@ -104,3 +104,16 @@ func TestARowWithAHugeListHasOneKey(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTickMakesNoKeyForAChangeThatNoPlanCaresFor(t *testing.T) {
+	post, x := storetest.IntTable("post", 1, []string{"id", "board"}), NewIndex[string](4)
+	isInsert := func(c *store.Change) bool { return c.Old.Row == nil }
+	x.AddTemplates([]*Template{NewTemplate(Template{Table: post, Columns: []int{1}, Sieve: isInsert})})
+	for want, b := range []*Batch{change(post, storetest.IntRow(1, 1), nil), change(post, nil, storetest.IntRow(1, 1))} {
+		b.Apart = []*row.Table{post}
+		x.Begin(b)
+		if keys := x.StartApart(new(Cursor[string]), b, b.Apart, 0, 1); keys != want {
+			t.Errorf("%v has %d keys, want %d", b.Changes, keys, want)
+		}
+	}
+}
