@@ -2,7 +2,6 @@ package ivm
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -43,9 +42,8 @@ func (p *Plan) planMerges() {
 // netChange is what some ticks have done to one row.
 type netChange struct {
 	store.Change
-	last    *store.Change // that New comes from
-	isFinal bool          // New is as in the snapshot
-	bounced bool          // the row has had a version between Old and New
+	isFinal bool // New is as in the snapshot
+	bounced bool // the row has had a version between Old and New
 }
 
 // mergeChanges replaces the changes of several ticks by their net effect.
@@ -59,10 +57,10 @@ func (r *run) mergeChanges() {
 		r.Spend(i % 2)
 		isFinal := i >= r.in.Earlier
 		if place, seen := places[rowName{c.Table, string(r.keyOf(c))}]; seen {
-			net[place].New, net[place].last, net[place].isFinal, net[place].bounced = c.New, c, isFinal, true
+			net[place].New, net[place].isFinal, net[place].bounced = c.New, isFinal, true
 		} else {
 			places[rowName{c.Table, string(r.key)}] = len(net)
-			net = append(net, netChange{Change: *c, last: c, isFinal: isFinal})
+			net = append(net, netChange{Change: *c, isFinal: isFinal})
 		}
 	}
 	merged := make([]*store.Change, 0, len(net))
@@ -97,27 +95,12 @@ func (r *run) readFinal(c *netChange) {
 	if c.Old.Row == nil && c.New.Row == nil {
 		return // if it has come back since, then outside the routes
 	}
-	if r.Spend(1); r.in.Finals.has(c.last) {
-		return
-	}
+	r.Spend(1)
 	now, found := r.Store.Get(c.Table, r.keyOf(&c.Change))
 	if !found {
 		now = store.Stored{}
 	}
 	if now.Version != c.New.Version || string(now.Row) != string(c.New.Row) {
 		c.New, c.bounced = now, true
-	} else if r.in.Finals != nil {
-		r.in.Finals.known.Store(c.last, nil)
 	}
-}
-
-// Finals remembers which changes of earlier ticks one snapshot still has the new row of. A large commit comes in many
-// ticks, and thousands of views may have to ask that of the same row. The nil Finals remembers nothing.
-type Finals struct{ known sync.Map }
-
-func (f *Finals) has(c *store.Change) (found bool) {
-	if f != nil {
-		_, found = f.known.Load(c)
-	}
-	return found
 }

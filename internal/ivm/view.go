@@ -79,7 +79,6 @@ type Input struct {
 	Snapshot store.Reader    // after the tick
 	Changes  []*store.Change // in the order of their ticks, and each once; only for Repair
 	Earlier  int             // how many of them are of earlier ticks than the snapshot (merge.go)
-	Finals   *Finals         // of that snapshot, if several views share it
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the run.
 	Pause func(work int) bool

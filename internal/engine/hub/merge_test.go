@@ -54,23 +54,3 @@ func TestAViewThatTakesTicksAsOneMissesNoRowThatLeftItsRoutesMeanwhile(t *testin
 		})
 	}
 }
-
-// Each user has another list, of which the first piece of a commit changes every row.
-func TestViewsAskOnlyOnceWhetherALaterPieceHasChangedARowAgain(t *testing.T) {
-	const users, tasks = 50, 40
-	n := newNodeOf(t, openRules, trackerTables(), func(c *Config) { c.Views.Unshared = true })
-	n.project(0, tasks)
-	n.notices(1)
-	for user := range users {
-		n.connect(user).open(`{"from": "task", "where": ["project", "=", 1]}`, 0)
-	}
-	n.wait(0)
-	var ops []row.Op
-	for i := range tasks {
-		ops = append(ops, n.op(row.Update, "task", i, 1, 100+i))
-	}
-	reads, repairs := n.reads, n.stats.Repairs
-	n.advancePartway(ops...)
-	n.commit(n.op(row.Update, "notice", 0, 1))
-	n.expect("repairs and reads", []int{int(n.stats.Repairs - repairs), int(n.reads - reads)}, []int{users, tasks})
-}

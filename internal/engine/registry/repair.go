@@ -69,7 +69,7 @@ func (s *step) takeIn(body *ivm.View) {
 	if len(hits) == 0 {
 		return
 	}
-	s.from, s.in.Finals = hits[0].tick, &s.tick.finals
+	s.from = hits[0].tick
 	for _, h := range hits {
 		s.hydrates = s.hydrates || !s.listChanges(h)
 	}

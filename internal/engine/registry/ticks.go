@@ -26,8 +26,6 @@ type tick struct {
 	next  atomic.Pointer[tick]
 	holds atomic.Int32
 
-	finals ivm.Finals // which steps fill in without the lock
-
 	migrates  bool
 	number    int64
 	whole     Stamp // this tick if it is whole, and otherwise the last before it that is
