@@ -632,6 +632,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1011](1011-one-pacer.md) One pacer
 - [1012](1012-reference-counts-again.md) Reference counts, again
 - [1013](1013-heartbeats-and-bursts.md) Heartbeats, bursts and the senders
+- [1014](1014-where-a-nodes-time-goes.md) Where a node's time goes, and why the clients did not double
 - [1020](1020-a-view-that-is-behind-takes-its-ticks-as-one.md) A view that is behind takes its ticks as one
 - [1021](1021-matching-without-the-lock.md) Matching ticks without the lock, and large ticks on all cores
 - [1022](1022-smaller-views.md) Smaller views, and routes outside Go's heap
