@@ -11,13 +11,14 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
+const (
+	emptyAll = `psql -At "$APP" -c "SELECT 'TRUNCATE ' || string_agg(schemaname || '.' || tablename, ', ' ORDER BY tablename <> 'meta')
+		FROM pg_tables WHERE schemaname IN ('levada', 'public')" | psql -v ON_ERROR_STOP=1 "$APP" && `
+	rowsOf = `pg_restore --data-only --disable-triggers -d "$APP" dump -n `
+)
+
 func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testing.T) {
 	t.Parallel()
-	const (
-		empty = `psql -At "$APP" -c "SELECT 'TRUNCATE ' || string_agg(schemaname || '.' || tablename, ', ' ORDER BY tablename <> 'meta')
-			FROM pg_tables WHERE schemaname IN ('levada', 'public')" | psql -v ON_ERROR_STOP=1 "$APP" && `
-		rowsOf = `pg_restore --data-only --disable-triggers -d "$APP" dump -n `
-	)
 	bin := postgresWithPgDump(t)
 	for name, c := range map[string]struct {
 		dump   string
@@ -26,7 +27,7 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 	}{
 		"in parallel":                     {"", []string{inPlace + " -j 4"}, false},
 		"of a schema by an ordinary role": {"-n public", []string{inPlace + " --section pre-data", inPlace}, true},
-		"of only rows, Levada's first":    {"", []string{empty + rowsOf + "levada", rowsOf + "public"}, false},
+		"of only rows, Levada's first":    {"", []string{emptyAll + rowsOf + "levada", rowsOf + "public"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -44,6 +44,10 @@ func openTables(ddl string, tables ...string) app {
 // startInDatabase starts a node on a database that is made with these options. Unless superuser is set, its role may not create
 // event triggers.
 func startInDatabase(t *testing.T, a app, bin, databaseOptions string, superuser bool) *world {
+	return startInCluster(t, a, bin, databaseOptions, superuser, devcluster.Options{})
+}
+
+func startInCluster(t *testing.T, a app, bin, databaseOptions string, superuser bool, options devcluster.Options) *world {
 	server := pgtest.Server(t, localpg.Options{Bin: bin, Settings: map[string]string{"shared_buffers": "32MB"}})
 	role := "CREATE ROLE app LOGIN REPLICATION"
 	if superuser {
@@ -54,7 +58,8 @@ func startInDatabase(t *testing.T, a app, bin, databaseOptions string, superuser
 	pgtest.Exec(t, server.URL("postgres"), role, "CREATE DATABASE app OWNER app TEMPLATE template0 "+databaseOptions)
 	url := strings.Replace(server.URL("app"), "postgres@", "app@", 1)
 	pgtest.Exec(t, url, a.ddl)
-	return start(t, app{config: a.config}, devcluster.Options{Upstream: url})
+	options.Upstream = url
+	return start(t, app{config: a.config}, options)
 }
 
 // tableHolder is a client that holds all of one table, and the table mark.

@@ -33,16 +33,21 @@ func TestPostgresRestartsAndCrashesAreSurvived(t *testing.T) {
 
 const theEpoch = "SELECT id FROM levada.epoch"
 
-// expectNoNewStart checks that everybody is in the same epoch on the same sockets, after so many repairs of copies, and that
-// nobody was sent again a note that had not changed.
+// expectNoNewStart checks that everybody is in the same epoch on the same sockets, after so many repairs of copies.
 func (c *crowd) expectNoNewStart(old string, sockets int, repairs int64) {
 	c.Helper()
 	if c.sockets() != sockets || c.stat("copy_repairs") != repairs {
 		c.Errorf("%d clients reconnected, and %d copies were repaired", c.sockets()-sockets, c.stat("copy_repairs"))
 	}
+	c.expectEpoch(old)
+}
+
+// expectEpoch checks that everybody is in an epoch, and that nobody was sent again a note that had not changed.
+func (c *crowd) expectEpoch(epoch string) {
+	c.Helper()
 	for _, p := range c.people {
-		if at := p.Snapshot().Position; at.Epoch != old {
-			c.Errorf("person %d began in epoch %s, and is in %s", p.person, old, at.Epoch)
+		if at := p.Snapshot().Position; at.Epoch != epoch {
+			c.Errorf("person %d is in epoch %s, and not in %s", p.person, at.Epoch, epoch)
 		}
 		// A resume may bring the team's 20 accounts, its first note and the person's tally.
 		if puts := p.mostResent(); puts > 22 {
@@ -56,15 +61,27 @@ func TestLostSlotKeepsSocketsAndPendingWrites(t *testing.T) {
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
 	c, epoch := w.gather(8, nil), w.value(theEpoch)
 	sockets := c.sockets()
-	w.Tailers[0].Kill()
-	w.until("the slot is dropped", func() bool {
-		_, err := w.db.Exec(w.ctx(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
-		return err == nil
-	})
-	w.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
-	w.restart(w.Tailers[0])
+	w.dropSlotDuring(c.untilWritesArePending)
 	c.finish(0)
 	c.expectNoNewStart(epoch, sockets, 2)
+}
+
+func (c *crowd) untilWritesArePending() {
+	c.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
+}
+
+func TestANewEpochKeepsReplicasAndPendingWrites(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, twoNodesAndATailer())
+	c, old := w.gather(8, nil), w.value(theEpoch)
+	w.dropSlotDuring(func() {
+		c.untilWritesArePending()
+		w.exec("DELETE FROM levada.mark") // without which no copy can be repaired
+	})
+	c.finish(0)
+	if c.expectEpoch(w.value(theEpoch)); w.value(theEpoch) == old {
+		t.Errorf("epoch %s went on", old)
+	}
 }
 
 // Postgres is put back to an older state of its disk, slot and all, so its positions are used again for other data.

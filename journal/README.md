@@ -665,3 +665,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
 - [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
+- [1085](1085-trying-the-repair.md) Trying the repair from outside

@@ -118,7 +118,7 @@ func (n *node) Tick(tick store.Tick) {
 	for _, change := range tick.Changes {
 		if change.Table.Name == "item" {
 			n.put(change.New.Row)
-			if change.Old.Row != nil && change.Old.Row.Cell(0).Int() != 0 { // a repair may give a row again
+			if change.Old.Row != nil && change.Old.Row.Cell(0).Int() != 0 && n.repairs.Load() > 0 { // only a repair gives a row again
 				s.rows--
 			}
 		}

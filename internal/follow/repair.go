@@ -68,6 +68,7 @@ func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
 	}
 	t.reader.Close()
 	t.reader = t.config.Log.Read(t.epoch, difference.Version, time.Time{}, t.config.Dir)
+	t.reader.Lost = func(ctx context.Context) bool { return t.lostAfter(ctx, difference.Version) }
 	following, err := t.readLog(ctx)
 	if err == nil && t.reader.History() != base.History { // nothing in the log names a snapshot
 		err = errors.New("the repair has met a restart of Postgres")

@@ -56,12 +56,15 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 
 func (t *ticker) openReader() {
 	t.reader = t.config.Log.ReadAndStage(t.epoch, t.copy.Version(), t.copy.Committed(), t.config.Dir, t.beginStage)
-	t.reader.Lost = func(ctx context.Context) bool {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		gap, _ := t.config.Upstream.GapAfter(ctx, t.epoch, t.copy.Version())
-		return gap
-	}
+	t.reader.Lost = func(ctx context.Context) bool { return t.lostAfter(ctx, t.copy.Version()) }
+}
+
+// lostAfter reports whether a slot is known to have been lost after a version.
+func (t *ticker) lostAfter(ctx context.Context, version uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	gap, _ := t.config.Upstream.GapAfter(ctx, t.epoch, version)
+	return gap
 }
 
 // close needs every snapshot to have been released.
