@@ -21,6 +21,7 @@ func TestHoweverClientsLeaveTheirMemoryComesBack(t *testing.T) {
 	t.Parallel()
 	w := start(t, growingBank.with("grace_s", "0.3"), devcluster.Options{})
 	w.exec("INSERT INTO note SELECT n, n % 4, repeat(md5(n::text), 20) FROM generate_series(401, 4000) n")
+	atFirst := w.stat("slab_bytes")
 	// An event is SQL that runs again and again while clients come and go.
 	for _, event := range []string{
 		"SELECT",
@@ -65,6 +66,29 @@ func TestHoweverClientsLeaveTheirMemoryComesBack(t *testing.T) {
 			return left == ""
 		})
 	}
+
+	// An engine that ends must give up its slabs whole, with whatever its clients held.
+	u := w.connect(1, client.Options{})
+	u.complete(`{"from": "note"}`, nil)
+	first := u.Snapshot().Position.Epoch
+	if used := w.stat("slab_used_bytes"); used < 100_000 {
+		t.Errorf("a thousand notes count as %d bytes", used)
+	}
+	var visitors sync.WaitGroup
+	for i := range 12 {
+		visitors.Go(func() { w.dropIn(2+i, rand.New(rand.NewPCG(uint64(i), 0))) })
+	}
+	w.exec("DELETE FROM levada.epoch")
+	u.await("it is in a new epoch", func(s *client.Snapshot) bool { return s.Position.Epoch != first })
+	visitors.Wait()
+	u.Close()
+	w.until("everybody has left", func() bool { return w.stat("sockets") == 0 })
+	w.exec("DELETE FROM levada.epoch")
+	w.until("the node has only the slabs that it began with", func() bool {
+		stats, err := w.Nodes[0].Stats(w.Context())
+		w.must(err)
+		return stats["version"] > 0 && stats["slab_bytes"] <= atFirst
+	})
 }
 
 const editSomeNotes = "UPDATE note SET body = md5(random()::text) WHERE id IN (SELECT (random() * 4000)::int FROM generate_series(1, 8))"

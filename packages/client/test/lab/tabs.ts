@@ -114,7 +114,9 @@ export class TabsGuest implements Guest {
     }
     const write = JSON.stringify([history.writes + 1, ops, expectRejected]);
     const queued = await page.evaluate((json) => guest.app.write(...(JSON.parse(json) as [1, [], true])).queued, write);
-    if (!queued) throw new Error(`write ${history.writes} was not stored`);
+    if (queued) return;
+    const status = await page.evaluate(() => JSON.stringify(guest.app.client.status.current));
+    throw new Error(`write ${history.writes} was not stored, with ${this.#frozen ? "a" : "no"} tab frozen: ${status}`);
   }
 
   setOffline(offline: boolean) {
