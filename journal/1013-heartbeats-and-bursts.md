@@ -17,7 +17,7 @@ We replayed the trace of [1011](1011-one-pacer.md) under other rules.
 
 **We chose exactly every 1.6 s** (`8539fdbe`), which is the latest that the protocol already allowed. A socket now has a deadline in the place of a count. The loop still looks at it five times a second, and puts it in a wheel of 20 ms slots once that is near.
 A node with 10,000 clients went from 3,450 heartbeats a second to 2,640, which is 11% of its frames.
-The price is that a frame usually has 400 ms to be late, where it had 600.
+The price is that a frame usually has 400 ms to be late, where it had 600. That lost clients in short stalls, so [1055](1055-arrivals-and-slabs-tried-from-outside.md) went back to 1.4 s.
 
 ## A burst's share of the link
 

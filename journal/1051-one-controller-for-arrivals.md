@@ -48,5 +48,5 @@ The two nodes' steady load was 1.87 cores, where it had been 1.28 at the same ra
 
 **So the bound of 3 s is not met.** The controller keeps the cores full and the others served, and what is left for the crowd decides the rest.
 
-**Holding changes longer beside a crowd** is not in the product, since it has had no crash. With a hold of 120 ms in place of 35, one node made 32% fewer patches, but used only 6% less time, and its p99 went from 83 to 202 ms.
+**Holding changes longer beside a crowd** is not in the product, since [a crash showed no gain](1055-arrivals-and-slabs-tried-from-outside.md). With a hold of 120 ms in place of 35, one node made 32% fewer patches, but used only 6% less time, and its p99 went from 83 to 202 ms.
 That might give the crowd a fifth more time, and would use up most of the others' 250 ms.

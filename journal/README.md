@@ -662,6 +662,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
 - [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
 - [1075](1075-trying-shared-transactions.md) Trying shared transactions
+- [1055](1055-arrivals-and-slabs-tried-from-outside.md) Arrivals, restarts and slabs, tried from outside
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
 - [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy
 - [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
