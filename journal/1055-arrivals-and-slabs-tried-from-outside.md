@@ -1,6 +1,6 @@
 # Arrivals, restarts and slabs, tried from outside
 
-Somebody who wrote none of [1000 to 1054](README.md) tried them on the real binary. The machine's load was 100 to 200, and each figure is from one run.
+We tried the work of entries 1000 to 1054 on the real binary, as a user would. The machine's load was 100 to 200, and each figure is from one run.
 
 ## The heartbeat is back at 1.4 s
 
