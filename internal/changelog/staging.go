@@ -22,6 +22,7 @@ const (
 	leastStagePause = 2 * time.Millisecond
 	mostStagePause  = 250 * time.Millisecond
 	stagePatience   = 2 * time.Second // with a tailer that does not answer, unless commits wait for the stage
+	stageTries      = 4               // since one fetch that times out can use up that patience
 	stageMemory     = time.Minute     // after which a name that has not been heard is forgotten
 )
 
@@ -126,7 +127,7 @@ func (a *staging) run(s *staged) {
 func (a *staging) follow(s *staged, stager Stager) error {
 	var claimed *claim
 	parts := stageParts{name: s.name, stager: stager}
-	timer, grew, answered := time.NewTimer(0), time.Now(), time.Now()
+	timer, grew, answered, failures := time.NewTimer(0), time.Now(), time.Now(), 0
 	for {
 		select {
 		case claimed = <-s.claims:
@@ -140,7 +141,7 @@ func (a *staging) follow(s *staged, stager Stager) error {
 			return nil
 		}
 		reply, err := a.log.fetch(a.ctx, s.address, fetchRequest{from: position{run: s.name, parts: parts.taken}}.encode())
-		if err != nil && (claimed != nil || time.Since(answered) > stagePatience) {
+		if failures++; err != nil && (claimed != nil || failures >= stageTries && time.Since(answered) > stagePatience) {
 			return err
 		} else if err != nil {
 			timer.Reset(retryPause)
@@ -161,7 +162,7 @@ func (a *staging) follow(s *staged, stager Stager) error {
 		if err != nil {
 			return err
 		}
-		answered = time.Now()
+		answered, failures = time.Now(), 0
 		timer.Reset(wait)
 	}
 }
