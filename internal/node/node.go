@@ -258,7 +258,7 @@ func (n *Node) openGateway() error {
 }
 
 func (n *Node) load() pace.Load {
-	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd()}
+	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse()}
 }
 
 type writeQueue struct{ *write.Queue }

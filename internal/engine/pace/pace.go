@@ -10,7 +10,7 @@ package pace
 import "time"
 
 const (
-	// DefaultBudget is the longest hold while the link has room and no crowd waits. With a tick, a change then waits for at most 40 ms.
+	// DefaultBudget is the longest hold while the link has room. With a tick, a change then waits for at most 40 ms.
 	DefaultBudget = 35 * time.Millisecond
 	// Beat is the usual time between two ticks. Holds end on its multiples, so that their patches share a wake-up.
 	Beat = 5 * time.Millisecond
@@ -26,11 +26,6 @@ const (
 	linkStretch         = 2
 	// Between these uses of the cores, ticks come to be two beats apart.
 	busyCores, fullCores = 0.6, 0.9
-	// The hold then also grows by coreStretch budgets, as far as patches are what fills the cores: not for one costly query.
-	coreStretch, mostPatches = 1.5, 10_000
-	// If a crowd of arrivals waits for those cores, the hold grows by crowdStretch budgets, and ticks are twice as far apart.
-	// The crowd gets only what is left over, so a little less work for the others shortens its wait by much.
-	crowdStretch = 3.5
 
 	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
 	// twentieth of the frames, and double the median wait.
@@ -39,23 +34,10 @@ const (
 )
 
 // Load is how much of its cores and of its link a node has used lately, each from 0 to 1.
-type Load struct {
-	Cores, Link float64
-	Crowd       bool // far more clients are waiting to be loaded than at ordinary times
-}
-
-// crowding returns how much a crowd is kept waiting by the cores, from 0 to 1.
-func (l Load) crowding() float64 {
-	if !l.Crowd {
-		return 0
-	}
-	return ramp(l.Cores, busyCores, fullCores)
-}
+type Load struct{ Cores, Link float64 }
 
 // TickGap returns the least time from the start of one whole tick to that of the next.
-func (l Load) TickGap() time.Duration {
-	return times(Beat, (1+ramp(l.Cores, busyCores, fullCores))*(1+l.crowding()))
-}
+func (l Load) TickGap() time.Duration { return times(Beat, 1+ramp(l.Cores, busyCores, fullCores)) }
 
 func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }
 func times(d time.Duration, x float64) time.Duration { return time.Duration(float64(d) * x) }
@@ -70,10 +52,8 @@ type Pacer struct {
 func New(budget time.Duration, l Load, patches float64) Pacer {
 	link := ramp(l.Link, roomyLink, fullLink)
 	cores := min(ramp(l.Cores, idle, atWork), ramp(patches, fewPatches, manyPatches))
-	swamped := ramp(l.Cores, busyCores, fullCores) * ramp(patches, manyPatches, mostPatches)
-	stretch := max(linkStretch*link, coreStretch*swamped, crowdStretch*l.crowding())
-	hold := times(budget, max(cores, ramp(l.Link, idle, atWork))+stretch)
-	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, max(link, l.crowding()))}
+	hold := times(budget, max(cores, ramp(l.Link, idle, atWork))+linkStretch*link)
+	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link)}
 }
 
 // Hold returns for how long a change is now held at most.

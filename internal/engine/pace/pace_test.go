@@ -10,7 +10,6 @@ func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	const budget = 100 * time.Millisecond
 	for load, want := range map[Load]time.Duration{
 		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: 3 * budget,
-		{Cores: 0.5, Crowd: true}: budget, {Cores: 1, Crowd: true}: 350 * time.Millisecond, {Cores: 1, Link: 1, Crowd: true}: 350 * time.Millisecond,
 	} {
 		if got := New(budget, load, 20_000).Hold(); (got - want).Abs() > time.Microsecond {
 			t.Errorf("at %+v it is %v", load, got)
@@ -18,9 +17,6 @@ func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	}
 	if quick, slow := (Load{Link: 1}).TickGap(), (Load{Cores: 1}).TickGap(); quick != Beat || slow != 2*Beat {
 		t.Errorf("ticks are from %v to %v apart", quick, slow)
-	}
-	if gap := (Load{Cores: 1, Crowd: true}).TickGap(); gap != 4*Beat {
-		t.Errorf("beside a crowd they are %v apart", gap)
 	}
 }
 
