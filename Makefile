@@ -74,15 +74,18 @@ RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENAB
 race: prepare
 	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
 	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
-	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-lab:0 race-write:0
+	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-follow:0 race-lab:0 race-write:0
 race-go:
 	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) ./internal/store $$($(CONCURRENT) | grep -Ev '$(TIMED)')
 # The detector makes these busy too, so each gets a core.
 race-timed:
-	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -v '/internal/write$$')
+	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
 # These bound the time to replace a connection and write again, which other packages on the same cores would use up.
 race-write:
 	$(RACE_ENV) $(GO_TEST) -race ./internal/write
+# These apply transactions of up to a million rows, side by side.
+race-follow:
+	$(RACE_ENV) $(GO_TEST) -race ./internal/follow
 race-upstream:
 	$(RACE_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) -race $(UPSTREAM)
 race-lab:

@@ -71,7 +71,8 @@ func TestRandomBulkJobsAcrossAFailover(t *testing.T) {
 	}
 }
 
-// runBulkJobs makes a fault in each round but the first two, in which something must be staged.
+// runBulkJobs makes a fault in each round but the first two. Any large transaction of a round may roll back, deadlock or meet
+// a migration, so one that does none of those comes first, and every node must stage it.
 func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	auditors := []*auditor{
 		w.audit(1, client.Options{Addrs: w.Addrs()[:1]}), w.audit(2, client.Options{Addrs: w.Addrs()[1:]}), w.audit(3, client.Options{}),
@@ -83,6 +84,8 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	sessions, err := pgxpool.NewWithConfig(w.Context(), config)
 	w.must(err)
 	defer sessions.Close()
+	(&job{w: w, sessions: sessions}).transact(slices.Repeat([]string{"UPDATE plain SET v = v + 1"}, 4)...)
+	w.until("each node has staged the first large commit", func() bool { return w.stat("staged_commits") == int64(len(w.Nodes)) })
 	for round := range *bulkRounds {
 		var all sync.WaitGroup
 		begin := func(work func(*job)) {
@@ -110,8 +113,8 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 			a.awaitWhole()
 		}
 		visit()
-		if round == 1 && (w.stat("staged_commits") == 0 || w.stat("resumed_by_record") == 0) {
-			w.Errorf("%d commits were staged, and %d resumes were by a record", w.stat("staged_commits"), w.stat("resumed_by_record"))
+		if round == 1 && w.stat("resumed_by_record") == 0 {
+			w.Error("no resume was by a record")
 		}
 	}
 	w.Logf("%s commits, of which the nodes have staged %d since they started; one client's answers were judged %d times",

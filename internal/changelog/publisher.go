@@ -51,7 +51,7 @@ type publisher struct {
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 	p := &publisher{log: l, epoch: r.epoch, run: rand.Uint64(), second: r.second, covers: r.covers}
 	p.buffer, p.recent.rate, p.stored.rate = newSendBuffer(), recentRate, storedRate
-	p.stages.dir, p.stages.limiter.rate, p.buffer.forget = r.dir, stageRate, p.stages.drop
+	p.stages.dir, p.stages.limiter.rate, p.buffer.forget = r.dir, stageRate, p.stages.retire
 	defer p.stages.close()
 	for _, n := range l.failover.all {
 		p.addresses = append(p.addresses, address(r.second, p.run, n))

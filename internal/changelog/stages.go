@@ -27,8 +27,9 @@ type stage struct {
 	file *os.File
 
 	mu      sync.Mutex
-	ends    []int64 // of each part in the file
-	version uint64  // of its commit, or 0
+	ends    []int64   // of each part in the file
+	version uint64    // of its commit, or 0
+	fetched time.Time // when a node was last given parts
 }
 
 func (s *stage) add(b *batch) error {
@@ -64,6 +65,9 @@ func (s *stage) span(from, most int) (start, end int64, version uint64) {
 		}
 		end = next
 	}
+	if end > start {
+		s.fetched = time.Now()
+	}
 	return start, end, s.version
 }
 
@@ -89,7 +93,7 @@ func (s *stage) committedPart(header batch) ([]byte, error) {
 	return header.encoded, nil
 }
 
-// stages is those of one run that are open, or still in its send buffer. Any goroutine may use it.
+// stages is those of one run that are open, still in its send buffer, or being fetched. Any goroutine may use it.
 type stages struct {
 	dir     string
 	limiter fetchLimiter
@@ -146,6 +150,23 @@ func (a *stages) drop(name uint64) {
 		scratch.Discard(s.file)
 		delete(a.all, name)
 	}
+}
+
+// retire drops a stage that has left the send buffer, once no node is fetching it. A node that is slower than Postgres is
+// still at work on the stage then, and would have to begin the commit again.
+func (a *stages) retire(name uint64) {
+	s := a.get(name)
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	wait := stageMemory - time.Since(s.fetched)
+	s.mu.Unlock()
+	if wait > 0 {
+		time.AfterFunc(wait, func() { a.retire(name) })
+		return
+	}
+	a.drop(name)
 }
 
 func (a *stages) close() {

@@ -74,10 +74,10 @@ func fetchKeys(ctx context.Context, url string, log *slog.Logger) (*keySet, erro
 }
 
 func (s *keySet) keepFresh(ctx context.Context) {
-	s.refresh(ctx)
+	ok := s.refresh(ctx)
 	for {
 		due := keyRefresh
-		if !s.latest.Load().ok {
+		if !ok {
 			due = keyRetry
 		}
 		select {
@@ -86,7 +86,7 @@ func (s *keySet) keepFresh(ctx context.Context) {
 		case <-time.After(due):
 		case <-s.next.Load().wanted:
 		}
-		s.refresh(ctx)
+		ok = s.refresh(ctx)
 		select {
 		case <-ctx.Done():
 			return
@@ -95,7 +95,7 @@ func (s *keySet) keepFresh(ctx context.Context) {
 	}
 }
 
-func (s *keySet) refresh(ctx context.Context) {
+func (s *keySet) refresh(ctx context.Context) (ok bool) {
 	f := s.next.Load()
 	s.latest.Store(f)
 	s.next.Store(newFetch())
@@ -110,6 +110,7 @@ func (s *keySet) refresh(ctx context.Context) {
 	if f.ok = err == nil; !f.ok {
 		s.log.Warn("cannot fetch the keys for tokens; check auth.jwks_url", "error", redact.Error(err))
 	}
+	return f.ok
 }
 
 // download leaves out the keys that it cannot read, as RFC 7517 asks.
