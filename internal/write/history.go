@@ -195,6 +195,18 @@ func (f *finishedWrites) outside(history uint64) (queues []*Queue, writes []fini
 	return queues, writes
 }
 
+// doubts reports whether a queue's last finished write has that id, and is not known to be in this history.
+func (f *finishedWrites) doubts(q *Queue, id, history uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	write, ok := f.last[q]
+	return ok && write.id == id && write.history != history
+}
+
+func stranded() *protocol.Error {
+	return protocol.Errorf(protocol.Unavailable, "the database has lost a write that was under way: send it again")
+}
+
 // confirm notes that a write is in this history too.
 func (f *finishedWrites) confirm(q *Queue, write finishedWrite, history uint64) {
 	f.mu.Lock()
@@ -241,7 +253,7 @@ func (w *Writer) closeStranded(ctx context.Context) {
 		if reached[i] >= writes[i].id {
 			w.finished.confirm(q, writes[i], history)
 		} else if q.close() {
-			q.socket.Fail(protocol.Errorf(protocol.Unavailable, "the database has lost a write that was under way: send it again"))
+			q.socket.Fail(stranded())
 		}
 	}
 }

@@ -80,6 +80,18 @@ func TestOnlyASocketWhoseWriteWasLostIsClosed(t *testing.T) {
 	}
 }
 
+func TestAWriteAfterOneThatPostgresLostIsNotBlamedOnItsClient(t *testing.T) {
+	f := newFixture(t)
+	w, real, _ := f.followed()
+	q, failed := f.open(w, "lost")
+	w.finished.note(q, finishedWrite{1, real - 1})
+	q.Submit(event(2), personOne)
+	if got := <-failed; got.Code != protocol.Unavailable {
+		t.Error(got)
+	}
+	f.want("SELECT count(*) FROM levada.ledger WHERE last > 0", "0")
+}
+
 // The backend's request stands for one from before a restore, whose write may have been rejected in the history that was lost.
 func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	f := newFixture(t)

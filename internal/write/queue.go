@@ -231,6 +231,9 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
 	}
+	if refusal != nil && refusal.Code == protocol.WriteGap && q.writer.finished.doubts(q, p.write.ID-1, q.writer.pool.history()) {
+		return stranded() // the gap is Postgres's, and this write has met it before closeStranded did
+	}
 	if refusal == nil {
 		q.finish(p.write.ID, history)
 	}
