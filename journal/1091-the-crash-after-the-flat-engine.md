@@ -15,6 +15,18 @@
 | the nodes' busy cores, over the whole run | 2.53; 2.47; 2.45 | 2.86; 2.81; 2.85 |
 | KB a client | 207; 207; 204 | 87; 84; 86 |
 
+The slice followed, by `scripts/measure.sh slice --tls --states 30`. Its host was busy, most of all in the second run of 0.1.0.
+
+| | `ee4c080f` | `37f28c23` |
+|---|--:|--:|
+| commit, p99 | 311; 1,961; 181 | 146; 177; 162 |
+| the hot row | 1,842; 2,740; 1,832 | 223; 312; 237 |
+| clients a core | 9,620; 8,439; 9,725 | 8,954; 8,439; 8,731 |
+| KB a client | 210; 215; 193 | 92; 92; 92 |
+| seconds for which the VM's cores waited for the host | 2; 426; 24 | 13; 101; 98 |
+
+So the stalls are gone, but a core serves about a tenth fewer clients. Smaller slices had shown 54 KB a client, which the full one does not bear out.
+
 ## What we know
 
 This workload has a fifth of the slice's data, and so about 97,000 deliveries a second. Recovery is the crowd's work divided by what the survivor has to spare, and it has less to spare than 0.1.0 had.
