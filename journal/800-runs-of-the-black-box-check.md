@@ -478,3 +478,11 @@ The check's own deferred trigger keeps row writes apart, so these runs say nothi
 ## Seeds 1 to 3 of the scene `shared`
 
 Its first runs, of 60 s each, on a very busy machine. All held. See [1075](1075-trying-shared-transactions.md).
+
+## Seed 610108, just after `37f28c23`
+
+30 of 31 runs held. Other tests ran on up to six of the 32 cores. The run with an asynchronous standby (seed 610118) broke `no-wrong-patch`: nine times a client was closed with `write_gap`, which says that the client has a bug.
+No write was lost or doubled, and no answer was wrong.
+
+A failover had lost writes that were committed but not yet delivered. A node looks for such sockets twice a second, and has them send again. Now that [a failover keeps the sockets](1085-trying-the-repair.md), a client's next write could meet the gap first.
+That write now closes the socket in the same way, with the true cause. With that mend, the one run held. The other 30 were not repeated.
