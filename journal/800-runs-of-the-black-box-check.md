@@ -486,3 +486,7 @@ No write was lost or doubled, and no answer was wrong.
 
 A failover had lost writes that were committed but not yet delivered. A node looks for such sockets twice a second, and has them send again. Now that [a failover keeps the sockets](1085-trying-the-repair.md), a client's next write could meet the gap first.
 That write now closes the socket in the same way, with the true cause. With that mend, the one run held. The other 30 were not repeated.
+
+## Seed 720931, after that mend
+
+One run, with four failovers to an asynchronous standby, on a busy machine. It held.
