@@ -32,6 +32,7 @@ type tuning struct {
 	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
 	smallRun         int64         // runs below this size count as this size
 	smallMerge       int64         // merges up to this size never queue behind larger ones
+	largestRun       int64         // no merge makes a larger run, so none takes time or room in proportion to its table
 	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
 	mostListed       int           // how many changes of a stage its tick may list,
 	mostListedBytes  int           // and how many bytes of rows
@@ -41,7 +42,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
-	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 6,
+	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
 	mostListed: 128 << 10, mostListedBytes: 64 << 20, leastIndexBudget: 64 << 20,
 }
 
