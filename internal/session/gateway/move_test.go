@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -96,6 +97,7 @@ func TestADrainOutwaitsALineElsewhere(t *testing.T) {
 func TestADrainGoesOnWhileClientsLeaveUntilItsTimeIsNearlyUp(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		peers, _ := r.connectMany(20)
+		synctest.Wait() // until the last no longer counts as arriving
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var draining sync.WaitGroup
@@ -123,6 +125,7 @@ func (r *rig) dialSpare() error {
 func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(10)
+		synctest.Wait() // until the last no longer counts as arriving
 		r.Shed(4)
 		r.await("moves_asked", 4)
 		asked := 0
@@ -168,6 +171,7 @@ func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
 func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(20)
+		synctest.Wait() // until the last no longer counts as arriving
 		r.change(func(s *State) { s.Overloaded = true })
 		r.SetUnfit("it is busy", true)
 		time.Sleep(2 * time.Second)
