@@ -1,7 +1,7 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build packages prepare dev release lint known mutants soak check upgrade docs postgres programs
-.PHONY: test test-ts test-e2e test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab race-write
+.PHONY: test test-ts test-e2e test-huge test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab race-write
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -51,7 +51,7 @@ OTHERS = go list ./... | grep -Ev '/e2e$$|/pg/upstream$$'
 
 # Each number is a stage's share of the cores. With 0, it takes those of the first stage to end.
 test: prepare
-	@$(STAGES) test-e2e:5 test-go:4 test-ts:4 test-upstream:2 test-timed:0
+	@$(STAGES) test-e2e:5 test-go:4 test-ts:4 test-upstream:2 test-timed:0 test-huge:0
 test-ts: prepare
 	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) + 1)
 test-go: prepare
@@ -60,7 +60,11 @@ test-go: prepare
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 test-e2e: prepare
-	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,3 * $(CORES)) ./e2e
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,3 * $(CORES)) ./e2e -skip '$(HUGE)'
+# In these Postgres prints gigabytes, for which it needs a whole core.
+HUGE = ^TestA(Value|Row)ThatIsTooLong
+test-huge: prepare
+	$(TEST_ENV) $(GO_TEST) ./e2e -run '$(HUGE)'
 test-upstream: prepare
 	$(TEST_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) $(UPSTREAM)
 test-timed: prepare
