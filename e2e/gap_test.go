@@ -261,3 +261,37 @@ func TestARestoreWithoutASlotIsNotRepaired(t *testing.T) {
 		})
 	}
 }
+
+// The rules are in levada.synced, and the time at which they were applied is in another table.
+func TestARestoreOfOnlyTheRulesClosesTheTablesThatDiffer(t *testing.T) {
+	t.Parallel()
+	for _, withSlot := range []bool{true, false} {
+		t.Run(fmt.Sprint("slot ", withSlot), func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, twoNodesAndATailer())
+			w.exec("CREATE TABLE backup AS TABLE levada.synced")
+			strict := bank.but(`{"or": [["team", "in", {"auth": "guest"}], `+inTeam+`]}`, `["id", "<", 100]`)
+			w.apply(strict)
+			w.exec("UPDATE note SET body = CASE WHEN id < 100 THEN 'open' ELSE 'secret' END")
+			w.untilMarked()
+			spy := w.connect(1, client.Options{Observer: client.Observer{Shown: func(s *client.Snapshot, _ []uint32) {
+				for _, r := range s.Results {
+					if text := show(r); strings.Contains(text, "secret") {
+						t.Errorf("the client was shown %.300s", text)
+					}
+				}
+			}}})
+			notes := spy.complete(teamNotes, spy.team())
+			restore := func() { w.exec("TRUNCATE levada.synced CASCADE; INSERT INTO levada.synced TABLE backup") }
+			if withSlot {
+				restore()
+			} else {
+				w.dropSlotDuring(restore)
+			}
+			w.untilStatus(w.Nodes[0], "tables are closed", "levada apply")
+			w.apply(strict)
+			w.exec("UPDATE note SET body = 'again' WHERE id < 100")
+			spy.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 100 ORDER BY id")
+		})
+	}
+}

@@ -23,5 +23,6 @@ The first three ran with the event triggers, and with polling.
 
 ## What is left
 
-Only the stream shows that `levada.synced` alone was emptied and refilled. In a gap that is noticed by its notes' numbers, which later notes can raise again. This was read, not run.
+Only the stream shows that `levada.synced` alone was emptied and refilled. In a gap that is noticed by its notes' numbers, which later notes can raise again. This was read, not run, at first.
+When it was run, **it leaked, and with the slot too**: the new epoch served the restored, looser rules, because the time of the last apply is in another table, which had not gone back. A node now also compares the two tables, and closes the tables that differ. In a gap, a note is known by its number and its transaction.
 No fault of the lab begins an epoch any more, so that is not tried under its load.

@@ -104,7 +104,7 @@ func (c *slotClaim) stateAfterGap(ctx context.Context, epoch string) (*state, er
 		return nil, ended("the slot is lost, and a migration could not be noted")
 	}
 	for name, e := range was.Entries {
-		if notes[name].Number < e.Note.Number {
+		if now := notes[name]; now.Number < e.Note.Number || now.Number == e.Note.Number && now.Writer != e.Note.Writer {
 			return nil, ended("the slot is lost, and levada.synced has gone back")
 		}
 	}

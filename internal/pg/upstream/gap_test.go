@@ -102,3 +102,17 @@ func TestACopyFromPastAFailoversBranchEndsTheEpoch(t *testing.T) {
 	f.wantError(err, ErrEpochEnded, reasonForked)
 	f.wantNewEpoch(TailOptions{})
 }
+
+func TestANoteThatReusesANumberInAGapStartsAnEpoch(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	const renote = "select levada.renote('t', '{}', false)"
+	f.exec("create table backup as table levada.synced", "alter table t add n int")
+	const number = "select (note->'number')::int8 from levada.synced where name = 't'"
+	was := ask[uint64](f, number)
+	f.loseSlot("truncate levada.synced cascade; insert into levada.synced table backup")
+	for ask[uint64](f, number) < was {
+		f.exec(renote)
+	}
+	f.wantNewEpoch(TailOptions{})
+}

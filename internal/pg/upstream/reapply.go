@@ -42,8 +42,13 @@ func (s *state) configuration() *configuration {
 // goneBackSQL says whether the database of the identity $1 has lost a configuration that was applied at $2 in the place
 // $3. A copy has the identity too. But a database that was already in its own place at that time never had the
 // configuration: it is the original, say, and the configuration is of a copy for staging.
-const goneBackSQL = `select database = $1 and at < $2 and (
-		levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
+//
+// The time is in levada.applied and the rules are in levada.synced, which may have been restored alone. The ledger's note
+// then names another configuration than levada.meta does, and its own time counts.
+const goneBackSQL = `select database = $1 and (at < $2 or exists (
+		select from levada.synced where name = 'levada.ledger' and note->>'applied' is distinct from meta.applied
+		and coalesce((note->>'appliedAt')::int8, 0) < $2))
+	and (levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
 	from levada.meta, levada.applied`
 
 const reasonGoneBack = "Postgres has gone back to earlier tables or rules, so those that differ are closed"
