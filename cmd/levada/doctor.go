@@ -32,6 +32,9 @@ func doctorCommand() *cobra.Command {
 				flags.shared.Upstream = url
 				fmt.Print("There is no --upstream, so this checks the database and the secrets of levada dev.\n\n")
 			}
+			if err := flags.joinCluster(); err != nil {
+				return err
+			}
 			shared, err := flags.loadLog()
 			if err != nil {
 				return err
@@ -42,7 +45,7 @@ func doctorCommand() *cobra.Command {
 			options := doctor.Options{
 				Upstream: shared.Upstream, Records: flags.options.Records, ConfigFile: flags.configFile,
 				Data: flags.options.Data, Log: shared.LogConfig(), WriteConnections: flags.options.WriteConnections,
-				AnyQuery: flags.options.AnyQuery, AllowWeakSecrets: flags.cluster.allowWeak,
+				AnyQuery: flags.options.AnyQuery, AllowWeakSecrets: flags.cluster.allowWeak, CarriesLog: flags.options.Carries != nil,
 				WeakFlags: append(weakPassword("cluster-secret", shared.ClusterSecret), weakPassword("admin-token", shared.AdminToken)...),
 			}
 			if !doctor.Run(cmd.Context(), options, os.Stdout) {

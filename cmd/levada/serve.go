@@ -80,6 +80,23 @@ type nodeFlags struct {
 	options   node.Options
 	cert, key string
 	drain     time.Duration
+	carriers  []string
+	name      string
+}
+
+// joinCluster turns --cluster into the log's addresses. It comes before load.
+func (f *nodeFlags) joinCluster() error {
+	switch {
+	case f.carriers == nil:
+		return nil
+	case f.shared.Log != "":
+		return errors.New("give --cluster or --log, and not both")
+	case f.cluster.secret == "":
+		return errors.New("--cluster needs --cluster-secret, the same for all nodes: make one with openssl rand -hex 32")
+	}
+	urls, own, err := changelog.Carried(f.carriers, f.name)
+	f.shared.Log, f.options.Carries = urls, &own
+	return err
 }
 
 func (f *nodeFlags) add(cmd *cobra.Command) {
@@ -89,6 +106,8 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
 	flags.StringVar(&options.Advertise, "advertise", "",
 		"this node's `host:port` as clients list it, for other nodes to send them here (default: --listen, if it has a host)")
+	flags.StringSliceVar(&f.carriers, "cluster", nil, "the `hosts` of three nodes that carry the log themselves, in place of --log")
+	flags.StringVar(&f.name, "name", "", "which `host` of --cluster this node is")
 	flags.StringVar(&f.cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
 	flags.StringVar(&f.key, "listen-key", "", "its key `file`")
 	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page and /metrics")
@@ -121,7 +140,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// journal/122-telling-clients-where-to-go.md and journal/341-steering-arrivals.md.
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
-		"the `address` at which other nodes fetch checkpoints (default: with --log, a free port beside --listen)")
+		"the `address` at which other nodes fetch checkpoints (default: in a cluster, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")
 	flags.DurationVar(&f.drain, "drain", time.Minute, "the longest that draining may take")
 }
@@ -146,9 +165,12 @@ func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --upstream URL",
 		Short: "Run a sync node",
-		Long:  "Run a sync node. Without --log it needs nothing but Postgres. SIGTERM drains it; SIGINT stops it at once.",
+		Long:  "Run a sync node. Without --log or --cluster it needs nothing but Postgres. SIGTERM drains it; SIGINT stops it at once.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := f.joinCluster(); err != nil {
+				return err
+			}
 			options := f.options
 			if options.Shared, err = f.load(); err != nil {
 				return err

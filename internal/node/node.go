@@ -65,6 +65,8 @@ type Options struct {
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
+	Carries *changelog.ServerConfig // the addresses of a server of the shared log, if this node runs one
+
 	AnyQuery bool // serve queries that are not declared
 
 	WriteConnections int
@@ -164,13 +166,12 @@ func (n *Node) openCopy() (err error) {
 	}
 	logConfig := o.LogConfig()
 	if o.Log == "" {
-		logConfig.Server, err = changelog.StartServer(changelog.ServerConfig{
-			Dir: filepath.Join(o.Data, "log"), Secret: o.ClusterSecret, Logger: o.Logger,
-		})
-		if err != nil {
-			return err
-		}
-		n.onClose(logConfig.Server.Close)
+		logConfig.Server, err = n.startLogServer(changelog.ServerConfig{}, "log")
+	} else if o.Carries != nil {
+		_, err = n.startLogServer(*o.Carries, "cluster-log") // a lone server's folder cannot join a cluster
+	}
+	if err != nil {
+		return err
 	}
 	if n.log, err = changelog.Connect(logConfig); err != nil {
 		return err
@@ -193,6 +194,16 @@ func (n *Node) openCopy() (err error) {
 		}
 	})
 	return nil
+}
+
+func (n *Node) startLogServer(config changelog.ServerConfig, folder string) (*changelog.Server, error) {
+	o := n.options
+	config.Dir, config.Secret, config.TLS, config.Logger = filepath.Join(o.Data, folder), o.ClusterSecret, o.ClusterTLS, o.Logger
+	server, err := changelog.StartServer(config)
+	if err == nil {
+		n.onClose(server.Close)
+	}
+	return server, err
 }
 
 func (n *Node) openStores() (err error) {

@@ -50,6 +50,7 @@ type Options struct {
 
 	LogServers int  // 1 or 3; with 0, the only node embeds the log
 	OwnLog     bool // instead, Tune gives each process a --log
+	CarriedLog bool // instead, the nodes carry the log; there must be three
 	Tailers    int  // processes that only tail; with 0, every node stands by for the job
 	Nodes      int  // by default 1
 
@@ -73,8 +74,9 @@ type Cluster struct {
 	Tailers        []*Process
 	Nodes          []*Process
 
-	options Options
-	ports   ports.Reservation
+	options  Options
+	ports    ports.Reservation
+	carriers []string // as --cluster lists them
 }
 
 // Start returns when every node is ready. The context bounds only the wait.
@@ -126,7 +128,7 @@ func tellLastMessage(ctx context.Context, p *Process, tell func(message string))
 // Launch is Start without the wait for the nodes.
 func Launch(ctx context.Context, options Options) (*Cluster, error) {
 	options.Nodes, options.AdminToken = cmp.Or(options.Nodes, 1), cmp.Or(options.AdminToken, rand.Text())
-	if options.LogServers == 0 && !options.OwnLog && (options.Nodes > 1 || options.Tailers > 0) {
+	if options.LogServers == 0 && !options.OwnLog && !options.CarriedLog && (options.Nodes > 1 || options.Tailers > 0) {
 		return nil, errors.New("several nodes, or a tailer of its own, need a shared log: set LogServers to 1 or 3")
 	}
 	c := &Cluster{Dir: options.Dir, Secret: rand.Text(), options: options}
@@ -184,6 +186,13 @@ func startPostgres(ctx context.Context, options localpg.Options, database string
 }
 
 func (c *Cluster) startLog(ctx context.Context) error {
+	for c.options.CarriedLog && len(c.carriers) < 3 {
+		addrs, err := c.ports.Addrs(2)
+		if err != nil {
+			return err
+		}
+		c.carriers = append(c.carriers, addrs[0]+addrs[1][strings.LastIndexByte(addrs[1], ':'):])
+	}
 	n := c.options.LogServers
 	addrs, err := c.ports.Addrs(3 * n)
 	if err != nil {
@@ -257,8 +266,11 @@ func (c *Cluster) AddNode() (*Process, error) {
 	p := c.newProcess(Node, len(c.Nodes))
 	p.Addr, p.Admin = addrs[0], "admin:"+c.options.AdminToken+"@"+addrs[1]
 	p.Args = append(c.followerArgs(p), "--data", p.Data, "--admin", addrs[1])
-	if len(c.Logs) > 0 {
+	if len(c.Logs) > 0 || c.options.CarriedLog {
 		p.Args = append(p.Args, "--peer-listen", addrs[2])
+	}
+	if c.options.CarriedLog {
+		p.Args = append(p.Args, "--cluster", strings.Join(c.carriers, ","), "--name", c.carriers[p.Index])
 	}
 	if c.options.AnyQuery || !declaresQueries(c.options.Config) {
 		p.Args = append(p.Args, "--any-query")

@@ -26,6 +26,7 @@ type Options struct {
 	Upstream, Records string
 	ConfigFile, Data  string
 	Log               changelog.Config // without URLs for an embedded one
+	CarriesLog        bool             // its servers run inside the nodes
 	WriteConnections  int
 	AnyQuery          bool
 	AllowWeakSecrets  bool

@@ -14,13 +14,13 @@ const shortLog = 10 * time.Minute
 
 func (d *doctor) checkLog(ctx context.Context) {
 	if d.Log.URLs == "" {
-		d.ok("embedded, which serves one node; for more, give --log")
+		d.ok("embedded, which serves one node; for more, give --cluster")
 		return
 	}
 	d.Log.Logger = silent
 	log, err := changelog.Connect(d.Log)
 	if err != nil {
-		d.fail("%v", err)
+		d.logIsAway(err)
 		return
 	}
 	defer log.Close()
@@ -32,7 +32,7 @@ func (d *doctor) checkLog(ctx context.Context) {
 		echo, err = log.Echo(ctx)
 	}
 	if err != nil {
-		d.fail("%v", err)
+		d.logIsAway(err)
 		return
 	}
 	d.ok("JetStream answers; a message goes there and back in %v", echo.Round(10*time.Microsecond))
@@ -47,6 +47,14 @@ func (d *doctor) checkLog(ctx context.Context) {
 	}
 	if !log.Private() {
 		d.warn("rows and credentials reach the log in the clear: give --tls-ca, or keep the network private")
+	}
+}
+
+func (d *doctor) logIsAway(err error) {
+	if d.CarriesLog {
+		d.warn("the nodes carry the log, so it answers only once they run; check again then (%v)", err)
+	} else {
+		d.fail("%v", err)
 	}
 }
 
