@@ -73,6 +73,7 @@ func useProject(ctx context.Context, configFile string) (url string, release fun
 	if err := env.Check(text); err != nil {
 		return "", nil, err
 	}
+	env.DrawSecrets(text) // as levada dev will, if it has yet to run
 	for name := range env {
 		if value, found := env.Lookup(name); found {
 			_ = os.Setenv(name, value) // the doctor names any variable that is then missing

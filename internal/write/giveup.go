@@ -26,9 +26,6 @@ const (
 	unprobedErrors = 3 // a write's first few errors at the backend are not worth a probe
 )
 
-// probeMutator is the name in a probe's request. A backend that follows the contract never gets as far as looking it up.
-const probeMutator = "levada.probe"
-
 // ownFailure is an error that is the write's fault, since whatever ran it is up and nothing was in its way. An outage is
 // never one: a write waits out any number of those, as it does deadlocks and locks that others hold.
 type ownFailure struct {
@@ -277,7 +274,7 @@ func (b *backend) probe(ctx context.Context, t ticket, p pending) (outcome strin
 	defer cancel()
 	t.ID, t.Client = 0, t.Client+".probe"
 	answer, err := b.Post(ctx,
-		mutator.Request{Mutator: probeMutator, Claims: p.claims, Client: t.Client, Ticket: t.String()})
+		mutator.Request{Mutator: mutator.Probe, Claims: p.claims, Client: t.Client, Ticket: t.String()})
 	if err != nil {
 		return ""
 	}

@@ -93,9 +93,9 @@ func (e Env) Used(configText []byte) (entries []string) {
 	return entries
 }
 
-// MakeSecrets gives a random value to each secret that the configuration takes from a variable that is not set. It keeps
-// the values in SecretsFile, where the app's backend finds them too, and returns the variables' names.
-func (e Env) MakeSecrets(configText []byte) (names []string, err error) {
+// DrawSecrets gives a random value to each secret that the configuration takes from a variable that is not set. It returns
+// the variables' names.
+func (e Env) DrawSecrets(configText []byte) (names []string) {
 	var file struct {
 		Auth, Mutators struct{ Secret json.RawMessage }
 	}
@@ -108,6 +108,14 @@ func (e Env) MakeSecrets(configText []byte) (names []string, err error) {
 		name, random := string(match[1]), make([]byte, 32)
 		rand.Read(random)
 		e[name], names = variable{value: hex.EncodeToString(random)}, append(names, name)
+	}
+	return names
+}
+
+// MakeSecrets is DrawSecrets, and keeps the values in SecretsFile, where the app's backend finds them too.
+func (e Env) MakeSecrets(configText []byte) (names []string, err error) {
+	names = e.DrawSecrets(configText)
+	for _, name := range names {
 		if err := ignoreInGit(SecretsFile); err != nil {
 			return nil, err
 		}

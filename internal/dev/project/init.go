@@ -110,7 +110,7 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 			notes = append(notes, need.String())
 		}
 	}
-	for _, note := range notes {
+	for _, note := range append(notes, adviseOnPositions(ctx, o.Upstream, tables)...) {
 		fmt.Fprintln(out, note)
 	}
 	return templates.ExecuteTemplate(out, "done.txt.tmpl",
@@ -172,18 +172,40 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 	return tables, notes
 }
 
+func asSynced(tables []table) (synced []upstream.Table) {
+	for _, t := range tables {
+		synced = append(synced, upstream.Table{Name: t.Name, Columns: t.Columns, Exclude: t.Exclude, LevadaOrder: true})
+	}
+	return synced
+}
+
+// adviseOnPositions says nothing if it fails, since levada doctor gives the same advice.
+func adviseOnPositions(ctx context.Context, url string, tables []table) (notes []string) {
+	db, err := upstream.New(url, asSynced(tables), quiet)
+	if err != nil {
+		return nil
+	}
+	catalog, err := db.Describe(ctx)
+	if err != nil {
+		return nil
+	}
+	positions, _ := db.Positions(ctx, catalog.Schema)
+	for _, p := range positions {
+		notes = append(notes, p.String()+".")
+	}
+	return notes
+}
+
 // render returns the text of each of the project's files, by path.
 func render(ctx context.Context, o InitOptions, dir string, tables []table, poll bool) (map[string][]byte, error) {
 	names, err := ReadDrizzle(ctx, config.Project{Drizzle: o.Drizzle, Types: path.Join(dir, typesModule)}, nil)
 	if err != nil {
 		return nil, err
 	}
-	var synced []upstream.Table
 	for i, t := range tables {
 		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
-		synced = append(synced, upstream.Table{Name: t.Name, Columns: t.Columns, Exclude: t.Exclude, LevadaOrder: true})
 	}
-	types, err := Describe(ctx, o.Upstream, synced, names)
+	types, err := Describe(ctx, o.Upstream, asSynced(tables), names)
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,11 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"maps"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ops/config"
@@ -49,7 +46,7 @@ func (d *doctor) checkConfig(ctx context.Context) {
 		d.checkKeys(ctx, c.Auth.JWKSURL)
 	}
 	if c.Mutators.URL != "" {
-		d.checkBackend(ctx, c.Mutators.URL)
+		d.checkBackend(ctx)
 	}
 }
 
@@ -73,17 +70,4 @@ func (d *doctor) checkKeys(ctx context.Context, url string) {
 		return
 	}
 	d.ok("auth.jwks_url answers; keys: %d", len(set.Keys))
-}
-
-// checkBackend only connects: any request would be taken for a write.
-func (d *doctor) checkBackend(ctx context.Context, text string) {
-	u, _ := url.Parse(text) // the configuration has checked it
-	dialer := net.Dialer{Timeout: shortRequest}
-	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
-	if err != nil {
-		d.warn("named mutators would wait (%v): start the backend, or correct mutators.url", err)
-		return
-	}
-	conn.Close()
-	d.ok("the mutators' backend takes connections")
 }

@@ -84,6 +84,10 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
 			d.checkProbes(e.Schema)
 			d.checkSelects(ctx, db, e.Schema)
+			positions, _ := db.Positions(ctx, e.Schema) // it is only advice
+			for _, p := range positions {
+				d.warn("%v", p)
+			}
 			d.checkWrites(e)
 		}
 	}

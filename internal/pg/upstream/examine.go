@@ -3,11 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/row"
@@ -163,17 +159,4 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 			from pg_stat_activity where backend_xid is not null),
 		coalesce(has_schema_privilege('public', to_regnamespace('public'), 'CREATE'), false)`,
 		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite, &e.PublicIsOpen)
-}
-
-// MeanSize returns how many bytes Postgres stores for a column of a synced table, on average over the first rows.
-func (db *DB) MeanSize(ctx context.Context, table, column string) (bytes int, err error) {
-	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "2s"})
-	if err != nil {
-		return 0, explainConnect(err)
-	}
-	defer hangUp(conn)
-	from := db.sources[slices.IndexFunc(db.sources, func(s wantedTable) bool { return s.Name == table })].quoted()
-	err = conn.QueryRow(ctx, fmt.Sprintf("select coalesce(avg(coalesce(pg_column_size(c), 0)), 0)::int from (select %s c from %s limit 200) t",
-		pgx.Identifier{column}.Sanitize(), from)).Scan(&bytes)
-	return bytes, err
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
+// Probe is the mutator's name in a write that cannot be claimed. A backend that follows the contract never looks it up.
+const Probe = "levada.probe"
+
 // Request asks a backend to run one write.
 type Request struct {
 	Mutator string          `json:"mutator"`
