@@ -56,6 +56,7 @@ type Hello struct {
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
+	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the

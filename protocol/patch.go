@@ -30,6 +30,8 @@ type Patch struct {
 	DeleteCount int
 	Puts        Items // rows
 	PutCount    int
+	Edits       Items // changes to rows that the replica holds; see Expand
+	EditCount   int
 }
 
 // State is what became of a query.
@@ -59,6 +61,7 @@ const (
 	flagClaims
 	flagByContent
 	flagBrief
+	flagEdits
 )
 
 func flag(set bool, bit byte) byte {
@@ -71,7 +74,8 @@ func flag(set bool, bit byte) byte {
 // Append adds the patch's binary frame to dst.
 func (p *Patch) Append(dst []byte) []byte {
 	dst = append(dst, patchFrame, flag(p.First, flagFirst)|flag(p.Reset, flagReset)|flag(p.Ledger != nil, flagLedger)|
-		flag(p.Claims, flagClaims)|flag(p.ByContent, flagByContent)|flag(p.Brief, flagBrief))
+		flag(p.Claims, flagClaims)|flag(p.ByContent, flagByContent)|flag(p.Brief, flagBrief)|
+		flag(p.EditCount > 0, flagEdits))
 	dst = binary.AppendUvarint(dst, p.FromVersion)
 	dst = binary.AppendUvarint(dst, p.FromStep)
 	dst = binary.AppendUvarint(dst, p.Version)
@@ -94,7 +98,11 @@ func (p *Patch) Append(dst []byte) []byte {
 		dst = append(binary.AppendUvarint(dst, uint64(len(p.Kept))), p.Kept...)
 	}
 	dst = append(binary.AppendUvarint(dst, uint64(p.DeleteCount)), p.Deletes...)
-	return append(binary.AppendUvarint(dst, uint64(p.PutCount)), p.Puts...)
+	dst = append(binary.AppendUvarint(dst, uint64(p.PutCount)), p.Puts...)
+	if p.EditCount > 0 {
+		dst = append(binary.AppendUvarint(dst, uint64(p.EditCount)), p.Edits...)
+	}
+	return dst
 }
 
 func appendReason(dst []byte, code Code, message string) []byte {
@@ -105,7 +113,7 @@ func appendReason(dst []byte, code Code, message string) []byte {
 // ErrBadPatch is returned for a binary frame that is not a patch.
 var ErrBadPatch = errors.New("malformed patch")
 
-// Decode reads a binary frame into p, whose Kept, Deletes and Puts then point into the frame, unless that is compressed.
+// Decode reads a binary frame into p, whose Kept and items then point into the frame, unless that is compressed.
 func (p *Patch) Decode(frame []byte) error {
 	frame = decompress(frame)
 	if len(frame) < 2 || frame[0] != patchFrame {
@@ -131,6 +139,9 @@ func (p *Patch) Decode(frame []byte) error {
 	}
 	p.Deletes, p.DeleteCount = r.items()
 	p.Puts, p.PutCount = r.items()
+	if flags&flagEdits != 0 {
+		p.Edits, p.EditCount = r.items()
+	}
 	if r.bad || len(r.rest) > 0 {
 		return ErrBadPatch
 	}

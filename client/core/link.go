@@ -60,7 +60,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
 		Schema: c.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.link.Movable(),
-		Deflate: true, Subset: true,
+		Deflate: true, Subset: true, Edits: true,
 	}, rest
 }
 

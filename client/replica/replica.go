@@ -176,6 +176,7 @@ var ErrDigest = errors.New("the replica's digest differs from the patch's")
 
 // Apply takes back every pending write, and then applies all of a patch's rows or none.
 // It returns the keys that entered or left; after a patch by content, also those whose rows were replaced.
+// It leaves the patch with its edits expanded.
 // The caller handles Reset, by applying the patch to a new replica.
 func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
 	r.Rewind()
@@ -192,7 +193,17 @@ func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
 	return moved, nil
 }
 
+func (r *Replica) held(table uint32, key []byte) []byte {
+	if !r.hasTable(table) {
+		return nil
+	}
+	return r.tables[table].rows[string(key)]
+}
+
 func (r *Replica) editAll(p *protocol.Patch) error {
+	if err := p.Expand(r.held); err != nil {
+		return err
+	}
 	if p.ByContent {
 		keeps := r.keptBy(p)
 		for item, data := range r.Confirmed() {

@@ -30,6 +30,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: a.Queries, Socket: a.Socket, Record: a.Record, Loaded: a.Loaded,
 		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial, Held: a.Held, Churn: a.Churn,
+		Edits:  a.Edits,
 		Unsent: a.Unsent, Lag: a.Lag, Succeeds: a.Succeeds,
 	}
 	r.do(func(h *hub.Hub) { c.group = h.Join(arrival) })

@@ -39,6 +39,7 @@ func (r *run) stats(h *hub.Hub) map[string]int64 {
 		"refused_bad_query": groups.BadQueries,
 		"refused_internal":  groups.Refusals - groups.OverBudget - groups.Overloaded - groups.BadQueries,
 		"patches":           groups.Patches, "patch_bytes": groups.PatchBytes, "puts": groups.Puts, "deletes": groups.Deletes,
+		"edits":   groups.Edits,
 		"resumes": groups.Resumes, "resets": groups.Resets, "records_made": groups.Records,
 		"groups_migrating": int64(h.OnOldSchemas()),
 

@@ -187,6 +187,20 @@ func (s *state) delete(t *synced, key []byte, deleted map[string]families) error
 	return err
 }
 
+// piece returns the row or the piece with a key, or nil.
+func (s *state) piece(table uint32, key []byte) []byte {
+	t := s.schema[table]
+	if t == nil {
+		return nil
+	}
+	key, family, _ := t.splitPiece(key)
+	held, _ := s.rows.Get(string(protocol.Items{}.Append(table, key)))
+	if held == nil || held.families&family == 0 {
+		return nil
+	}
+	return held.pieces()[slices.Index(held.families.each(), family)]
+}
+
 // apply returns the state with a patch's rows and schema, and nothing else of it.
 func (s state) apply(patch *protocol.Patch, under schema, content protocol.Content) (*state, error) {
 	s.rows, s.complete, s.shows = s.rows.Copy(), maps.Clone(s.complete), nil
@@ -196,6 +210,9 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	if !patch.ByContent {
 		s.adopt(under)
 	} else if err := s.keep(patch, under, content); err != nil {
+		return nil, err
+	}
+	if err := patch.Expand(s.piece); err != nil {
 		return nil, err
 	}
 	if err := s.applyAggregates(patch, content); err != nil {

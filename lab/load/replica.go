@@ -95,7 +95,7 @@ func (c *crowd) told(n *node, m *protocol.Schema) (*node, error) {
 	return c.welcomed(&next)
 }
 
-// replica is a client's rows without their values. It holds each of them in heldRows until it forgets them.
+// replica is a client's rows, of which only the long ones keep their values. It holds each of them in heldRows until it forgets them.
 type replica struct {
 	schema   *schema // nil if the rows cannot be resumed
 	position protocol.Position
@@ -144,6 +144,9 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	if err := r.checkStart(p, from); err != nil {
 		return nil, err
 	}
+	if err := p.Expand(r.editable); err != nil {
+		return nil, err
+	}
 	r.position = from.After(p)
 	if p.Reset {
 		r.forget()
@@ -186,6 +189,16 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	}
 	r.tidy()
 	return changes, nil
+}
+
+// editable returns the row with a key, if the replica holds that and a patch may edit it.
+func (r *replica) editable(table uint32, key []byte) []byte {
+	if r.schema != nil && int(table) < len(r.schema.Tables) {
+		if ref := r.rows.get(part.NewRowID(r.schema.tableIDs[table], key)); ref != 0 {
+			return ref.cells()
+		}
+	}
+	return nil
 }
 
 func (r *replica) fits(table uint32, data row.Row) bool {
@@ -277,7 +290,7 @@ func (r *replica) adopt(to *schema, version uint64, heir func(*heldRow) *row.Tab
 			}
 			key := ref.key()
 			r.digest += moved.term - h.term
-			r.rows.put(holdRow(h.identity+to.salts[t.ID], func() (heldRow, []byte) { return moved, key })).release()
+			r.rows.put(holdRow(h.identity+to.salts[t.ID], ref.cells(), func() (heldRow, []byte) { return moved, key })).release()
 		}
 	}
 	r.schema, r.moves, r.since = to, nil, r.position.Step
@@ -315,7 +328,7 @@ func (r *replica) delete(table uint32, key []byte, changes []change) []change {
 
 // put returns the change, and the id under which the replica holds the row.
 func (r *replica) put(table uint32, data row.Row) (change, part.RowID) {
-	ref := holdRow(xxhash.Sum64(data)^r.schema.salts[table], func() (heldRow, []byte) {
+	ref := holdRow(xxhash.Sum64(data)^r.schema.salts[table], data, func() (heldRow, []byte) {
 		t := r.schema.Tables[table]
 		r.scratch = t.AppendKey(r.scratch[:0], data)
 		content, byPlace := r.schema.nameOf(table, r.scratch).columns.content(data)

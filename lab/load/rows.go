@@ -1,11 +1,13 @@
 package load
 
 import (
+	"bytes"
 	"iter"
 	"math/bits"
 	"sync"
 
 	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Most rows are held by many clients: Longview's 10,000 clients hold 47 million rows, of which about one in five hundred
@@ -47,11 +49,12 @@ type rowShard struct {
 	free       []rowRef
 	lastPlace  rowRef
 	chunks     [mostChunks]*[rowsInChunk]heldRow
+	cells      [mostChunks]*[rowsInChunk][]byte // of the rows that are long enough to be edited
 }
 
 // holdRow returns the row with an identity, which the caller must release. If nobody holds the row yet, describe gives
 // its hashes and its key.
-func holdRow(identity uint64, describe func() (heldRow, []byte)) rowRef {
+func holdRow(identity uint64, cells []byte, describe func() (heldRow, []byte)) rowRef {
 	index := rowRef(identity % rowShards)
 	s := &heldRows[index]
 	s.mu.Lock()
@@ -63,6 +66,9 @@ func holdRow(identity uint64, describe func() (heldRow, []byte)) rowRef {
 		h.identity, h.holders, h.keyLength = identity, 0, uint32(len(key))
 		if copy(h.shortKey[:], key) < len(key) {
 			s.longKeys[ref] = append([]byte(nil), key...)
+		}
+		if len(cells) >= protocol.LeastEditedBytes {
+			*ref.cellsPlace() = bytes.Clone(cells)
 		}
 		*ref.row(), s.byIdentity[identity] = h, ref
 	}
@@ -80,7 +86,7 @@ func (s *rowShard) allocate(index rowRef) rowRef {
 		s.byIdentity, s.longKeys = map[uint64]rowRef{}, map[rowRef][]byte{}
 	}
 	if chunk := &s.chunks[s.lastPlace/rowsInChunk]; *chunk == nil {
-		*chunk = new([rowsInChunk]heldRow)
+		*chunk, s.cells[s.lastPlace/rowsInChunk] = new([rowsInChunk]heldRow), new([rowsInChunk][]byte)
 	}
 	return s.lastPlace*rowShards + index
 }
@@ -92,14 +98,21 @@ func (ref rowRef) release() {
 	if h.holders--; h.holders == 0 {
 		delete(s.byIdentity, h.identity)
 		delete(s.longKeys, ref)
-		s.free = append(s.free, ref)
+		s.free, *ref.cellsPlace() = append(s.free, ref), nil
 	}
 }
 
-// row is valid only while the caller holds the row, and so is key.
+// row is valid only while the caller holds the row, and so are key and cells.
 func (ref rowRef) row() *heldRow {
 	place := ref / rowShards
 	return &heldRows[ref%rowShards].chunks[place/rowsInChunk][place%rowsInChunk]
+}
+
+func (ref rowRef) cells() []byte { return *ref.cellsPlace() }
+
+func (ref rowRef) cellsPlace() *[]byte {
+	place := ref / rowShards
+	return &heldRows[ref%rowShards].cells[place/rowsInChunk][place%rowsInChunk]
 }
 
 func (ref rowRef) key() []byte {

@@ -94,7 +94,7 @@ func (t *thin) hello() *protocol.Hello {
 	r := &t.user.replica
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
-		Settled: t.settled, Movable: t.route.Movable(), Deflate: true,
+		Settled: t.settled, Movable: t.route.Movable(), Deflate: true, Edits: true,
 	}
 	if r.schema != nil {
 		hello.Schema = r.schema.id

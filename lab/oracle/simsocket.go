@@ -228,6 +228,7 @@ func (s *socket) join(held keys, content protocol.Content, source string) {
 		Client: s.clientID, User: s.user, Claims: claims, Position: s.hello.Position,
 		Settled: s.hello.Settled, Queries: s.hello.Queries,
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
+		Edits: s.hello.Edits,
 	}
 	s.sent = (keys{})
 	if held != nil {

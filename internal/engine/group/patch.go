@@ -22,6 +22,8 @@ import (
 type Maker struct {
 	// Pause, if set, is told now and then how many more rows and bytes have been looked at.
 	Pause func(rows, bytes int)
+	// Edits lets the next patch give a changed row as an edit of the one that the client holds.
+	Edits bool
 
 	changes       table
 	unsure        []int32    // the changes whose row may also be in a set that has not been compared
@@ -29,7 +31,9 @@ type Maker struct {
 	places        []int      // of the sets that have their tables
 	searched      []rows.Row
 	puts, deletes protocol.Items
-	rows, bytes   int // not yet told to Pause
+	edits         protocol.Items
+	edit          []byte // the one that is being made
+	rows, bytes   int    // not yet told to Pause
 }
 
 // Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
@@ -125,7 +129,7 @@ func (m *Maker) lookIn(before, after rows.Set) {
 
 // fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
-	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
+	m.puts, m.deletes, m.edits = m.puts[:0], m.deletes[:0], m.edits[:0]
 	for _, c := range m.changes.list {
 		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
@@ -140,10 +144,10 @@ func (m *Maker) fill(p *protocol.Patch) (moved int) {
 			m.put(p, c.new)
 			moved++
 		case !c.old.SameCells(c.new):
-			m.put(p, c.new)
+			m.replace(p, c.old, c.new)
 		}
 	}
-	p.Puts, p.Deletes = m.puts, m.deletes
+	p.Puts, p.Deletes, p.Edits = m.puts, m.deletes, m.edits
 	return moved
 }
 
@@ -224,7 +228,8 @@ func (m *Maker) count(rows, bytes int) {
 func (m *Maker) Reset() (rows, bytes int) {
 	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
 	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
-	if m.changes.reset(); cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes) > mostKeptBytes {
+	m.changes.reset()
+	if cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes

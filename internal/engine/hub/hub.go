@@ -110,6 +110,7 @@ type Arrival struct {
 	Queries  []protocol.Query
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	Schema, Announced string
+	Edits             bool // as in the hello
 
 	Socket group.Socket
 	Serial uint64              // higher for a socket that was accepted later
@@ -266,7 +267,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	g := h.newGroup(h.users.join(a.User), a.Claims, &arrival{held: a.Held, settled: a.Settled, loaded: a.Loaded})
 	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
 	g.patcher.unsent, g.lag = a.Unsent, a.Lag
-	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
+	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced, edits: a.Edits}
 	g.patcher.tables = row.SubsetOf(a.Announced)
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)

@@ -11,6 +11,7 @@ type Stats struct {
 	PatchesInPlace      int64 // of the patches: those that only ended queries, because the group could not advance
 	LastNews            int64 // of those: the ones that also brought the commits from before a migration
 	Puts, Deletes       int64
+	Edits               int64 // of the puts
 	Resumes, Resets     int64
 	Records             int64
 
@@ -23,7 +24,8 @@ type Stats struct {
 
 func (s *Stats) countPatch(p *protocol.Patch, bytes int) {
 	s.Patches, s.PatchBytes = s.Patches+1, s.PatchBytes+int64(bytes)
-	s.Puts, s.Deletes = s.Puts+int64(p.PutCount), s.Deletes+int64(p.DeleteCount)
+	s.Edits += int64(p.EditCount)
+	s.Puts, s.Deletes = s.Puts+int64(p.PutCount+p.EditCount), s.Deletes+int64(p.DeleteCount)
 	s.Resets += bit(p.First && p.Reset && p.FromStep > 0)
 	s.Resumes += bit(p.First && !p.Reset)
 }

@@ -16,8 +16,9 @@ import (
 type replica struct {
 	position protocol.Position
 	digest   uint32
-	rows     int // about how many it has; one that several views need counts for each
-	churn    int // keys gained and lost since the last record
+	edits    bool // its client can read edits
+	rows     int  // about how many it has; one that several views need counts for each
+	churn    int  // keys gained and lost since the last record
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	schema, announced string
 	// What the replica's schema describes, once this socket has had a patch. It moves on with no patch if the text is the same.
@@ -114,7 +115,8 @@ func (p *patchStep) Run(run *sched.Run) {
 	if p.addRows(migrates); invariants.Enabled {
 		p.check()
 	}
-	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil && len(patch.Queries)+patch.PutCount+patch.DeleteCount == 0 {
+	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil &&
+		len(patch.Queries)+patch.PutCount+patch.DeleteCount+patch.EditCount == 0 {
 		return // all that changed has changed back
 	}
 	if r.announced != "" && r.announced != public.ID {
@@ -136,6 +138,7 @@ func (p *patchStep) addRows(migrates bool) {
 	if migrates {
 		kept = p.schema.Left.Kept(p.replica.schema)
 	}
+	p.maker.Edits = p.replica.edits && !migrates
 	emptied := func(t *row.Table) bool { return !t.Hidden && !kept(t.ID) }
 	switch held := p.arrival.held; {
 	case held != nil:

@@ -145,7 +145,14 @@ func (r Row) Version() uint64 { return r.content().version }
 func (r Row) SameKey(other Row) bool { return r.Key == other.Key }
 
 // SameCells reports whether a client that has one version of a row need not be sent the other.
-func (r Row) SameCells(other Row) bool { return r == other || bytes.Equal(r.Cells(), other.Cells()) }
+func (r Row) SameCells(other Row) bool {
+	if r == other {
+		return true
+	}
+	a, b := r.Cells(), other.Cells()
+	// The stored sums spare each client a pass over a long row that differs only near its end.
+	return len(a) == len(b) && (len(a) < summed || r.Sum() == other.Sum()) && bytes.Equal(a, b)
+}
 
 // AppendPut adds the row to the puts of a patch.
 func (r Row) AppendPut(to protocol.Items) protocol.Items {

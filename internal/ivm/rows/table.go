@@ -22,6 +22,8 @@ type Table struct {
 	lineages [1 << 8]sync.Mutex // by header.lineage
 	begun    atomic.Uint32      // counts lineages
 	garbage  garbage
+
+	comparisons comparisons
 }
 
 // NewTable returns a table without rows. Its memory is given back only by Close.

@@ -95,6 +95,7 @@ var metrics = []metric{
 	one("view_memory_bytes", "view_bytes", "Memory of views and queries, as it counts against budget.node_mib."),
 
 	one("patches_total", "patches", "Patches made."),
+	one("patch_edits_total", "edits", "Rows that were put as an edit of the row that the client held."),
 	{name: "patch_rows_total", help: "Rows in patches.", label: "op",
 		stats: map[string]string{"put": "puts", "delete": "deletes"}},
 	one("sent_bytes_total", "sent_bytes", "Bytes sent to clients."),

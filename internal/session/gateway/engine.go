@@ -50,6 +50,7 @@ type Arrival struct {
 	Queries  []protocol.Query
 	// The ids of the replica's schema, and of the welcome's.
 	Schema, Announced string
+	Edits             bool // as in the hello
 
 	// Succeeds is the Client of the group that has prepared this one's views, if any. That no longer counts against the user.
 	Succeeds string

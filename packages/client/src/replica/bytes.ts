@@ -63,7 +63,7 @@ export class Reader {
       n += (byte & 127) * scale;
       if (byte < 128) return n;
     }
-    throw new RangeError("a varint is cut short or too long");
+    throw new RangeError("the bytes are cut short");
   }
 
   skip(length: number): void {

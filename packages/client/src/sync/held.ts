@@ -2,7 +2,18 @@
  * The confirmed rows as the session knows them, which is a little ahead of what is stored and shown. It checks each
  * patch before anything else sees it, and tells a node what the replica holds.
  */
-import { Reader, cell, detach, forEachItem, fromText, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
+import {
+  Reader,
+  cell,
+  detach,
+  forEachItem,
+  fromText,
+  hash,
+  item,
+  splitCells,
+  toArray,
+  type Bytes,
+} from "../replica/bytes.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
 import { contentSize, encodeContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
@@ -50,11 +61,10 @@ export class Held {
   /** Returns the rows that are kept under another layout: those of the tables that have not changed. */
   migrate(layout: string, step: number): Held {
     const next = new Held(layout, step);
-    const revisions = (text: string) => new Map(parseLayout(text).map((table) => [table.id, table.revision ?? 0]));
-    const [before, after] = [revisions(this.layout), revisions(layout)];
     for (const [key, row] of this.#rows) {
-      const table = new Reader(key).varint();
-      if (before.get(table) === after.get(table)) next.put(table, row);
+      const { id, revision } = this.#tableOf(key);
+      const table = next.#tables.get(id);
+      if (table && table.revision === revision) next.put(id, row);
     }
     return next;
   }
@@ -65,6 +75,23 @@ export class Held {
     this.#digest = (this.#digest - hash(table, row)) | 0;
     this.bytes -= row.length;
     return this.#rows.delete(key);
+  }
+
+  /** Returns the puts that a patch's edits stand for, so that storage and the tabs deal only in whole rows. */
+  expand(edits: Bytes): Bytes {
+    let puts = "";
+    forEachItem(edits, (table, edit) => {
+      const steps = new Reader(edit);
+      const old = new Reader(this.#rows.get(item(table, steps.take(steps.varint())))!);
+      let row = "";
+      while (!steps.done) {
+        row += old.take(steps.varint());
+        old.take(steps.varint());
+        row += steps.take(steps.varint());
+      }
+      puts += item(table, row + old.bytes.slice(old.at));
+    });
+    return puts;
   }
 
   /** If it throws, this is of no further use. */
@@ -124,7 +151,7 @@ export class Held {
       rows.sort((a, b) => a[0] - b[0] || (a[1] < b[1] ? -1 : 1));
       return !rows.reduce((rest, [table, , row], at) => (hasBit(kept, at) ? (rest - hash(table, row)) | 0 : rest), sum);
     }
-    const rest = new DataView(Uint8Array.from(sum, (byte) => byte.charCodeAt(0)).buffer);
+    const rest = new DataView(toArray(sum).buffer);
     let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
     this.#content(true).rows.forEach(({ print }, place) => {
       if (hasBit(kept, place)) [high, low] = [high ^ print[0], low ^ print[1]];
@@ -163,7 +190,7 @@ export class Held {
   }
 
   snapshot(): Change {
-    const puts = Array.from(this.#rows, ([key, row]) => item(new Reader(key).varint(), row));
+    const puts = Array.from(this.#rows, ([key, row]) => item(this.#tableOf(key).id, row));
     return { layout: this.layout, deletes: "", puts: puts.join("") };
   }
 }

@@ -21,6 +21,8 @@ export interface Patch {
   readonly brief: boolean;
   readonly deletes: Bytes;
   readonly puts: Bytes;
+  /** Changes to rows that the replica holds. */
+  readonly edits: Bytes;
 }
 
 export interface Ledger {
@@ -68,7 +70,8 @@ export function decodePatch(frame: Bytes): Patch {
     kept: flags & 16 ? r.take(r.varint()) : undefined,
     deletes: items(),
     puts: items(),
+    edits: flags & 64 ? items() : "",
   };
-  if (!r.done) throw new RangeError("the patch has bytes past its end");
+  if (!r.done) throw new RangeError("the frame is not a patch");
   return patch;
 }

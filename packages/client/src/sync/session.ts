@@ -187,6 +187,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       ...message,
       protocol: 1,
       subset: true,
+      edits: true,
       client: client || undefined,
       schema: held && schemaId,
       position,
@@ -353,6 +354,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : held!.layout;
     if (layout) held = new Held(layout, fromStep + 1);
     const change = { layout, deletes: kept === undefined ? deletes : held!.deletes(kept, brief, puts), puts };
+    change.puts += held!.expand(patch.edits);
     held!.apply(change, fromStep + 1, digest);
     return change;
   }
