@@ -17,6 +17,7 @@ if [ ! -e "$old/built" ]; then
 	ln -s ../../packages/client "$old/node_modules/@levada/client"
 	go -C "$old" build -buildvcs=false -o bin/ ./cmd/levada
 	node_modules/.bin/tsc -b --noCheck "$old/packages/server"
+	[ ! -e "$old/packages/client/build.mjs" ] || node "$old/packages/client/build.mjs"
 	touch "$old/built"
 fi
 

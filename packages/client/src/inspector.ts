@@ -99,9 +99,9 @@ function sections({ queries, tables, writes }: Inspection, failed: readonly Fail
 
 function headline({ connection, error, pendingWrites }: Status, { queries }: Inspection, failed: number): string {
   const refused = queries.filter(({ status }) => status === "refused").length;
-  const counts = Object.entries({ pending: pendingWrites, refused, failed }).filter(([, n]) => n > 0);
+  const counts = [`${pendingWrites} pending`, `${refused} refused`, `${failed} failed`];
   const state = connection + (error ? ` (${error.code})` : "");
-  return [`Levada: ${state}`, ...counts.map(([name, n]) => `${n} ${name}`)].join(", ");
+  return [`Levada: ${state}`, ...counts.filter((text) => text[0] !== "0")].join(", ");
 }
 
 const add = <Tag extends keyof HTMLElementTagNameMap>(parent: ParentNode, tag: Tag) =>

@@ -1,19 +1,22 @@
 /** Text in Levada's order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
-import { toArray, toText, type Bytes } from "./bytes.ts";
+import { toText, type Bytes } from "./bytes.ts";
 import { packedTable } from "./collation.ts";
 
+const [alphabet, ...packedParts] = packedTable;
+
 /**
- * The table is packed, which halves its size after gzip. Each character is a number, whose last digit is one of the 64
- * from "#" on, and whose other digits are of the 28 from "c" on. Its lowest two bits say which of the last four
+ * The table is packed, which halves its size after gzip. Each character is a number, whose last digit is one of the first
+ * 64 of the alphabet, and whose other digits are of the next 28. Its lowest two bits say which of the last four
  * characters it is near, and the rest is the distance from there, in zigzag.
  */
 function unpack(packed: string): string {
   const points = [0, 0, 0, 0];
   let leading = 0;
-  for (const digit of toArray(packed)) {
-    if (digit >= 99) leading = leading * 28 + digit - 99;
+  for (const c of packed) {
+    const digit = alphabet.indexOf(c);
+    if (digit >= 64) leading = leading * 28 + digit - 64;
     else {
-      const n = leading * 64 + digit - 35;
+      const n = leading * 64 + digit;
       points.push(points.at(-1 - (n & 3))! + (n & 4 ? ~(n >> 3) : n >> 3));
       leading = 0;
     }
@@ -21,7 +24,7 @@ function unpack(packed: string): string {
   return String.fromCodePoint(...points.slice(4));
 }
 
-const [runs, accents, spelled, formed] = packedTable.map(unpack) as [string, string, string, string];
+const [runs, accents, spelled, formed] = packedParts.map(unpack) as [string, string, string, string];
 const forms = formed.match(/../gsu)!;
 const starts = Array.from(runs, (c) => c.codePointAt(0)!);
 const spellings = new Map(spelled.split("|").map(([c, ...parts]) => [c, parts.join("")]));

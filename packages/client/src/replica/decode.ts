@@ -75,16 +75,24 @@ export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.le
   }
 }
 
-function readArray(element: ColumnType, bytes: Bytes): unknown[] {
+/** An array's length and lower bound in each dimension, and its elements as one list. */
+export function splitArray(bytes: Bytes): [lengths: number[], lower: number[], elements: (Bytes | null)[]] {
   const reader = new Reader(bytes);
   const lengths: number[] = [];
-  for (let dimensions = reader.varint(); dimensions > 0; dimensions--) {
+  const lower = Array.from({ length: reader.varint() }, () => {
     lengths.push(reader.varint());
-    reader.varint(); // the lower bound, which a list has no place for
-  }
+    const zigzag = reader.varint();
+    return zigzag % 2 ? -(zigzag + 1) / 2 : zigzag / 2;
+  });
+  return [lengths, lower, splitCells(bytes.slice(reader.at))];
+}
+
+function readArray(element: ColumnType, bytes: Bytes): unknown[] {
+  const [lengths, , elements] = splitArray(bytes);
+  let next = 0;
   const list = (depth: number): unknown[] =>
     Array.from({ length: lengths[depth] ?? 0 }, () =>
-      depth + 1 < lengths.length ? list(depth + 1) : appValue(element, reader.cell()),
+      depth + 1 < lengths.length ? list(depth + 1) : appValue(element, elements[next++]!),
     );
   return list(0);
 }
@@ -92,13 +100,8 @@ function readArray(element: ColumnType, bytes: Bytes): unknown[] {
 /** What a cell of JSON or an array has that the app's value of it may lack. */
 export function storedIn(type: ColumnType, bytes: Bytes | null | undefined): Stored | undefined {
   if (!bytes || !type.elem) return bytes && type.kind === "json" ? toText(bytes) : undefined;
-  const reader = new Reader(bytes);
-  const lower = Array.from({ length: reader.varint() }, () => {
-    const zigzag = (reader.varint(), reader.varint());
-    return zigzag % 2 ? -(zigzag + 1) / 2 : zigzag / 2;
-  });
-  const cells = type.elem.kind === "json" ? splitCells(bytes.slice(reader.at)) : [];
-  return { lower, texts: cells.map((text) => text && toText(text)) };
+  const [, lower, elements] = splitArray(bytes);
+  return { lower, texts: type.elem.kind === "json" ? elements.map((text) => text && toText(text)) : [] };
 }
 
 export function appValue(type: ColumnType, bytes: Bytes | null): unknown {

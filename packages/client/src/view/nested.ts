@@ -1,7 +1,7 @@
 /** Tests of what is inside an array or a jsonb value. internal/query/nested.go has the same for nodes. */
 import { own } from "../query/ast.ts";
-import { Reader, fromText, toText, type Bytes } from "../replica/bytes.ts";
-import { sortable, type Sortable } from "../replica/decode.ts";
+import { fromText, toText, type Bytes } from "../replica/bytes.ts";
+import { sortable, splitArray, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseTagged } from "../replica/json.ts";
 import { plainDecimal } from "../replica/literal.ts";
 import type { ColumnType, Json } from "../query/schema.ts";
@@ -42,15 +42,5 @@ export function elementsAt(type: ColumnType, cell: Sortable, path: readonly stri
     const part = partAt(cell as Bytes, path);
     return Array.isArray(part) ? part.map(partScalar) : null;
   }
-  const reader = new Reader(cell as Bytes);
-  const dimensions = reader.varint();
-  let count = Math.min(dimensions, 1);
-  for (let i = 0; i < dimensions; i++) {
-    count *= reader.varint();
-    reader.varint(); // the lower bound
-  }
-  return Array.from({ length: count }, () => {
-    const element = reader.cell();
-    return element === null ? null : sortable(type.elem!, element);
-  });
+  return splitArray(cell as Bytes)[2].map((element) => (element === null ? null : sortable(type.elem!, element)));
 }

@@ -1,0 +1,93 @@
+// Writes the JavaScript in dist, with source maps; tsc writes only the types. It makes the savings that an app's minifier
+// cannot know to be safe (journal/1160).
+import { existsSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { basename, dirname, relative } from "node:path";
+import babel from "@babel/core";
+import { transformSync } from "esbuild";
+
+process.chdir(import.meta.dirname);
+const { types } = babel;
+const read = (path) => readFileSync(path, "utf8");
+
+const files = readdirSync("src", { recursive: true }).filter((name) => name.endsWith(".ts"));
+const sources = files.map((file) => read(`src/${file}`)).join();
+
+// The commonest names get the commonest letters. No real property of two letters starts with one of these prefixes.
+const letters = [..."etrnsoialcudpfhmgywbvxkSTEARCMPNIOLDBF"];
+const shortNames = ["", ..."ersncl"].flatMap((prefix) => letters.map((letter) => prefix + letter));
+const uses = (name) => sources.split(`.${name}`).length;
+const privateNames = read("private-names.txt")
+  .replace(/#.*/g, "")
+  .match(/\w+/g)
+  .sort((a, b) => uses(b) - uses(a));
+const mangleCache = Object.fromEntries(privateNames.map((name, i) => [name, shortNames[i]]));
+const mangleProps = new RegExp(`^(${privateNames.join("|")})$`);
+
+function toArrow({ id, params, body, async }) {
+  const arrow = types.arrowFunctionExpression(params, body, async);
+  return types.variableDeclaration("const", [types.variableDeclarator(id, arrow)]);
+}
+
+/** Whether a statement declares a function that means the same as an arrow function, which is shorter. */
+function canBeArrow(node) {
+  let fits = types.isFunctionDeclaration(node) && !node.generator;
+  if (fits)
+    types.traverseFast(node, (part) => void (fits &&= !types.isThisExpression(part) && part.name !== "arguments"));
+  return fits;
+}
+
+const visitor = {
+  "ImportDeclaration|ExportDeclaration"({ node }) {
+    if (node.source) node.source = types.stringLiteral(node.source.value.replace(/\.ts$/, ".js"));
+  },
+
+  // Bundlers inline a number only from a module that imports nothing.
+  VariableDeclarator(path) {
+    const binding = types.isNumericLiteral(path.node.init) && path.scope.getBinding(path.node.id.name);
+    if (!binding?.constant || path.parentPath.parentPath.isExportDeclaration()) return;
+    for (const use of binding.referencePaths) use.replaceWith(path.node.init);
+    path.remove();
+  },
+
+  "Program|BlockStatement": {
+    exit({ node }) {
+      const [imports, functions, rest] = [[], [], []]; // functions come first, since declarations are hoisted
+      for (const statement of node.body) {
+        if (canBeArrow(statement)) functions.push(toArrow(statement));
+        else if (canBeArrow(statement.declaration))
+          functions.push(types.exportNamedDeclaration(toArrow(statement.declaration)));
+        else (types.isImportDeclaration(statement) ? imports : rest).push(statement);
+      }
+      node.body = [...imports, ...functions, ...rest];
+    },
+  },
+};
+
+/** Tests may be reading dist while another build runs. */
+function writeIfChanged(path, text) {
+  if (existsSync(path) && read(path) === text) return;
+  mkdirSync(dirname(path), { recursive: true });
+  writeFileSync(path, text);
+}
+
+for (const file of files) {
+  const [source, built] = [`src/${file}`, `dist/${file.replace(/ts$/, "js")}`];
+  const plain = transformSync(read(source), {
+    loader: "ts",
+    target: "es2022",
+    tsconfigRaw: { compilerOptions: { useDefineForClassFields: false, verbatimModuleSyntax: true } },
+    minifySyntax: true,
+    mangleProps,
+    mangleCache,
+    sourcefile: relative(dirname(built), source),
+    sourcemap: "inline",
+  });
+  const { code, map } = babel.transformSync(plain.code, {
+    configFile: false,
+    babelrc: false,
+    sourceMaps: true,
+    plugins: [{ visitor }],
+  });
+  writeIfChanged(built, `${code}\n//# sourceMappingURL=${basename(built)}.map\n`);
+  writeIfChanged(`${built}.map`, JSON.stringify(map));
+}
