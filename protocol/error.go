@@ -92,6 +92,15 @@ func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 // since the app must hear of it, but a client that can ask the app for a token by itself goes on after RetryMS.
 func (e *Error) TokenMayPass() bool { return e.Code == Unauthorized && e.RetryMS > 0 }
 
+// SessionEnded is for a client whose token fails the app's session rule. As after any refused token, it keeps its pending
+// writes and tries again.
+func SessionEnded() *Error {
+	return &Error{Code: Unauthorized, Action: Stop, Message: "the session has ended", RetryMS: 1000}
+}
+
+// SessionUnseen is for a client that has no session in a node's copy, and may have one in Postgres.
+func SessionUnseen() *Error { return Errorf(Behind, "this node has yet to hear of the user's session") }
+
 func (c Code) action() Action {
 	switch c {
 	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired:

@@ -26,6 +26,7 @@ import (
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/session/record"
@@ -257,6 +258,9 @@ func (n *Node) openGateway() error {
 		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts,
 		Retire: func(ctx context.Context, w gateway.Writer, settled uint64) *protocol.Error {
 			return n.writer.Retire(ctx, write.Socket(w), settled)
+		},
+		JudgeSession: func(ctx context.Context, w gateway.Writer, claims query.Values) *protocol.Error {
+			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, PeersBusy: n.othersBusy.Load, Outage: n.inOutage,

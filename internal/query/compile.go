@@ -51,6 +51,9 @@ type Compiler struct {
 	templates cache[*Template]
 	misfits   cache[error] // of templates from other schemas
 	prepared  prepared
+
+	parseSession sync.Once
+	session      sessionRule
 }
 
 // NewCompiler returns a compiler with empty caches.

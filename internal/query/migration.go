@@ -36,6 +36,9 @@ func storedRules(schema *row.Schema) (_ *Rules, problems []error) {
 			problems = append(problems, r.addStored(schema, t, texts.of(name))...)
 		}
 	}
+	if err := r.addStoredSession(schema, texts); err != nil {
+		problems = append(problems, err)
+	}
 	return r, problems
 }
 
@@ -47,6 +50,7 @@ func newStoredRules(schema *row.Schema) *Rules {
 
 // addStored adds a table's rules, by their kind.
 func (r *Rules) addStored(schema *row.Schema, t *row.Table, kinds map[string]json.RawMessage) (problems []error) {
+	delete(kinds, "session") // which is no rule of this table alone
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		tree, err := decode(kinds[kind])
 		if err == nil {

@@ -41,13 +41,17 @@ type ruleTexts struct {
 	whole   []byte
 	byTable func() map[string]json.RawMessage
 	next    atomic.Pointer[ruleTexts] // the latest that has followed it
+
+	sessionTable func() string // the one that has the session rule, or ""
 }
 
 func newRuleTexts(whole []byte) *ruleTexts {
-	return &ruleTexts{whole: whole, byTable: sync.OnceValue(func() (tables map[string]json.RawMessage) {
+	x := &ruleTexts{whole: whole, byTable: sync.OnceValue(func() (tables map[string]json.RawMessage) {
 		_ = json.Unmarshal(whole, &tables) // their form was checked before they were stored
 		return tables
 	})}
+	x.sessionTable = sync.OnceValue(x.findSessionTable)
+	return x
 }
 
 // followedBy returns the texts of a later schema.

@@ -18,6 +18,7 @@ type Rules struct {
 	claims     []ClaimUse
 	parts      []comparedPart
 	public     []uint32 // the tables that signed-out clients may read
+	session    sessionRule
 
 	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.
 	stored bool
@@ -48,7 +49,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
 		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret", "public",
-			"families")
+			"families", "session")
 		if err != nil {
 			return nil, err
 		}
@@ -72,6 +73,9 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	}
 	if kind == "families" {
 		return r.addFamilies(schema, t, tree)
+	}
+	if kind == "session" {
+		return r.addSession(schema, t, tree)
 	}
 	if kind == "public" {
 		return r.parsePublic(t, tree)

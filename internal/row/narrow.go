@@ -20,6 +20,12 @@ func (s *Schema) With(tables []*Table, rules json.RawMessage) *Schema {
 	return with
 }
 
+// HasSessionRule reports whether one table's rules have the session rule, on which all other tables depend too.
+func HasSessionRule(rules json.RawMessage) bool {
+	var kinds struct{ Session json.RawMessage }
+	return json.Unmarshal(rules, &kinds) == nil && kinds.Session != nil
+}
+
 // ReadRule is texts that change with a table's read rule, its being public, its families, and its secrets.
 type ReadRule struct{ Read, Secret string }
 

@@ -120,6 +120,10 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 	for i, p := range b.writes {
 		t := b.ticket
 		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
+		var err error
+		if t.Session, err = w.sessionCall(ctx, p, false); err != nil {
+			break
+		}
 		next := requestFor(t, p, w.describeHinted(p))
 		text, err := json.Marshal(next)
 		if bytes += len(text); err != nil || bytes > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {

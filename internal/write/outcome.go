@@ -56,6 +56,11 @@ func judge(statements []sqlgen.Statement, r result) outcome {
 	if why := passingVerdicts[verdict]; why != nil {
 		return outcome{retry: why}
 	}
+	if verdict == sqlgen.VerdictNoSession {
+		return outcome{retry: errNoSession}
+	} else if r.failed < len(statements) && statements[r.failed].Guards {
+		return outcome{retry: r.err}
+	}
 	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
 	if r.failed < len(statements) {
 		op = statements[r.failed].Op

@@ -155,6 +155,12 @@ func (q *Queue) run(ctx context.Context) {
 		if b != nil {
 			refusal = q.settleAll(ctx, b)
 		}
+		if refusal != nil && *refusal == *protocol.SessionEnded() {
+			select { // the engine mostly closes the socket meanwhile, once it has settled the writes before this one
+			case <-ctx.Done():
+			case <-time.After(sessionGrace):
+			}
+		}
 		if refusal != nil && q.close() {
 			q.socket.Fail(refusal)
 		}

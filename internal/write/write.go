@@ -75,6 +75,8 @@ type Writer struct {
 	sharing   sharing
 	warn      rate.Sometimes
 
+	sessionTests sync.Map // has the name of each that it has stored in Postgres
+
 	succeeded   latestStart // of the writes that were saved
 	finished    finishedWrites
 	interrupted interruptedWrites
@@ -165,7 +167,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		} else if o.retry == nil {
 			o, p.answer = w.try(ctx, t, p, schema, patient), nil
 		}
-		if o == (outcome{}) || o.rejection == unclaimed {
+		if o.retry == errNoSession {
+			return protocol.SessionEnded()
+		} else if o == (outcome{}) || o.rejection == unclaimed {
 			w.succeeded.note(began)
 		} else if errors.Is(o.retry, errSilent) {
 			p.silences++
@@ -245,7 +249,11 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if rejection := sqlgen.CheckArgs(p.write.Args); rejection != nil {
 			return outcome{rejection: rejection}
 		}
-		if err := w.checkHistory(ctx, p.user(), patient); err != nil {
+		err := w.checkHistory(ctx, p.user(), patient)
+		if err == nil {
+			t.Session, err = w.sessionCall(ctx, p, patient)
+		}
+		if err != nil {
 			return outcome{retry: err}
 		}
 		o := w.backend.run(ctx, t, p, w.describeHinted(p), patient)

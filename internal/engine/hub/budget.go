@@ -206,7 +206,7 @@ func (a *audit) count(tick int64) bool {
 	if g.usage.countsUnanswered = g.usage.countsUnanswered || g.queries.mayAnswer(); !g.usage.countsUnanswered {
 		changed = make([]*subscription, 0, 32)
 		for _, i := range g.patcher.slots.stale(g.hub.views, make([]int, 0, 32)) {
-			if of := g.patcher.slots.owners[i]; of != noOwner {
+			if of := g.patcher.slots.owners[i]; of != noOwner && of != ofSession {
 				changed = append(changed, g.queries.find(of.id()))
 			}
 		}

@@ -20,6 +20,9 @@ func (h *Hub) check() {
 				continue
 			}
 			g.check()
+			if g.session != nil && g.session.gate[0].View != nil {
+				uses[g.session.gate[0].View]++
+			}
 			queries, waiting = queries+len(g.queries.all), waiting+g.queries.count.unready
 			userBytes[g.user] += g.usage.bytes
 			for _, s := range g.queries.all {
@@ -66,6 +69,9 @@ func (ss *slots) check(g *Group) {
 		size += countsFor(ss.sent[i])
 		if of == noOwner {
 			require(ss.ids[i] == 0, "a query that has ended still holds rows")
+			continue
+		} else if of == ofSession {
+			require(g.session.is(sessionHolds) && ss.ids[i] == g.session.gate[0].ID(), "a patch would go by a former session")
 			continue
 		}
 		s := g.queries.find(of.id())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // loadingReview is how often a group that is loading is looked at, to see whether its own user is what holds it up.
@@ -26,6 +27,10 @@ func (g *Group) doChores() {
 			g.planChores(at)
 		}
 		return at != 0 && at <= now
+	}
+	if g.session.is(sessionEnded) && after(g.session.leaves) {
+		g.fail(protocol.SessionEnded())
+		return
 	}
 	for len(g.queries.closed) > 0 && after(g.queries.closed[0].expires) {
 		g.patcher.news.expired = true

@@ -34,6 +34,7 @@ type Group struct {
 	schema   groupSchema
 	usage    usage
 	recorder recorder
+	session  *session // nil without a session rule
 
 	passedOver time.Duration // since when patches have kept it from compiling, or 0
 	arrival    *arrival      // until its first patch
@@ -116,7 +117,7 @@ func (g *Group) Open(queries []protocol.Query) {
 			g.queries.closed[0].drop() // its grace period is cut short, which is better than refusing an open query
 		}
 		switch {
-		case g.state == left:
+		case g.state == left, g.session.is(sessionEnded):
 		case g.queries.find(q.ID) != nil:
 			g.fail(protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.ID))
 		case len(g.patcher.news.endings) > most+max(3*most, protocol.MaxUnanswered):
@@ -166,6 +167,7 @@ func (g *Group) Refresh(claims query.Values) {
 		}
 	}
 	g.patcher.sendSoon()
+	g.refreshSession()
 }
 
 // Leave ends a group whose socket has closed. It does nothing if the hub has ended the group itself.
@@ -178,9 +180,9 @@ func (g *Group) Leave() {
 	g.state = left
 	g.arrival.endLoading()
 	g.hub.migrator.endRehearsal(g)
-	for len(g.queries.all) > 0 {
-		g.queries.all[len(g.queries.all)-1].end()
-	}
+	g.endQueries()
+	g.session.release(h)
+	g.session = nil
 	g.user.setBytes(g, 0)
 	h.survey.publish(g, 0)
 	h.queue.Cancel(&g.task)
@@ -194,6 +196,12 @@ func (g *Group) Leave() {
 	h.migrator.leave(g.schema.Version)
 	if was != rehearsing {
 		h.remove(g)
+	}
+}
+
+func (g *Group) endQueries() {
+	for len(g.queries.all) > 0 {
+		g.queries.all[len(g.queries.all)-1].end()
 	}
 }
 
@@ -276,7 +284,10 @@ func (g *Group) Start() sched.Step {
 	if g.unreviewed {
 		g.review()
 	}
-	for g.schema.Outdated() && g.hub.migrator.followSchema(g) {
+	for g.state != left && g.schema.Outdated() && g.hub.migrator.followSchema(g) {
+	}
+	if g.state == left { // for want of a session
+		return nil
 	}
 	if g.schema.rehearsal != nil && !g.OnOldSchema() && g.queries.count.unready == 0 {
 		g.hub.migrator.endRehearsal(g) // the group itself now holds the views
@@ -315,6 +326,7 @@ func (g *Group) compilesFirst() bool {
 // review moves each subscription as far as the state of its views allows.
 func (g *Group) review() {
 	g.unreviewed = false
+	g.reviewSession()
 	g.charge(g.bindingClass(), time.Duration(len(g.queries.all))*sched.CheckPrice)
 	for i := len(g.queries.all) - 1; i >= 0; i-- { // backwards, since one may end
 		g.queries.all[i].review()

@@ -277,6 +277,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	g.Open(a.Queries)
 	g.patcher.sendSoon()
 	g.reviewTurn()
+	g.bindSession()
 	return g
 }
 

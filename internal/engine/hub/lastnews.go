@@ -73,7 +73,7 @@ func (p *patcher) finishOldSchema() bool {
 // lastSpan returns the ticks before the migration at which the group has news. There are none if its queries need other views.
 func (p *patcher) lastSpan() registry.Span {
 	g := p.group
-	if g.unreviewed || g.queries.count.rebinding > 0 || p.news.claims {
+	if g.unreviewed || g.queries.count.rebinding > 0 || p.news.claims || g.session.is(sessionUnknown) {
 		return registry.Span{From: 1}
 	}
 	span := registry.Span{From: max(p.since+1, p.last.since), To: p.last.before.Tick}

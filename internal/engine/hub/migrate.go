@@ -123,6 +123,9 @@ func (m *migrator) moveSoon(g *Group) {
 // reports true, since the latest schema can be outdated too.
 func (m *migrator) followSchema(g *Group) (moved bool) {
 	h := m.hub
+	if g.followSession(); g.state == left {
+		return false
+	}
 	if g.schema.checked != g.schema.Client {
 		g.schema.checked = g.schema.Client
 		g.schema.mustMove = g.schema.mustMove || slices.ContainsFunc(g.queries.all, func(s *subscription) bool {

@@ -200,7 +200,8 @@ func (p *patcher) span(all bool) registry.Span {
 // behind, the group is woken when that changes. Queries that have become ready are answered at that tick if they can be.
 func (p *patcher) cut() (at registry.Stamp, ok bool) {
 	g, h := p.group, p.hub
-	if g.schema.mustMove || g.queries.count.rebinding > 0 || g.state == loading && g.queries.count.unready > 0 {
+	if g.schema.mustMove || g.queries.count.rebinding > 0 || g.state == loading && g.queries.count.unready > 0 ||
+		g.session.is(sessionUnknown) {
 		return at, false // the last of those to become ready wakes the group
 	}
 	span := p.span(g.state == loading)

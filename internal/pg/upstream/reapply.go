@@ -110,6 +110,11 @@ func (c *configuration) closeDiffering(ctx context.Context, conn *pgx.Conn) (dif
 		later := c.Tables[name]
 		tables[name], alike[name] = *n.Wanted, alike[name] || sameWanted(n.Wanted, &later)
 	}
+	for name, t := range c.Tables {
+		if !alike[name] && row.HasSessionRule(t.Rules) { // which guarded all the others
+			alike = map[string]bool{row.Ledger().Name: true}
+		}
+	}
 	var wanted []wantedTable
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		t := tables[name]

@@ -217,7 +217,7 @@ func (s *state) configured() *configuredTexts {
 	}
 	rules, queries := map[string]json.RawMessage{}, map[string]json.RawMessage{}
 	for name, e := range s.Entries {
-		if len(e.tables()) > 0 && e.Note.Wanted.Rules != nil {
+		if w := e.Note.Wanted; w != nil && w.Rules != nil && (len(e.tables()) > 0 || row.HasSessionRule(w.Rules)) {
 			rules[name] = e.Note.Wanted.Rules
 		}
 		if e.Note.Wanted != nil {

@@ -44,6 +44,8 @@ type Config struct {
 	// Retire, if set, is called before a client is told that the ledger is behind the write that it has seen settled.
 	// It returns what to tell the client.
 	Retire func(ctx context.Context, w Writer, settled uint64) *protocol.Error
+	// JudgeSession, if set, returns what to tell a client for which the Engine has found no session.
+	JudgeSession func(ctx context.Context, w Writer, claims query.Values) *protocol.Error
 	// LastWrites returns the id of the last write that the Engine's copy has of each client, or nil if there is no copy.
 	LastWrites func(clients []string) map[string]uint64
 	// ResendFrom, if set, gives protocol.Error.ResendFrom for an id that Secret has not signed, or another thing to tell

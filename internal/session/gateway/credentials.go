@@ -36,6 +36,7 @@ type credentials struct {
 	who     auth.Identity
 	expires atomic.Int64 // when the token does, or the last that extends it, in Unix milliseconds
 	own     atomic.Int64 // the same without extensions
+	claims  atomic.Value // who.Claims, for any goroutine
 
 	client string
 	issued time.Time // when that id was
@@ -50,6 +51,7 @@ func (c *credentials) expired(now time.Time) bool {
 // accept takes a socket's first token.
 func (c *credentials) accept(ctx context.Context, token string) (err error) {
 	if c.who, err = c.verify(ctx, token); err == nil {
+		c.claims.Store(c.who.Claims)
 		c.own.Store(c.who.Expires.UnixMilli())
 		c.expires.Store(c.who.Expires.UnixMilli())
 	}
@@ -66,6 +68,7 @@ func (c *credentials) renew(ctx context.Context, token string, apply func(query.
 		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
 	}
 	c.who = who
+	c.claims.Store(who.Claims)
 	// The engine may keep us waiting, and serves the old claims meanwhile. They must not outlive their own token.
 	c.expires.Store(min(c.expires.Load(), who.Expires.UnixMilli()))
 	apply(who.Claims)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/net/egress"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -32,9 +33,17 @@ func (s *socket) init(conn net.Conn, c *session) {
 func (s *socket) Send(m protocol.Message) {
 	if err, ok := m.(*protocol.Error); ok && err.Code == protocol.LedgerBehind && s.confirm != nil {
 		go s.confirm()
+	} else if ok && *err == *protocol.SessionUnseen() && s.session.server.cfg.JudgeSession != nil {
+		go s.judgeSession()
 	} else {
 		s.Socket.Send(m)
 	}
+}
+
+// judgeSession leaves it to Postgres why the engine has found no session.
+func (s *socket) judgeSession() {
+	c := s.session
+	s.Close(c.server.cfg.JudgeSession(s.ctx, Writer{Schema: c.server.schema}, c.credentials.claims.Load().(query.Values)))
 }
 
 func (s *socket) Unserved() bool { return s.session.isUnserved() }

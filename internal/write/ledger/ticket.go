@@ -30,6 +30,7 @@ type Ticket struct {
 	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
+	Session     []byte // the argument of levada.has_session, or nil
 
 	More       uint64 // writes after ID for which it also stands
 	LastNumber uint64 // in the origins of those, or 0
@@ -76,8 +77,11 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	if t.FirstIDs != nil {
+	if t.FirstIDs != nil || t.Session != nil {
 		text += "~" + hex.EncodeToString(t.FirstIDs)
+	}
+	if t.Session != nil {
+		text += "~" + hex.EncodeToString(t.Session)
 	}
 	if t.History == 0 {
 		return text

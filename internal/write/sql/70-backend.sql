@@ -1,5 +1,5 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
--- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal.
+-- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -48,6 +48,9 @@ BEGIN
     RETURN false;
   END IF;
   unused := levada.limit_time()::text;
+  IF split_part(ticket, '~', 3) <> '' THEN
+    PERFORM levada.expect_session(convert_from(decode(split_part(ticket, '~', 3), 'hex'), 'UTF8')::text[]);
+  END IF;
   RETURN true;
 END $$;
 
@@ -61,4 +64,5 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
+  levada.keep_session_test, levada.has_session, levada.expect_session,
   levada.advance_all, levada.keep_ids, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

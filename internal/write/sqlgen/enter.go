@@ -22,30 +22,28 @@ type entry struct {
 // enter returns the statement that comes before a run of operations with one verb on the same tables. It locks those, makes
 // sure that they are as the node takes them to be, and gives the first one's triggers the search path that they have in the app.
 func (p *Policy) enter(o *operation, tables []*row.Table, first bool) Statement {
+	sql := p.entrySQL(tables, entry{first: first, inert: o.inert, deletes: o.inert && o.verb == remove, owns: o.relies.Denied})
+	return Statement{SQL: sql, Op: o.number, Enters: true, assumes: &use{o.table, o.verb == remove}}
+}
+
+func (p *Policy) entrySQL(tables []*row.Table, key entry) string {
 	var ids []byte
 	for _, t := range tables {
 		ids = binary.AppendUvarint(ids, uint64(t.ID))
 	}
-	key := entry{string(ids), first, o.inert, o.inert && o.verb == remove, o.relies.Denied}
+	key.tables = string(ids)
 	sql, made := p.entries.Load(key)
 	if !made {
 		sql, _ = p.entries.LoadOrStore(key, enterSQL(tables, key))
 	}
-	return Statement{SQL: sql.(string), Op: o.number, Enters: true, assumes: &use{o.table, o.verb == remove}}
+	return sql.(string)
 }
 
-// enterSQL has no arguments, so that the planner runs the functions that search the catalog. Those then run again only after
-// a migration of the tables, which needs no event trigger. Each WITH query fails if a table lacks a column: in the app's path,
-// Postgres would take r.title for title(r) once that column is gone. Nobody reads those queries, so they are not planned,
-// which could need the app's path for an index's function.
-func enterSQL(tables []*row.Table, e entry) string {
-	types := map[string]string{}
-	for _, c := range tables[0].Columns {
-		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
-			types[c.Name] = "_" + c.Type.Elem.Name
-		}
-	}
-	var names, probes, secured, sealed []string
+// probe returns the start of a SELECT that fails if policies would hide rows of some tables, or if one lacks a column: in the
+// app's path, Postgres would take r.title for title(r) once that column is gone. Nobody reads its WITH queries, so they are
+// not planned, which could need the app's path for an index's function.
+func probe(tables []*row.Table) string {
+	var probes, secured []string
 	for i, t := range tables {
 		var columns []string
 		for _, c := range t.Columns {
@@ -53,17 +51,41 @@ func enterSQL(tables []*row.Table, e entry) string {
 				columns = append(columns, quote(c.Name))
 			}
 		}
-		name, class := tableName(t), literal([]byte(tableName(t)))+"::pg_catalog.regclass"
-		names = append(names, name)
-		probes = append(probes, fmt.Sprintf(`unread%d AS (SELECT %s FROM ONLY %s "levada probe")`, i, strings.Join(columns, ", "), name))
-		secured = append(secured, "pg_catalog.row_security_active("+class+"::oid)") // a role's rights are no part of a plan
-		sealed = append(sealed, "levada.is_sealed("+class+")")
+		probes = append(probes, fmt.Sprintf(`unread%d AS (SELECT %s FROM ONLY %s "levada probe")`, i, strings.Join(columns, ", "), tableName(t)))
+		secured = append(secured, "pg_catalog.row_security_active("+classOf(t)+"::oid)") // a role's rights are no part of a plan
 	}
-	typesJSON, _ := json.Marshal(types) // neither can fail
-	namesJSON, _ := json.Marshal(names)
+	return "WITH" + mark + strings.Join(probes, ", ") +
+		" SELECT CASE WHEN " + strings.Join(secured, " OR ") + " THEN levada.expect('row_security') END"
+}
+
+func classOf(t *row.Table) string { return literal([]byte(tableName(t))) + "::pg_catalog.regclass" }
+
+func namesOf(tables []*row.Table) []byte {
+	var names []string
+	for _, t := range tables {
+		names = append(names, tableName(t))
+	}
+	text, _ := json.Marshal(names) // cannot fail
+	return text
+}
+
+// enterSQL has no arguments, so that the planner runs the functions that search the catalog. Those then run again only after
+// a migration of the tables, which needs no event trigger.
+func enterSQL(tables []*row.Table, e entry) string {
+	types := map[string]string{}
+	for _, c := range tables[0].Columns {
+		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
+			types[c.Name] = "_" + c.Type.Elem.Name
+		}
+	}
+	var sealed []string
+	for _, t := range tables {
+		sealed = append(sealed, "levada.is_sealed("+classOf(t)+")")
+	}
+	typesJSON, _ := json.Marshal(types) // cannot fail
+	namesJSON := namesOf(tables)
 	b := sqlBuilder{inline: true}
-	b.add("WITH", mark, strings.Join(probes, ", "),
-		" SELECT CASE WHEN ", strings.Join(secured, " OR "), " THEN levada.expect('row_security') END,",
+	b.add(probe(tables), ",",
 		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END,",
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")
 	if !e.first {

@@ -62,7 +62,7 @@ type reliance struct {
 func hasSubquery(c *query.Cond) bool { return len(appendTablesRead(nil, c)) > 0 }
 
 // whenGranted adds the arm of a CASE for a rule that holds, and sees to it that the rule holds to the end of the write.
-func (b *checkBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
+func (b *sqlBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 	b.add(" WHEN ")
 	if !hasSubquery(rule) {
 		b.cond(rule, s)

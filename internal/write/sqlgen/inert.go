@@ -24,7 +24,7 @@ type use struct {
 
 // expectInert returns the SQL of a test that costs nothing once it is planned.
 func (u use) expectInert() string {
-	return "CASE WHEN NOT levada.is_inert(" + literal([]byte(tableName(u.table))) + "::pg_catalog.regclass, " +
+	return "CASE WHEN NOT levada.is_inert(" + classOf(u.table) + ", " +
 		strconv.FormatBool(u.deletes) + ") THEN levada.expect('" + VerdictActive + "') END"
 }
 

@@ -17,6 +17,7 @@ type sqlBuilder struct {
 	args    [][]byte
 	aliases int
 	inline  bool // the values become literals after all, for a statement that a trigger runs
+	pattern bool // the text is for a SessionTest
 
 	// These are for granted.go.
 	grants     *grants
@@ -73,6 +74,9 @@ func (b *sqlBuilder) arg(text []byte) string {
 		return literal(text)
 	}
 	b.args = append(b.args, text)
+	if b.pattern {
+		return patternMark + strconv.Itoa(len(b.args)) + "$L"
+	}
 	return "$" + strconv.Itoa(len(b.args))
 }
 

@@ -55,6 +55,7 @@ type Statement struct {
 
 	Early   bool       // it runs the deferred triggers before the commit
 	Enters  bool       // it comes from operation.enter
+	Guards  bool       // it is part of the test of a session, so its failure says nothing of the write
 	Upserts bool       // it is an upsert's change
 	Table   *row.Table // the operation's, if it is its check, its change or a look at that
 	Partial bool       // the change goes on in the next statement, so the check's verdict stands
@@ -100,6 +101,9 @@ const mark = " /* " + ApplicationName + " */ "
 
 // Awaits returns why a write must wait for a later schema, if it must. A rejection would lose it for good.
 func (p *Policy) Awaits(ops []protocol.Op) error {
+	if _, err := p.rules.Session(nil); err != nil {
+		return err
+	}
 	for _, op := range ops {
 		name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
 		t := p.Schema.Table(name)
@@ -130,6 +134,7 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 			SQL: "SELECT" + mark + "pg_catalog.set_config('lock_timeout', $1, true)", Args: [][]byte{fmt.Append(nil, how.LockWait.Milliseconds())},
 		})
 	}
+	t.guardSessions(writes)
 	var results []result
 	for i, w := range writes {
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
@@ -163,6 +168,11 @@ type transaction struct {
 	entered    []*row.Table // nil while the search path is the trusted one
 	inert      []use        // that the statements take to be so
 	ranApp     bool         // the latest write may have run the app's code
+
+	guarded        bool // there is a session rule
+	inSession      bool // its tables are those that were entered last
+	sessionReads   []*row.Table
+	sessionInDoubt bool // an operation may have changed one of those
 }
 
 func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
@@ -171,6 +181,9 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	}
 	if t.ranApp {
 		t.statements, t.entered, t.ranApp = append(t.statements, t.grants.nextWrite()), nil, false
+	}
+	if t.sessionInDoubt {
+		t.guardSession(w.Claims)
 	}
 	var size expansion
 	p, how := t.policy, t.grants.Manner
@@ -194,8 +207,9 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		}
 		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Shared || how.Hopeful && p.seemsInert(o.table, o.verb == remove)
 		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
-		if tables := o.tables(); !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
-			t.statements, t.entered = append(t.statements, p.enter(o, tables, t.entered == nil)), tables
+		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(t.sessionReads, o.table))
+		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
+			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
 		}
 		if u := (use{o.table, o.verb == remove}); o.inert && !slices.Contains(t.inert, u) {
 			t.inert = append(t.inert, u)

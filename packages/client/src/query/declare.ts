@@ -74,6 +74,12 @@ export interface TableRules<S extends Schema, T extends TableName<S>> {
    * `read` rule is hidden in the rows that fail it.
    */
   readonly families?: readonly { readonly columns: readonly ColumnName<S, T>[]; readonly read?: Rule<S, T> }[];
+  /**
+   * Who may be connected at all: a user needs a row that meets `while`, or must have none that meets `unless`.
+   * Only one table may have this.
+   */
+  readonly session?:
+    { readonly while: Rule<S, T>; readonly unless?: never } | { readonly unless: Rule<S, T>; readonly while?: never };
   /** The condition of each verb that gives none of its own. */
   readonly write?: Rule<S, T>;
   /** `columns` lists all that an insert may set, besides the primary key. A table that allows inserts needs it. */

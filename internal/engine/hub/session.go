@@ -1,0 +1,141 @@
+package hub
+
+import (
+	"errors"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/rollover"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// farewell is for how long a group stays after its session has ended. Its last patches take its rows away, and settle the
+// writes that were saved, among them the one that ended the session.
+const farewell = 200 * time.Millisecond
+
+// session is a group's gate for the session rule. A group to which no such rule applies has none.
+//
+// Invariant: the group is sent rows only at ticks at which the gate holds. While it does, the gate has a slot, and so narrows
+// each patch's span as a query's gate does.
+type session struct {
+	// The gate is always of the latest schema, whichever the group is on. So a new rule waits for no rehearsal.
+	schema *rollover.Version
+	gate   [1]registry.Use // may have no view
+	want   query.Fact
+	state  sessionState
+	bound  bool          // or else it waits for the next schema
+	held   bool          // it has held for the group's present claims
+	leaves time.Duration // when its farewell is over
+}
+
+type sessionState uint8
+
+const (
+	sessionUnknown sessionState = iota // the gate has no fact yet, so the group waits
+	sessionHolds
+	sessionEnded // the group has no queries, and takes none
+)
+
+func (s *session) is(state sessionState) bool { return s != nil && s.state == state }
+
+// bindSession gives the group the gate for its claims and the latest schema.
+func (g *Group) bindSession() {
+	h, old := g.hub, g.session
+	latest := h.schemas.Latest
+	ruled := latest.Compiler.HasSessionRule(g.claims)
+	if old == nil && !ruled || old.is(sessionEnded) || g.state == rehearsing || g.state == left {
+		return
+	}
+	defer old.release(h) // afterwards, so that a gate which stays the same is not hydrated again
+	g.session = nil
+	g.patcher.slots.forgetSession()
+	if !ruled {
+		g.patcher.sendSoon()
+		return
+	}
+	s := &session{schema: h.schemas.Join(), held: old != nil && old.held}
+	if g.session = s; latest.Outdated() {
+		return // a migration's transaction has not ended, and the next schema comes when it has
+	}
+	gate, err := latest.Compiler.For(g.claims).SessionGate()
+	if s.want, s.bound = gate.Want, err == nil; gate.Awaited && g.state == live {
+		return
+	} else if err != nil {
+		g.fail(sessionInDoubt(err))
+		return
+	} else if gate.Form != nil {
+		h.views.Acquire(&s.gate[0], *gate.Form, nil, g, g.bindingClass())
+	}
+	g.StateChanged()
+}
+
+// followSession is called for as long as the group's own schema is outdated.
+func (g *Group) followSession() {
+	if g.session == nil || g.session.schema != g.hub.schemas.Latest {
+		g.bindSession()
+	}
+}
+
+// refreshSession follows a change of the group's claims.
+func (g *Group) refreshSession() {
+	if g.session != nil {
+		g.session.held = false
+	}
+	g.bindSession()
+}
+
+func (s *session) release(h *Hub) {
+	if s != nil {
+		h.views.Release(&s.gate[0])
+		h.migrator.leave(s.schema)
+	}
+}
+
+func (g *Group) reviewSession() {
+	s := g.session
+	if s == nil || !s.bound || s.state == sessionEnded {
+		return
+	}
+	ready, _, err := inspect(s.gate[:])
+	fact := query.Nothing
+	if ready && s.gate[0].View != nil {
+		fact = s.gate[0].Fact()
+	}
+	switch {
+	case err != nil && !errors.Is(err, registry.ErrRetired):
+		g.fail(sessionInDoubt(err))
+	case !ready:
+		s.state = sessionUnknown
+		g.patcher.slots.forgetSession()
+	case fact != s.want && s.held && g.state == live:
+		s.state, s.leaves = sessionEnded, g.hub.now()+farewell
+		g.patcher.slots.forgetSession()
+		g.endQueries()
+		g.patcher.sendSoon()
+		g.planChores(s.leaves)
+	case fact != s.want:
+		g.fail(protocol.SessionUnseen())
+	case s.state == sessionUnknown:
+		s.state, s.held = sessionHolds, true
+		g.patcher.slots.assignTo(ofSession, s.gate[:])
+		g.patcher.sendSoon()
+	}
+}
+
+func sessionInDoubt(err error) *protocol.Error {
+	refusal := protocol.Errorf(protocol.Unavailable, "this node cannot tell whether the user has a session: %v", err)
+	refusal.RetryMS = time.Second.Milliseconds()
+	return refusal
+}
+
+// ofSession owns the slot of the session's gate.
+const ofSession = noOwner | ofGate
+
+func (ss *slots) forgetSession() {
+	for i, of := range ss.owners {
+		if of == ofSession {
+			ss.set(i, 0, noOwner)
+		}
+	}
+}
