@@ -1,242 +1,203 @@
 // Package extsort sorts more pairs of key and value than fit in memory.
 //
-// Each goroutine fills a Batch of its own, and spills it into a shared Sorter when it has grown large enough.
-// Spills are checksummed, and their file has no name, so a crash leaves nothing behind.
+// Each goroutine fills a Batch of its own, and spills it into a shared Sorter when it has grown large enough. Afterwards
+// several goroutines may each merge a range of the keys. Spills are checksummed.
 package extsort
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"io"
+	"hash/crc32"
 	"os"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-const blockSize = 64 << 10
+const blockSize = 60 << 10 // which leaves most blocks within 64 KiB, for which s2 is fastest
 
-// Batch is pairs in memory. The zero value is empty.
-type Batch struct {
-	data  []byte
-	items []item
+// ErrDamaged means that a spill is not as it was written.
+var ErrDamaged = errors.New("a file for sorting fails its checksum")
 
-	// A node sorts while it serves clients, so each spill uses the memory of the last, and leaves the collector nothing.
-	packed bytes.Buffer
-	packer *s2.Writer
+// Spill says where the sorted pairs of one batch are.
+type Spill struct {
+	Start  int64
+	Blocks []Block
 }
 
-// item carries the start of its key, which settles most comparisons without a visit to the data.
-type item struct {
-	head       [2]uint64
-	start      int
-	key, value uint32 // lengths
+// Block is some whole pairs of a spill, compressed.
+type Block struct {
+	First        []byte // key
+	End          int64  // after the spill's start
+	Pairs, Bytes int
+	Sum          uint32
 }
 
-const itemSize = 32
-
-func headOf(key []byte) [2]uint64 {
-	var padded [16]byte
-	copy(padded[:], key)
-	return [2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
-}
-
-// Add copies a pair into the batch, and returns the memory that this took.
-func (b *Batch) Add(key, value []byte) int {
-	b.items, b.data = withRoom(b.items, 1), withRoom(b.data, len(key)+len(value))
-	b.items = append(b.items, item{headOf(key), len(b.data), uint32(len(key)), uint32(len(value))})
-	b.data = append(append(b.data, key...), value...)
-	return len(key) + len(value) + itemSize
-}
-
-// withRoom doubles a slice that is full. Append grows a large one by a quarter, which allocates five times its final size.
-func withRoom[T any](s []T, more int) []T {
-	if len(s)+more <= cap(s) {
-		return s
-	}
-	return slices.Grow(s, max(more, len(s)))
-}
-
-func (b *Batch) sort() {
-	slices.SortFunc(b.items, func(x, y item) int {
-		if x.head[0] != y.head[0] {
-			return cmp.Compare(x.head[0], y.head[0])
+// encode sorts the batch, and leaves its blocks in b.packed.
+func (b *Batch) encode() (blocks []Block) {
+	const lookahead = 16
+	b.spare = withRoom(b.spare[:0], len(b.items))[:len(b.items)]
+	b.sort(b.items, 0)
+	b.packed, b.block = b.packed[:0], b.block[:0]
+	first := 0
+	for i, it := range b.items {
+		if i+lookahead < len(b.items) {
+			mapped.Prefetch(&b.data[b.items[i+lookahead].start], 1)
 		}
-		if x.head[1] != y.head[1] {
-			return cmp.Compare(x.head[1], y.head[1])
+		_, _, size := split(b.data[it.start:])
+		if b.block = append(b.block, b.data[it.start:][:size]...); len(b.block) < blockSize && i+1 < len(b.items) {
+			continue
 		}
-		return bytes.Compare(b.data[x.start:][:x.key], b.data[y.start:][:y.key])
-	})
+		b.packed = withRoom(b.packed, s2.MaxEncodedLen(len(b.block)))
+		packed := s2.Encode(b.packed[len(b.packed):cap(b.packed)], b.block)
+		b.packed = b.packed[:len(b.packed)+len(packed)]
+		blocks = append(blocks, Block{
+			First: bytes.Clone(b.key(b.items[first])), End: int64(len(b.packed)),
+			Pairs: i + 1 - first, Bytes: len(b.block), Sum: crc32.ChecksumIEEE(packed),
+		})
+		b.block, first = b.block[:0], i+1
+	}
+	return blocks
 }
 
-func (b *Batch) encode() ([]byte, error) {
-	if b.packer == nil {
-		b.packer = s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(blockSize))
+// read returns one of the spill's blocks, still compressed, in the memory of a buffer.
+func (s *Spill) read(file *os.File, number int, buffer []byte) ([]byte, error) {
+	var start int64
+	if number > 0 {
+		start = s.Blocks[number-1].End
 	}
-	w := b.packer
-	b.packed.Reset()
-	w.Reset(&b.packed)
-	var pair []byte
-	for _, it := range b.items {
-		pair = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(pair[:0], it.key), it.value)
-		pair = append(pair, b.data[it.start:][:int(it.key)+int(it.value)]...)
-		if _, err := w.Write(pair); err != nil {
-			return nil, err
-		}
+	size := int(s.Blocks[number].End - start)
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	if _, err := file.ReadAt(buffer, s.Start+start); err != nil || crc32.ChecksumIEEE(buffer) != s.Blocks[number].Sum {
+		return nil, errors.Join(ErrDamaged, err)
 	}
-	err := w.Close()
-	return b.packed.Bytes(), err
+	return buffer, nil
 }
 
-// Sorter collects spills. Any goroutine may spill; then one merges.
+// Sorter collects spills. Any goroutine may spill. Once none does any more, any may merge.
 type Sorter struct {
-	dir string
+	open func() (*os.File, error)
 
 	mu     sync.Mutex
 	file   *os.File
 	size   int64
-	spills []spill
+	spills []Spill
 }
 
-type spill struct {
-	start, size int64
-	pairs       int
+// New returns a sorter that spills into a folder. Its file has no name, so a crash leaves nothing behind.
+func New(dir string) *Sorter {
+	return &Sorter{open: func() (*os.File, error) { return scratch.File(dir) }}
 }
 
-// New returns a sorter that spills into a folder.
-func New(dir string) *Sorter { return &Sorter{dir: dir} }
-
-// Pairs returns how many have been spilled.
-func (s *Sorter) Pairs() (n int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, spill := range s.spills {
-		n += spill.pairs
-	}
-	return n
+// Lasting returns a sorter that adds to a file which outlives it, so that a later one can Adopt its spills.
+func Lasting(path string) *Sorter {
+	return &Sorter{open: func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) }}
 }
 
-// Spill moves the pairs of a batch to disk.
-func (s *Sorter) Spill(b *Batch) error {
-	if len(b.items) == 0 {
+// ready needs the lock.
+func (s *Sorter) ready() error {
+	if s.file != nil {
 		return nil
 	}
-	b.sort()
-	packed, err := b.encode()
+	file, err := s.open()
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.dir, "spill"); err != nil {
-			return err
-		}
-		if err := os.Remove(s.file.Name()); err != nil {
-			return err
-		}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
 	}
-	if _, err := s.file.WriteAt(packed, s.size); err != nil {
-		return err
+	s.file, s.size = file, info.Size()
+	return nil
+}
+
+// Pairs returns how many have been spilled.
+func (s *Sorter) Pairs() int { return s.Ranges(1)[0].Pairs }
+
+// Spill moves the pairs of a batch to disk.
+func (s *Sorter) Spill(b *Batch) error {
+	_, err := s.Keep(b)
+	return err
+}
+
+// Keep is Spill, and also says where the pairs went. After an error the sorter is of no more use.
+func (s *Sorter) Keep(b *Batch) (Spill, error) {
+	if len(b.items) == 0 {
+		return Spill{}, nil
 	}
-	s.spills = append(s.spills, spill{s.size, int64(len(packed)), len(b.items)})
-	s.size += int64(len(packed))
+	blocks := b.encode()
 	b.data, b.items = b.data[:0], b.items[:0]
-	return nil
-}
-
-// Size returns the bytes spilled so far.
-func (s *Sorter) Size() int64 {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.size
-}
-
-// Close gives the disk space back. It may be called again.
-func (s *Sorter) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.file != nil {
-		s.file.Close() // nothing in it is needed any more
-	}
-	s.file, s.size, s.spills = nil, 0, nil
-}
-
-// Merge visits every spilled pair in the order of the keys, and closes the sorter. A pair is valid during its visit.
-func (s *Sorter) Merge(visit func(key, value []byte) error) error {
-	defer s.Close()
-	var heap []*source
-	for _, sp := range s.spills {
-		unpacked := s2.NewReader(io.NewSectionReader(s.file, sp.start, sp.size), s2.ReaderMaxBlockSize(blockSize))
-		src := &source{in: bufio.NewReader(unpacked), left: sp.pairs}
-		if err := src.next(); err != nil {
-			return err
-		}
-		heap = append(heap, src)
-	}
-	for i := len(heap) / 2; i >= 0; i-- {
-		sink(heap, i)
-	}
-	for len(heap) > 0 {
-		least := heap[0]
-		if err := visit(least.key, least.pair[len(least.key):]); err != nil {
-			return err
-		}
-		if least.left == 0 {
-			heap[0], heap = heap[len(heap)-1], heap[:len(heap)-1]
-		} else if err := least.next(); err != nil {
-			return err
-		}
-		sink(heap, 0)
-	}
-	return nil
-}
-
-type source struct {
-	head      [2]uint64
-	key, pair []byte
-	in        *bufio.Reader
-	left      int
-	sizes     [8]byte
-}
-
-func (s *source) next() error {
-	_, err := io.ReadFull(s.in, s.sizes[:])
+	err := s.ready()
+	spill, file := Spill{s.size, blocks}, s.file
+	s.spills, s.size = append(s.spills, spill), s.size+int64(len(b.packed))
+	s.mu.Unlock()
 	if err == nil {
-		key, value := int(binary.LittleEndian.Uint32(s.sizes[:])), int(binary.LittleEndian.Uint32(s.sizes[4:]))
-		s.pair = slices.Grow(s.pair[:0], key+value)[:key+value]
-		_, err = io.ReadFull(s.in, s.pair)
-		s.key, s.head = s.pair[:key], headOf(s.pair[:key])
+		_, err = file.WriteAt(b.packed, spill.Start)
 	}
-	s.left--
-	if errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
+	return spill, err
+}
+
+// Adopt takes over spills that are in the sorter's file: all of them, or none if one is damaged.
+func (s *Sorter) Adopt(spills []Spill) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var buffer []byte
+	err := s.ready()
+	for _, spill := range spills {
+		for number := 0; number < len(spill.Blocks) && err == nil; number++ {
+			buffer, err = spill.read(s.file, number, buffer)
+		}
+	}
+	if err == nil {
+		s.spills = append(s.spills, spills...)
 	}
 	return err
 }
 
-func (s *source) before(other *source) bool {
-	if s.head[0] != other.head[0] {
-		return s.head[0] < other.head[0]
-	}
-	if s.head[1] != other.head[1] {
-		return s.head[1] < other.head[1]
-	}
-	return bytes.Compare(s.key, other.key) < 0
+// Range is the keys from Low up to High. Either is nil if there is no such bound. The counts are estimates.
+type Range struct {
+	Low, High    []byte
+	Pairs, Bytes int
 }
 
-func sink(heap []*source, i int) {
-	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
-			child++
+// Ranges divides all keys into at most so many ranges, of about equal bytes.
+func (s *Sorter) Ranges(most int) []Range {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var blocks []*Block
+	total, passed := 0, 0
+	for _, spill := range s.spills {
+		for i := range spill.Blocks {
+			blocks, total = append(blocks, &spill.Blocks[i]), total+spill.Blocks[i].Bytes
 		}
-		if !heap[child].before(heap[i]) {
-			return
-		}
-		heap[i], heap[child] = heap[child], heap[i]
 	}
+	if most > 1 {
+		slices.SortFunc(blocks, func(a, b *Block) int { return cmp.Or(bytes.Compare(a.First, b.First), a.Bytes-b.Bytes) })
+	}
+	ranges := make([]Range, 1, max(most, 1))
+	for _, block := range blocks {
+		if passed*most >= total*len(ranges) {
+			ranges[len(ranges)-1].High = block.First
+			ranges = append(ranges, Range{Low: block.First})
+		}
+		last := &ranges[len(ranges)-1]
+		last.Pairs, last.Bytes, passed = last.Pairs+block.Pairs, last.Bytes+block.Bytes, passed+block.Bytes
+	}
+	return ranges
+}
+
+// Close lets go of the file. It may be called again.
+func (s *Sorter) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file != nil {
+		s.file.Close() // every block is checked when it is read
+	}
+	s.file, s.size, s.spills = nil, 0, nil
 }
