@@ -1,7 +1,8 @@
 // Package follow keeps a node's copy current, and gives its ticks to a Sink.
 //
 // It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
-// After a lost slot it repairs the copy in place, within the same run of ticks.
+// A repair brings the copy up to date wherever the log cannot: after a lost slot, within the same run of ticks, and after a
+// first copy that was interrupted or took long.
 // A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
 // down, ticks merely stop. Run belongs to one goroutine; Behind, Outdated, History, ReportDamage and Stats are for any.
 package follow
@@ -86,7 +87,7 @@ type Follower struct {
 	history  atomic.Pointer[History]
 	outdated atomic.Pointer[finding]
 
-	version, applied, postgresCopies, checkpoints, gaps, stagedCommits, repairs, postgresScans atomic.Int64
+	version, applied, postgresCopies, checkpoints, gaps, stagedCommits, repairs, postgresScans, postgresRows atomic.Int64
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -175,7 +176,7 @@ func (f *Follower) Stats() map[string]int64 {
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
 		"log_gaps": f.gaps.Load(), "staged_commits": f.stagedCommits.Load(),
 		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
-		"copy_repairs": f.repairs.Load(), "postgres_scans": f.postgresScans.Load(),
+		"copy_repairs": f.repairs.Load(), "postgres_scans": f.postgresScans.Load(), "postgres_rows": f.postgresRows.Load(),
 	})
 	return stats
 }
@@ -231,6 +232,9 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	defer interrupt(nil)
 	t := f.startTicker(current)
 	defer t.close()
+	if err := t.settleDraft(ctx); err != nil {
+		return 0, err
+	}
 	first, err := t.catchUp(ctx)
 	if err == nil { // only now is it known that a copy which was kept has no lost commit
 		err = f.sampleSequences(ctx, current)

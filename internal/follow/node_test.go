@@ -124,6 +124,9 @@ func (n *node) Tick(tick store.Tick) {
 		}
 	}
 	for _, t := range tick.Truncated {
+		if t.Name != "item" {
+			continue
+		}
 		if err := n.recount(tick.Snapshot, t); err != nil {
 			n.t.Error(err)
 		}

@@ -4,19 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"runtime/debug"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
-const (
-	askTimeout     = 5 * time.Second
-	maxCopyWorkers = 8
-)
+const askTimeout = 5 * time.Second
 
 // postgresState is what Postgres says that a copy should be of.
 type postgresState struct {
@@ -126,49 +121,4 @@ func (f *Follower) walEnd(ctx context.Context) (position, history uint64, _ erro
 		f.clock.compare(now.Clock, time.Now())
 	}
 	return now.Position, now.History, err
-}
-
-// copyPostgres replaces the copy by a snapshot, whose version is not a commit.
-func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) error {
-	var loader *store.Loader
-	sinks := make([]*store.Sink, min(cores.Most(), maxCopyWorkers))
-	began, logged, rows := time.Now(), time.Now(), int64(0)
-	f.logger.Info("copying from Postgres, once the transactions now open there have ended")
-	_, err := f.config.Upstream.Copy(ctx, current.origin.Epoch.ID, upstream.CopyOptions{
-		Workers: len(sinks),
-		Begin: func(version uint64, schema *row.Schema) (err error) {
-			origin := current.origin
-			origin.Epoch.Schema = schema
-			loader, err = f.copy.Load(origin, version)
-			for i := 0; i < len(sinks) && err == nil; i++ {
-				sinks[i] = loader.Sink()
-			}
-			return err
-		},
-		Sink: func(worker int, t *row.Table, r row.Row) error { return sinks[worker].Add(t, r) },
-		Progress: func(p upstream.Progress) {
-			rows = p.Rows
-			if time.Since(logged) > progressEvery {
-				f.logger.Info("copying from Postgres", "rows", rows, "percent", 100*p.Bytes/max(p.TotalBytes, 1))
-				logged = time.Now()
-			}
-		},
-	})
-	if loader != nil {
-		defer loader.Abort()
-	}
-	for i := 0; i < len(sinks) && err == nil; i++ {
-		err = sinks[i].Close()
-	}
-	if err == nil {
-		f.logger.Info("building the copy's indexes", "rows", rows)
-		err = loader.Commit(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("copying from Postgres: %w", err)
-	}
-	debug.FreeOSMemory() // sorting leaves half a gigabyte of garbage, which would linger while the first clients come
-	f.postgresCopies.Add(1)
-	f.logger.Info("copied from Postgres", "rows", rows, "took", time.Since(began).Round(time.Millisecond))
-	return nil
 }

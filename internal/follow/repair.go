@@ -31,7 +31,11 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 	for pause := leastPause; ; pause = min(2*pause, mostPause) {
 		base, err := t.findBase(ctx)
 		if err == nil {
-			t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
+			if t.justLoaded() {
+				t.logger.Info("reading what has changed in Postgres during the copy")
+			} else {
+				t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
+			}
 			err = t.beginMending(ctx, base)
 		}
 		switch {
@@ -52,27 +56,37 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 	}
 }
 
+var errDraft = fmt.Errorf("%w, whose pieces were read at different times", changelog.ErrGap)
+
+// settleDraft begins the repair that gives a draft a version.
+func (t *ticker) settleDraft(ctx context.Context) error {
+	if !t.justLoaded() || !t.copy.Origin().Draft {
+		return nil
+	}
+	t.readFrom(t.copy.Version())
+	return t.repair(ctx, errDraft)
+}
+
+// justLoaded reports that the copy has had no commit since it was read from Postgres.
+func (t *ticker) justLoaded() bool { return t.copy.Committed().IsZero() }
+
 func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	if origin := t.copy.Origin(); t.justLoaded() {
+		return t.config.Upstream.LoadedBase(ctx, t.epoch, origin.History, origin.Horizon, origin.Epoch.Schema)
+	}
 	return t.config.Upstream.FindBase(ctx, t.epoch, t.copy.Version(), t.known, t.copy.Origin().Epoch.Schema)
 }
 
 // beginMending returns once the commit after the difference is at hand too, so that the sink never waits inside the version.
-// Its reader stages nothing, since a stage needs a whole version to begin from.
 func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
 	name := fmt.Sprint(t.epoch, "-", base.History, "-", t.copy.Version(), "-", t.copy.Committed().UnixMicro())
 	difference, err := t.obtainDifference(ctx, base, name)
 	if err != nil {
 		return err
 	}
-	t.reader.Close()
-	t.reader = t.config.Log.Read(t.epoch, difference.Version, time.Time{}, t.config.Dir)
-	t.reader.Lost = func(ctx context.Context) bool { return t.lostAfter(ctx, difference.Version) }
-	following, err := t.readLog(ctx)
-	if err == nil && t.reader.History() != base.History { // nothing in the log names a snapshot
-		err = errors.New("the repair has met a restart of Postgres")
-	}
+	following, err := t.commitsAfter(difference.Version, base)(ctx)
 	if err != nil {
 		difference.Release()
 		t.spent = difference.Version
@@ -82,9 +96,28 @@ func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
 	return nil
 }
 
+// readFrom replaces the reader by one that stages nothing, since a stage needs a whole version to begin from.
+func (t *ticker) readFrom(version uint64) {
+	t.reader.Close()
+	t.reader = t.config.Log.Read(t.epoch, version, time.Time{}, t.config.Dir)
+	t.reader.Lost = func(ctx context.Context) bool { return t.lostAfter(ctx, version) }
+}
+
+func (t *ticker) commitsAfter(version uint64, base *upstream.Base) repair.Commits {
+	t.readFrom(version)
+	return func(ctx context.Context) ([]row.Transaction, error) {
+		transactions, err := t.readLog(ctx)
+		if err == nil && t.reader.History() != base.History { // nothing in the log names a snapshot
+			err = errors.New("the repair has met a restart of Postgres")
+		}
+		return transactions, err
+	}
+}
+
 // obtainDifference asks the other nodes first. Most stand at the same version, so one scan serves them all.
 func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name string) (*repair.Difference, error) {
-	for t.config.Log.Shared() {
+	shared := t.config.Log.Shared() && !t.justLoaded()
+	for shared {
 		// The lock comes before the question, since its last holder offers its difference before it lets go.
 		unlock, obstacle := t.config.Upstream.TryLockCopy(ctx)
 		if obstacle == nil {
@@ -102,11 +135,14 @@ func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name
 	defer snapshot.Release()
 	defer func() { go debug.FreeOSMemory() }() // the keys' hashes
 	t.postgresScans.Add(1)
+	progress, stop := t.logProgress("comparing the copy with Postgres")
+	defer stop()
 	difference, err := repair.Find(ctx, repair.Options{
 		Upstream: t.config.Upstream, Epoch: t.epoch, Base: base, Copy: snapshot, Dir: t.config.Dir,
-		Workers: min(2*cores.Most(), maxCopyWorkers), // a key costs Postgres more than it does the node
+		Progress: progress, Log: func(after uint64) repair.Commits { return t.commitsAfter(after, base) },
+		Workers: 2 * cores.Most(), // a key costs Postgres more than it does the node
 	})
-	if err == nil && t.checkpointServer != nil {
+	if err == nil && shared && t.checkpointServer != nil {
 		t.checkpointServer.differences.open(name, difference, t.current.secret, t.config.Secret)
 	}
 	return difference, err

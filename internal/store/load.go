@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,14 +20,44 @@ import (
 	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
-const parallelTables = 4
-
 // Loader fills an empty store with rows in any order. The folder stays Empty, also after a crash, until Commit.
+//
+// Sinks sort the rows into a file for each table. Commit cuts each table into ranges of its key, and builds a run of each.
+// Every step is noted in a worklog, so that a load which is interrupted can go on.
 type Loader struct {
-	store   *Store
-	origin  Origin
-	version uint64
-	tables  []*extsort.Sorter
+	tuning // the store's, with each goroutine's share of the memory
+	store  *Store
+	origin Origin
+	tables []*loadedTable // nil once the load has ended
+	log    *worklog
+	tasks  []*buildTask // nil until all rows are in
+	failed atomic.Bool  // the disk has refused something
+
+	builtBytes, totalBytes atomic.Int64 // of the tasks
+}
+
+// loadedTable is the rows so far of one revision of a table.
+type loadedTable struct {
+	*extsort.Sorter
+	name    string          // of that revision, and of the sorter's file
+	pieces  map[string]bool // that earlier loads have finished
+	unbuilt atomic.Int32    // how many of its tasks are left
+}
+
+// buildTask is to make one run.
+type buildTask struct {
+	Table uint32
+	extsort.Range
+	Whole bool // its table fits in one run, into which the compactor will merge this
+
+	built *builtRun
+}
+
+// builtRun is what a task has made. Its seal is zero if the range had no rows.
+type builtRun struct {
+	Task int
+	ID   runID
+	Seal run.Seal
 }
 
 // Load wipes the store and starts a copy whose rows are all of one version.
@@ -31,106 +65,189 @@ func (s *Store) Load(origin Origin, version uint64) (*Loader, error) {
 	if err := s.prepare(); err != nil {
 		return nil, err
 	}
-	origin.Loaded = version
-	l := &Loader{store: s, origin: origin, version: version}
-	for range origin.Epoch.Schema.Tables {
-		l.tables = append(l.tables, extsort.New(s.dir))
-	}
-	return l, nil
+	return s.Resume(origin, version)
 }
+
+func (s *Store) newLoader(origin Origin) *Loader {
+	const sharers = 4
+	l := &Loader{tuning: s.tuning, store: s, origin: origin}
+	l.spillBytes = l.spillBytes * sharers / min(max(cores.Most(), sharers), sharers*sharers)
+	for _, t := range origin.Epoch.Schema.Tables {
+		text, _ := json.Marshal(t) // cannot fail
+		name := fmt.Sprintf("%d-%x", t.ID, sha256.Sum224(text))
+		l.tables = append(l.tables, &loadedTable{Sorter: extsort.Lasting(l.path(name)), name: name, pieces: map[string]bool{}})
+	}
+	return l
+}
+
+func (l *Loader) path(name string) string { return filepath.Join(l.store.dir, loadFolder, name) }
+
+// Has reports whether an earlier load has finished a piece; see Sink.Done. Any goroutine may call it.
+func (l *Loader) Has(t *row.Table, piece string) bool { return l.tables[t.ID].pieces[piece] }
+
+// MarkDraft sets Origin.Draft. Of several rows with one key, any one is then kept.
+func (l *Loader) MarkDraft() { l.origin.Draft = true }
 
 // Sink takes rows from one goroutine.
 type Sink struct {
 	loader  *Loader
-	batches map[uint32]*extsort.Batch
+	batches map[uint32]*sinkBatch
+	latest  *sinkBatch
 	held    int
 	key     []byte
 }
 
+type sinkBatch struct {
+	extsort.Batch
+	table  uint32
+	pieces []string // that it has the last rows of
+}
+
 // Sink returns a new sink, to be closed before Commit. Any goroutine may call it.
-func (l *Loader) Sink() *Sink { return &Sink{loader: l, batches: map[uint32]*extsort.Batch{}} }
+func (l *Loader) Sink() *Sink { return &Sink{loader: l, batches: map[uint32]*sinkBatch{}} }
+
+func (k *Sink) batch(t *row.Table) *sinkBatch {
+	if k.latest == nil || k.latest.table != t.ID {
+		if k.batches[t.ID] == nil {
+			k.batches[t.ID] = &sinkBatch{table: t.ID}
+		}
+		k.latest = k.batches[t.ID]
+	}
+	return k.latest
+}
 
 // Add takes a copy of a row.
 func (k *Sink) Add(t *row.Table, r row.Row) error {
 	if !hasCells(r, len(t.Columns)) {
 		return fmt.Errorf("a row does not fit the columns of %s", t.Name)
 	}
-	batch := k.batches[t.ID]
-	if batch == nil {
-		batch = new(extsort.Batch)
-		k.batches[t.ID] = batch
-	}
 	k.key = t.Indexes[0].AppendSortKey(k.key[:0], r)
-	if k.held += batch.Add(k.key, r); k.held < k.loader.store.spillBytes {
+	if k.held += k.batch(t).Add(k.key, r); k.held < k.loader.spillBytes {
 		return nil
 	}
-	err := k.Close()
-	k.batches[t.ID] = batch // its memory serves again
-	return err
+	return k.spill()
 }
 
-// Close hands over the rows that the sink still holds.
-func (k *Sink) Close() error {
-	for id, batch := range k.batches {
-		if err := k.loader.tables[id].Spill(batch); err != nil {
-			return fmt.Errorf("sort the first copy in %s: %w", k.loader.store.dir, err)
+// Done says that the sink has had all rows of some piece of a table, whose name is the caller's choice.
+func (k *Sink) Done(t *row.Table, piece string) {
+	b := k.batch(t)
+	b.pieces = append(b.pieces, piece)
+}
+
+func (k *Sink) spill() error {
+	l := k.loader
+	for id, b := range k.batches {
+		spill, err := l.tables[id].Keep(&b.Batch)
+		if err == nil {
+			err = l.log.add(step{Table: l.tables[id].name, Spill: &spill, Pieces: b.pieces})
+		}
+		if err != nil {
+			l.failed.Store(true)
+			return fmt.Errorf("sort the first copy in %s: %w", l.store.dir, err)
+		}
+		if b.pieces = nil; b != k.latest { // whose memory serves again
+			delete(k.batches, id)
 		}
 	}
-	clear(k.batches)
 	k.held = 0
 	return nil
 }
 
+// Close hands over the rows that the sink still holds.
+func (k *Sink) Close() error {
+	defer func() { k.latest = nil; clear(k.batches) }()
+	return k.spill()
+}
+
 // Abort drops what was loaded. After a Commit it does nothing.
 func (l *Loader) Abort() {
+	l.failed.Store(true)
+	l.Suspend()
+}
+
+// Suspend leaves what was loaded to Store.Resume, unless the disk has failed. After a Commit it does nothing.
+func (l *Loader) Suspend() {
 	if l.tables == nil {
 		return
 	}
-	for _, sorter := range l.tables {
-		sorter.Close()
+	for _, t := range l.tables {
+		t.Close()
 	}
-	l.tables = nil
-	_ = l.store.Wipe() // the next Load tries again, and reports
+	l.log.close()
+	if l.tables = nil; l.failed.Load() {
+		_ = l.store.Wipe() // the next Load tries again, and reports
+	}
 }
 
-// Commit builds every index, and leaves the store Whole; or, if it fails, Empty.
-func (l *Loader) Commit(ctx context.Context) error {
-	defer l.Abort()
-	runs, err := l.buildAll(ctx)
+// Built returns the share of its work that Commit has done. Any goroutine may call it.
+func (l *Loader) Built() float64 {
+	return float64(l.builtBytes.Load()) / float64(max(l.totalBytes.Load(), 1))
+}
+
+// Commit builds every index, and leaves the store Whole; or, if it fails, Empty. If the context ends, it is suspended.
+func (l *Loader) Commit(ctx context.Context) (err error) {
+	defer l.Suspend()
+	if l.tasks == nil {
+		err = l.plan()
+	}
+	var runs []*runFile
 	if err == nil {
-		manifest := appendManifest(nil, l.version, 0, l.origin.Epoch.Schema, runs, 0)
+		runs, err = l.buildAll(ctx)
+	}
+	if err == nil {
+		manifest := appendManifest(nil, l.origin.Loaded, 0, l.origin.Epoch.Schema, runs, 0)
 		closeRuns(runs)
-		err = l.store.adopt(l.origin, manifest)
+		if err = os.RemoveAll(l.path("")); err == nil {
+			err = l.store.adopt(l.origin, manifest)
+		}
 	}
 	if err != nil {
+		l.failed.Store(ctx.Err() == nil)
 		return fmt.Errorf("build the copy in %s: %w", l.store.dir, err)
 	}
-	l.tables = nil
 	return nil
 }
 
-// buildAll makes a run of each table that has rows, a few at a time and the largest first.
+// plan cuts the tables into tasks, the largest first. Each run costs every scan a seek, so it cuts a table only as far as
+// the bound on a run's size calls for, or to keep all cores busy to the end.
+func (l *Loader) plan() error {
+	const entryBytes, mostForCores = 24, 8
+	sizes, total := make([]int, len(l.tables)), 0
+	for id, t := range l.origin.Epoch.Schema.Tables {
+		all := l.tables[id].Ranges(1)[0]
+		sizes[id] = all.Bytes + all.Pairs*entryBytes*(len(t.Indexes)-1)
+		total += sizes[id]
+	}
+	share, fullRun := max(total/cores.Most(), l.store.spillBytes), int(l.largestRun)
+	l.tasks = []*buildTask{}
+	for id, size := range sizes {
+		if size == 0 {
+			continue
+		}
+		for _, r := range l.tables[id].Ranges(max(1+size/fullRun, min((size+share/2)/share, mostForCores))) {
+			l.tasks = append(l.tasks, &buildTask{Table: uint32(id), Range: r, Whole: size < fullRun})
+		}
+	}
+	slices.SortStableFunc(l.tasks, func(a, b *buildTask) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return l.log.add(step{Origin: l.origin.encode(), Tasks: l.tasks})
+}
+
 func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
-	size := func(t *row.Table) int64 { return l.tables[t.ID].Size() }
-	tables := slices.Clone(l.origin.Epoch.Schema.Tables)
-	tables = slices.DeleteFunc(tables, func(t *row.Table) bool { return size(t) == 0 })
-	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(size(b), size(a)) })
-	runs := make([]*runFile, len(tables))
+	for _, task := range l.tasks {
+		l.tables[task.Table].unbuilt.Add(1)
+		l.totalBytes.Add(int64(task.Bytes))
+	}
+	runs := make([]*runFile, len(l.tasks))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(parallelTables, cores.Most()))
-	for i, t := range tables {
-		group.Go(func() error {
-			id := newRunID()
-			spec := run.Spec{
-				Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err,
-				Rows: l.tables[t.ID].Pairs(), Largest: true,
+	group.SetLimit(cores.Most())
+	for i, task := range l.tasks {
+		group.Go(func() (err error) {
+			runs[i], err = l.runOf(ctx, i)
+			if rows := l.tables[task.Table]; err == nil && rows.unbuilt.Add(-1) == 0 {
+				rows.Close()
+				_ = os.Remove(l.path(rows.name)) // or else it goes with its folder
 			}
-			r, err := l.store.build(l.store.dir, spec, func(add addRow) error {
-				return l.tables[t.ID].Merge(func(primary, cells []byte) error { return add(primary, cells, l.version) })
-			})
-			if err == nil {
-				runs[i] = newRunFile(id, r)
-			}
+			l.builtBytes.Add(int64(task.Bytes))
 			return err
 		})
 	}
@@ -138,48 +255,45 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 		closeRuns(runs)
 		return nil, err
 	}
-	return runs, nil
+	return slices.DeleteFunc(runs, func(r *runFile) bool { return r == nil }), nil
 }
 
-type addRow func(primary []byte, cells row.Row, version uint64) error
-
-// build makes a run of rows that come in the order of the primary index.
-func (tune *tuning) build(dir string, spec run.Spec, rows func(addRow) error) (*run.Run, error) {
-	return run.Write(spec, func(w *run.Writer) error { return tune.fill(w, dir, spec.Table, rows) })
-}
-
-// fill writes the rows, and sorts the entries of the other indexes, each led by the index's number.
-func (tune *tuning) fill(w *run.Writer, dir string, t *row.Table, rows func(addRow) error) error {
-	entries := extsort.New(dir)
-	defer entries.Close()
-	var batch extsort.Batch
-	var previous, key, ref []byte
-	held := 0
-	err := rows(func(primary []byte, cells row.Row, version uint64) error {
-		if bytes.Equal(primary, previous) {
-			return fmt.Errorf("two rows of %s have the same key", t.Name)
+// runOf does a task, unless an earlier load has. It returns nil if the range has no rows.
+func (l *Loader) runOf(ctx context.Context, number int) (*runFile, error) {
+	task := l.tasks[number]
+	t := l.origin.Epoch.Schema.Tables[task.Table]
+	if built := task.built; built != nil && built.Seal.Size == 0 {
+		return nil, nil
+	} else if built != nil {
+		r, err := run.Open(built.ID.path(l.store.dir), t, built.Seal)
+		if err != nil {
+			return nil, err
 		}
-		at, err := w.AddRow(primary, cells, version)
-		previous, ref = append(previous[:0], primary...), binary.AppendUvarint(ref[:0], at)
-		for _, x := range t.Indexes[1:] {
-			if x.Has(cells) {
-				key = x.AppendSortKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
-				held += batch.Add(key, ref)
-			}
-		}
-		if held >= tune.spillBytes && err == nil {
-			held, err = 0, entries.Spill(&batch)
-		}
-		return err
-	})
-	if err = cmp.Or(err, entries.Spill(&batch)); err != nil {
-		return err
+		return newRunFile(built.ID, r), nil
 	}
-	return entries.Merge(func(key, ref []byte) error {
-		if err := w.StartIndex(int(binary.BigEndian.Uint16(key))); err != nil {
-			return err
-		}
-		at, _ := binary.Uvarint(ref)
-		return w.AddEntry(key[2:], at)
+	built := &builtRun{Task: number, ID: newRunID()}
+	spec := run.Spec{
+		Path: built.ID.path(l.store.dir), Table: t, Durable: l.durable, Floor: l.origin.Loaded, Pace: ctx.Err,
+		Rows: task.Pairs, Largest: task.Whole,
+	}
+	r, err := l.build(l.store.dir, spec, func(add addRow) error {
+		var previous []byte
+		return l.tables[task.Table].MergeRange(task.Range, func(primary, cells []byte) error {
+			if l.origin.Draft {
+				if bytes.Equal(primary, previous) {
+					return nil
+				}
+				previous = append(previous[:0], primary...)
+			}
+			return add(primary, cells, l.origin.Loaded)
+		})
 	})
+	if r == nil {
+		if err == nil {
+			err = l.log.add(step{Built: built})
+		}
+		return nil, err
+	}
+	built.Seal = r.Seal
+	return newRunFile(built.ID, r), l.log.add(step{Built: built})
 }

@@ -20,6 +20,9 @@ type Origin struct {
 	// that version, however old it is.
 	Loaded  uint64
 	History uint64 // of Postgres at that snapshot; opaque to the store
+	Horizon uint64 // likewise: the first transaction whose work the load may have missed
+	// Draft says that the load's pieces were read at different times. Until its first commit the copy is then of no version.
+	Draft bool
 }
 
 // The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
@@ -30,10 +33,12 @@ type originJSON struct {
 	Epoch    string `json:"epoch"`
 	Loaded   uint64 `json:"loaded"`
 	History  uint64 `json:"history"`
+	Horizon  uint64 `json:"horizon,omitempty"`
+	Draft    bool   `json:"draft,omitempty"`
 }
 
 func (o Origin) encode() []byte {
-	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History}) // cannot fail
+	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History, o.Horizon, o.Draft}) // cannot fail
 	return text
 }
 
@@ -42,7 +47,7 @@ func decodeOrigin(text []byte) (Origin, error) {
 	if err := json.Unmarshal(text, &o); err != nil {
 		return Origin{}, damaged("origin: %v", err)
 	}
-	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History}, nil
+	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History, o.Horizon, o.Draft}, nil
 }
 
 func readOrigin(dir string) (Origin, error) {

@@ -15,10 +15,10 @@ import (
 	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-// Difference is the pieces of one commit, each with More and the snapshot's version, and then an empty piece without More.
+// Difference is the pieces of one commit, each with More, and then an empty piece without More.
 // Once it has been returned it never changes, and any goroutine may read it.
 type Difference struct {
-	Version uint64 // of the snapshot, which is no commit
+	Version uint64 // of the snapshot, which is no commit; or see holes
 	Ops     int
 
 	file    *os.File

@@ -29,6 +29,8 @@ type Options struct {
 	Copy     store.Snapshot // at the base
 	Dir      string         // for the difference
 	Workers  int
+	Log      func(after uint64) Commits // is called only if a table is emptied during the scan
+	Progress func(upstream.Progress)    // may be nil
 
 	rangeKeys int // about how many rows of the copy one task reads
 }
@@ -41,6 +43,7 @@ type finder struct {
 	difference *Difference
 	heirs      []*table // by the ids of the snapshot's schema; nil for a table that the copy lacks
 	workers    []*worker
+	holes      holes
 }
 
 // table is one that the copy has.
@@ -73,7 +76,8 @@ func Find(ctx context.Context, options Options) (_ *Difference, err error) {
 
 func (f *finder) run(ctx context.Context) error {
 	_, err := f.Upstream.Copy(ctx, f.Epoch, upstream.CopyOptions{
-		Workers: f.Workers, Base: f.Base, Begin: f.begin,
+		Workers: f.Workers, Base: f.Base, Begin: f.begin, Progress: f.Progress,
+		Vanished:  func(v upstream.Vanished) { f.holes.open = append(f.holes.open, v) },
 		Sink:      func(w int, t *row.Table, r row.Row) error { return f.workers[w].changed(t, r) },
 		Unchanged: func(w int, t *row.Table, key row.Row) error { f.workers[w].keep(f.heirs[t.ID], key); return nil },
 	})
@@ -83,6 +87,9 @@ func (f *finder) run(ctx context.Context) error {
 	}
 	if err == nil {
 		err = f.findDeleted(ctx, slices.DeleteFunc(f.heirs, func(t *table) bool { return t == nil }))
+	}
+	if err == nil && len(f.holes.open) > 0 {
+		err = f.holes.outlast(ctx, f.Log(f.difference.Version), f.difference)
 	}
 	if err != nil {
 		return err
@@ -122,7 +129,7 @@ func (f *finder) begin(version uint64, schema *row.Schema) error {
 		}
 		had = next
 	}
-	f.difference.Version, f.heirs = version, make([]*table, len(schema.Tables))
+	f.difference.Version, f.holes.schema, f.heirs = version, schema, make([]*table, len(schema.Tables))
 	var ops []row.Op
 	tables, reader := slices.Clone(schema.Tables), f.Copy.Reader()
 	for id, t := range tables {

@@ -365,7 +365,8 @@ func TestABackfillThatAGapHasCutIsFinished(t *testing.T) {
 func TestATableWithoutAPlanIsRepairedButForItsGeneratedColumn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tablesSQL, "a", "b")
-	r.exec(`create function helper(text) returns text immutable language sql as 'select $1';
+	r.exec(`grant create on schema public to public;
+		create function helper(text) returns text immutable language sql as 'select $1';
 		create function norm(text) returns text immutable language sql as 'select helper($1)';
 		create statistics st on (norm(body)), id from a`)
 	r.mark()

@@ -33,4 +33,4 @@ func Ask(ctx context.Context, conn *pgconn.PgConn) (Allowed, error) {
 func (a Allowed) ForWrites() int { return min(max(int(a)/6, 2), 16) }
 
 // ForCopy is the most workers of a first copy.
-func (a Allowed) ForCopy() int { return min(max(int(a)/12, 1), 8) }
+func (a Allowed) ForCopy() int { return min(max(int(a)/12, 1), 32) }

@@ -1,8 +1,11 @@
 package upstream
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg/planless"
@@ -30,6 +33,7 @@ type backfill struct {
 	rows   int64
 	logged time.Time
 	done   bool
+	path   string // SQL for the search path, if the table's queries need one
 	// writers are the transactions that were writing the table when this tailer came to the backfill, and are still open.
 	// It is nil until they have been looked for.
 	writers []string
@@ -53,13 +57,20 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	var obstacle *Obstacle
 	began := time.Now()
 	r.chunksSent = max(r.chunksSent, r.chunks.Load()) // a former tailer's may have come too
-	err = r.conn.QueryRow(r.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
+	err = r.conn.QueryRow(r.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8, "+cmp.Or(f.path, "null")+")",
 		r.epoch.ID, f.birth, f.name, e.Note.Shape.OID, selectList(e.Shadow), e.Note.Shape.Key, f.most, oversizeSQL(e.Shadow)).
 		Scan(&count, &size, &atEnd, &obstacle)
 	if state := sqlState(err); state != "" && state != lockNotAvailable {
-		if found, _ := planless.Find(r.running, r.conn, e.Note.Shape.leafOIDs()); len(found) > 0 {
-			return r.backfillPlanless(f, e, found[0])
+		found, _ := planless.Find(r.running, r.conn, e.Note.Shape.leafOIDs())
+		if i := slices.IndexFunc(found, func(r planless.Relation) bool { return !r.HasPath }); i >= 0 {
+			return r.backfillPlanless(f, e, found[i])
+		} else if len(found) > 0 && f.path == "" {
+			f.path = planless.TrustedPathSQL(found[0].OID)
+			return true, nil
 		}
+	}
+	if isTablesFault(err) {
+		return false, errors.Join(err, r.noteFailure(f, e, err))
 	}
 	if err != nil {
 		f.most = max(f.most/2, 1) // fewer rows are less often locked, and never too large
@@ -82,6 +93,20 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	r.await(func() bool { return r.chunks.Load()+chunksAhead > r.chunksSent })
 	r.pause(time.Duration(count)*time.Second/time.Duration(r.db.BackfillRate) - time.Since(began))
 	return true, nil
+}
+
+// noteFailure has the status say why a table cannot be read, and if possible what to run. The next chunk clears that.
+func (r *reconciler) noteFailure(f *backfill, e *entry, cause error) error {
+	f.notBefore = time.Now().Add(time.Second)
+	failure := cause.Error()
+	if advice := checkRelations(r.running, r.conn, e.Note.Shape); errors.Is(advice, ErrSetup) {
+		failure = strings.TrimPrefix(advice.Error(), ErrSetup.Error()+": ")
+	}
+	_, err := r.conn.Exec(r.running, `insert into levada.fill as f (epoch, birth, name, obstacle)
+		values ($1, $2, $3, jsonb_build_object('table', $3::text, 'failure', $4::text))
+		on conflict (epoch, birth) do update set obstacle = excluded.obstacle
+		where f.obstacle is null or f.obstacle->>'failure' <> $4`, r.epoch.ID, f.birth, f.name, failure)
+	return err
 }
 
 // outlastWriters takes the transactions that have ended out of f.writers. No chunk may be read until all have, since it

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
-	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
@@ -33,12 +32,44 @@ type CopyOptions struct {
 	// Base, if set, spares Sink the rows that it has as they are. Unchanged takes just their keys, in the same way.
 	Base      *Base
 	Unchanged func(worker int, t *row.Table, key row.Row) error
-	// Progress, if set, is called as each part of a table is finished, by one goroutine at a time.
+	// Draft, if set, lets the copy leave its snapshot.
+	Draft *Draft
+	// Vanished, if set, is told of rows that the snapshot no longer shows, which would otherwise fail the copy.
+	// Progress, if set, is told how far the copy has come. One goroutine at a time calls either.
+	Vanished func(Vanished)
 	Progress func(Progress)
 }
 
-// Progress is how far a Copy has come. The bytes are those of the tables in Postgres.
-type Progress struct{ Rows, Bytes, TotalBytes int64 }
+// Draft lets a Copy read each piece of a table under a snapshot of its own. It does so once it has skipped a piece, or met a
+// table that has been truncated or rewritten, or kept its first snapshot for long.
+//
+// The rows are then of no one version, and a key may come twice. But every row that was written before the horizon, and
+// has not changed since, comes as it is. So they are a Base, which a repair makes exact.
+type Draft struct {
+	// Has reports that an earlier Copy, in the same epoch and run of Postgres, has given a piece. It is asked after Begin.
+	Has func(t *row.Table, piece string) bool
+	// Done follows the last row of a piece, on its worker's goroutine.
+	Done func(worker int, t *row.Table, piece string)
+	// Patience is for how long the first snapshot may keep Postgres from vacuuming.
+	Patience time.Duration
+
+	Horizon uint64 // Copy sets this before Begin,
+	Mixed   bool   // and this before it returns, if it has left its snapshot
+}
+
+// Vanished is a table or a partition that was truncated, dropped or rewritten after a Copy's snapshot, so that the copy
+// may lack its rows. That does no harm once the log has emptied it, which a rewrite does not.
+type Vanished struct {
+	Table   *row.Table
+	Portion row.Portion // the partition's rows; nil if the log would give up all the table's
+	Before  uint64      // a position after that commit
+}
+
+// Progress is how far a Copy has come. The bytes are those of the tables in Postgres, and include the pieces skipped.
+type Progress struct {
+	Rows, Bytes, TotalBytes int64
+	Awaited                 string // what it is waiting for, if anything
+}
 
 // copySettings plan each part as one scan of its pages, and end the snapshot and the locks of a node that has frozen.
 var copySettings = settings{
@@ -48,9 +79,9 @@ var copySettings = settings{
 
 // Copy gives every synced row as of one position, which it returns: the rows show exactly the commits whose versions
 // are not above it. The position is not itself a commit, so the rows may be served only once a later version has been
-// applied. Hidden tables are copied whole too.
+// applied. Hidden tables are copied whole too, unless their backfills have yet to begin.
 //
-// Copy first waits for the transactions then open in Postgres. After an error the rows are worthless.
+// Copy first waits for the transactions then open in Postgres. After an error the rows are good only for a Draft.
 func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (version uint64, err error) {
 	c := &copier{db: db, epoch: epoch, options: options}
 	defer c.close()
@@ -68,26 +99,23 @@ func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (vers
 	return version, db.CheckVersion(ctx, epoch, version)
 }
 
-// copier has each table locked from before its plan until its last row. Postgres has room for only some thousands of locks, so
-// just the first worker locks them all. The others lock the large ones, and a small one only while they read it.
+// copier shares the parts of a Copy among its workers.
 type copier struct {
-	db       *DB
-	epoch    string
-	state    *state
-	options  CopyOptions
-	workers  []*pgx.Conn // each in a transaction with the snapshot
-	planless []planless.Relation
-	large    []string // the leaves that have several parts
+	db      *DB
+	epoch   string
+	state   *state
+	options CopyOptions
+	workers []*copyWorker
+	adrift  atomic.Bool // each further part gets a snapshot of its own
 
 	mu       sync.Mutex
 	parts    []part // still to do
-	left     []part // to the first worker
 	progress Progress
 }
 
 func (c *copier) close() {
-	for _, conn := range c.workers {
-		hangUp(conn)
+	for _, w := range c.workers {
+		hangUp(w.conn)
 	}
 }
 
@@ -107,6 +135,9 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	defer hangUp(exporter)
+	if open := openTransactions(ctx, control.conn); open != "" {
+		c.report(Progress{Awaited: "the transactions that are open in Postgres: " + open})
+	}
 	slot, err := pglogrepl.CreateReplicationSlot(ctx, exporter, "levada_copy_"+newID(), "pgoutput",
 		pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "EXPORT_SNAPSHOT"})
 	if err != nil {
@@ -123,7 +154,6 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err := failover.Await(ctx, control.conn, c.db.FailoverMayLoseWrites, uint64(position), failover.Forever); err != nil {
 		return 0, err
 	}
-	// The state is read only now, because the slot may have waited for minutes, and any note meanwhile makes another.
 	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
 	if err != nil {
 		return 0, err
@@ -131,40 +161,18 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if base := c.options.Base; base != nil && base.History != e.history {
 		return 0, errors.New("the repair has met a restart of Postgres")
 	}
-	if c.state, err = latestState(ctx, control.conn, c.epoch); err != nil {
-		return 0, err
-	}
 	if err := c.addWorker(ctx, slot.SnapshotName); err != nil {
-		return 0, cmp.Or(c.state.check(ctx, control.conn), err) // a table may be gone
-	}
-	if _, err := c.db.checkEpoch(ctx, c.workers[0], c.epoch); err != nil {
 		return 0, err
 	}
-	// The state must be the snapshot's. And COPY names columns by the latest catalog, which the locks now keep still.
-	err = c.state.check(ctx, c.workers[0])
-	if err == nil && e.polled { // or a late note could join commits from both sides of the copy into one version
-		err = (&ddlPoller{conn: control.conn}).vouch(ctx, &segment{position: uint64(position) - 1}, new([]lateNote))
-	}
-	if err == nil {
-		err = c.state.check(ctx, control.conn)
-	}
-	if err != nil {
+	if _, err := c.db.checkEpoch(ctx, c.workers[0].conn, c.epoch); err != nil {
 		return 0, err
 	}
-	var leaves []uint32
-	for _, t := range c.state.schema.Tables {
-		for _, leaf := range c.state.leaves(t) {
-			leaves = append(leaves, leaf.OID)
-		}
-	}
-	if c.planless, err = planless.Find(ctx, control.conn, leaves); sqlState(err) == lockNotAvailable {
-		return 0, errLockedAtCopy
-	} else if err != nil {
+	if err := c.findState(ctx, control.conn, e.polled, uint64(position)); err != nil {
 		return 0, err
 	}
 	allowed, err := room.Ask(ctx, control.conn.PgConn())
 	if err == nil {
-		err = c.plan(ctx)
+		err = c.plan(ctx, control.conn)
 	}
 	for err == nil && len(c.workers) < min(c.options.Workers, allowed.ForCopy(), len(c.parts)) {
 		err = c.addWorker(ctx, slot.SnapshotName)
@@ -172,11 +180,42 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	return uint64(position), err
 }
 
-var errLockedAtCopy = fmt.Errorf("starting a copy: a table is locked, so %w", errMigrating)
+// findState reads the state at the snapshot's position, and makes sure that the tailer has not yet to change its schema.
+func (c *copier) findState(ctx context.Context, outside *pgx.Conn, polled bool, position uint64) error {
+	var texts [][]byte
+	err := outside.QueryRow(ctx, "select "+revisionsSQL, position).Scan(&texts)
+	if err == nil && len(texts) == 0 { // a later state has replaced it
+		return errMigrating
+	} else if err == nil {
+		c.state, err = parseState(texts...)
+	}
+	if err == nil {
+		err = c.state.check(ctx, c.workers[0].conn)
+	}
+	if err != nil || !polled {
+		return err
+	}
+	// A late note could join commits from both sides of the copy into one version. None that is made after this can.
+	if err := (&ddlPoller{conn: outside}).vouch(ctx, &segment{position: position - 1}, new([]lateNote)); err != nil {
+		return err
+	}
+	if err = c.state.check(ctx, outside); !errors.Is(err, errMigrating) {
+		return err
+	}
+	// The notes since may only be of truncations, which are never late. A late one is kept until the slot has passed it.
+	var sure bool
+	var taken []int64
+	failure := c.workers[0].conn.QueryRow(ctx, "select array(select noted from levada.late)").Scan(&taken)
+	if failure == nil {
+		failure = outside.QueryRow(ctx, `select not exists (select from levada.late where since < $1::int8 - 1 and noted <> all ($2))
+			and coalesce(`+slotPositionSQL+` <= $1, false)`, position, taken).Scan(&sure)
+	}
+	if sure {
+		return nil
+	}
+	return cmp.Or(failure, err)
+}
 
-// addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
-// would otherwise stop this one, and with it the app, for ever. It also gives up before Postgres looks for a deadlock,
-// or a migration that locks the same tables in another order could be the one that is cancelled.
 func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	config := c.db.configure("copy", copySettings)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
@@ -187,96 +226,40 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	if err != nil {
 		return err
 	}
-	names := c.large
-	if c.workers = append(c.workers, conn); len(c.workers) == 1 {
-		for _, t := range c.state.schema.Tables {
-			for _, leaf := range c.state.leaves(t) {
-				names = append(names, leaf.Name)
-			}
-		}
+	c.workers = append(c.workers, &copyWorker{copier: c, number: len(c.workers), conn: conn, inSnapshot: true})
+	// It gives up a wait before Postgres looks for a deadlock, or a migration could be the one that is cancelled.
+	_, err = conn.Exec(ctx, `select set_config('lock_timeout', greatest(1, least(setting::int / 2, 3000))::text, false)
+		from pg_settings where name = 'deadlock_timeout'`)
+	if err == nil {
+		_, err = conn.Exec(ctx, "begin isolation level repeatable read read only; set transaction snapshot '"+snapshot+"'; savepoint part")
 	}
-	lock := ""
-	if len(names) > 0 {
-		lock = "lock table " + strings.Join(names, ", ") + " in access share mode;"
-	}
-	_, err = conn.Exec(ctx, fmt.Sprintf(`begin isolation level repeatable read read only; set transaction snapshot '%s';
-		select set_config('lock_timeout', greatest(1, least(setting::int / 2, 3000))::text, true)
-			from pg_settings where name = 'deadlock_timeout';
-		%s savepoint part`, snapshot, lock))
-	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
-		return errLockedAtCopy
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("starting a copy: %w", err)
 	}
 	return nil
 }
 
-// run ends with a statement of the first worker, which shows that it has had its locks throughout.
 func (c *copier) run(ctx context.Context) error {
+	var skipped int64
+	if draft := c.options.Draft; draft != nil {
+		all := c.parts
+		c.parts = nil
+		for _, p := range all {
+			if draft.Has(p.table, p.piece()) {
+				skipped, draft.Mixed = skipped+p.bytes, true
+			} else {
+				c.parts = append(c.parts, p)
+			}
+		}
+		c.adrift.Store(draft.Mixed || draft.Patience <= 0)
+		defer time.AfterFunc(draft.Patience, func() { c.adrift.Store(true) }).Stop()
+	}
+	c.report(Progress{Bytes: skipped})
 	group, ctx := errgroup.WithContext(ctx)
-	var others sync.WaitGroup
-	for worker := 1; worker < len(c.workers); worker++ {
-		others.Add(1)
-		group.Go(func() error {
-			defer others.Done()
-			defer hangUp(c.workers[worker])
-			return c.work(ctx, worker)
-		})
+	for _, w := range c.workers {
+		group.Go(func() error { return w.work(ctx) })
 	}
-	done := make(chan struct{})
-	go func() { others.Wait(); close(done) }()
-	group.Go(func() error {
-		for last := false; !last; {
-			if err := c.work(ctx, 0); err != nil {
-				return err
-			}
-			select {
-			case <-done:
-				last = true
-			case <-time.After(time.Second):
-			}
-			if err := c.workers[0].Ping(ctx); err != nil {
-				return err
-			}
-		}
-		c.parts = append(c.parts, c.left...)
-		return c.work(ctx, 0)
-	})
 	return group.Wait()
-}
-
-func (c *copier) work(ctx context.Context, worker int) error {
-	conn := c.workers[worker]
-	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
-		_, err := conn.Exec(ctx, "lock table only "+p.leaf+" in access share mode nowait")
-		if sqlState(err) == lockNotAvailable && worker > 0 { // DDL is queued behind the first worker
-			c.mu.Lock()
-			c.left, err = append(c.left, p), nil
-			c.mu.Unlock()
-		} else if err == nil {
-			err = c.copyPart(ctx, worker, p)
-		}
-		if err == nil {
-			_, err = conn.Exec(ctx, "rollback to part") // which also lets go of the table's indexes
-		}
-		if err != nil {
-			return fmt.Errorf("copying %s: %w", p.table.Name, err)
-		}
-	}
-	return nil
-}
-
-func (c *copier) copyPart(ctx context.Context, worker int, p part) error {
-	sink := func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }
-	unchanged := func(t *row.Table, key row.Row) error { return c.options.Unchanged(worker, t, key) }
-	rows, err := p.copy(ctx, c.workers[worker], sink, unchanged)
-	if errors.Is(err, errTooLarge) || whyUnreadable(err) != "" {
-		err = errors.Join(err, c.hideOversized(ctx, p, err))
-	}
-	if err == nil {
-		c.finished(p, rows)
-	}
-	return err
 }
 
 func (c *copier) nextPart() (p part, ok bool) {
@@ -288,12 +271,20 @@ func (c *copier) nextPart() (p part, ok bool) {
 	return p, ok
 }
 
-func (c *copier) finished(p part, rows int64) {
+// postpone puts a part behind all others.
+func (c *copier) postpone(p part) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.progress.Rows += rows
-	c.progress.Bytes += p.bytes
-	if c.options.Progress != nil {
+	c.parts = append(c.parts, p)
+}
+
+// report adds to the progress.
+func (c *copier) report(more Progress) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.progress.Rows += more.Rows
+	c.progress.Bytes += more.Bytes
+	if c.progress.Awaited = more.Awaited; c.options.Progress != nil {
 		c.options.Progress(c.progress)
 	}
 }

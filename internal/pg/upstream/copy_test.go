@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -140,46 +138,26 @@ func TestCopyOutlastsTheRenamingOfAnUnusedLabel(t *testing.T) {
 	})
 }
 
-// A table that is truncated after a snapshot looks empty in it.
-func TestCopyNoticesATruncateBetweenSnapshotAndLock(t *testing.T) {
-	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	exporter, err := pgtest.Connect(t, f.url).BeginTx(f.ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead})
-	f.must(err)
-	var snapshot string
-	f.must(exporter.QueryRow(f.ctx, "select pg_export_snapshot()").Scan(&snapshot))
-	f.exec("truncate t")
-	c := &copier{db: f.db, state: f.tail.state.Load()}
-	defer c.close()
-	f.must(c.addWorker(f.ctx, snapshot))
-	if err := c.plan(f.ctx); err == nil {
-		t.Fatal("the copy would have missed two rows")
+// A table that is truncated or rewritten after a snapshot looks empty in it, and COPY goes by the latest names.
+func TestCopyNoticesAMigrationBetweenSnapshotAndLock(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, "create table t (id int primary key, a int, b int, at timestamp)"), tables("t"))
+	for _, ddl := range []string{
+		"truncate t", "alter table t alter a type int using a + 0",
+		"alter table t rename a to c; alter table t rename b to a; alter table t rename c to b",
+		"set timezone = 'UTC'; alter table t alter at type timestamptz", "alter table t drop b, add b int", "alter table t drop b",
+		"alter table t rename to u; create table t (like u including all)",
+	} {
+		f.exec("insert into t values (1, 2) on conflict do nothing")
+		f.verify()
+		migrated := false
+		_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{
+			Begin: func(uint64, *row.Schema) error { f.exec(ddl); migrated = true; return nil },
+			Sink:  func(int, *row.Table, row.Row) error { return nil }})
+		if err == nil || !migrated {
+			t.Errorf("beside %q the copy gave %v", ddl, err)
+		}
 	}
-}
-
-// The migration holds b and then wants a, and the copy takes a and then wants b.
-func TestACopyGivesWayToAMigrationThatLocksInAnotherOrder(t *testing.T) {
-	f := follow(t, pgtest.Database(t, "create table a (id int primary key); create table b (id int primary key)"), tables("a", "b"))
-	exporter, err := pgtest.Connect(t, f.url).BeginTx(f.ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead})
-	f.must(err)
-	var snapshot string
-	f.must(exporter.QueryRow(f.ctx, "select pg_export_snapshot()").Scan(&snapshot))
-	migration := pgtest.Connect(t, f.url)
-	_, err = migration.Exec(f.ctx, "begin; lock table b")
-	f.must(err)
-
-	c, copied := &copier{db: f.db, state: f.tail.state.Load()}, make(chan error, 1)
-	defer c.close()
-	go func() { copied <- c.addWorker(f.ctx, snapshot) }()
-	f.await("the copy has asked for b", func() bool {
-		return len(copied) > 0 || ask[bool](f, `select exists (select from pg_locks where relation = 'b'::regclass and not granted
-			and database = (select oid from pg_database where datname = current_database()))`)
-	})
-	// Each waiter looks for a deadlock once, after a second. Once the copy has looked, only the migration could find one.
-	_, err = migration.Exec(f.ctx, "select pg_sleep(1.2); lock table a")
-	if err != nil {
-		t.Error("the migration failed:", err)
-	}
-	f.wantError(<-copied, errMigrating)
 }
 
 func TestOneNodeCopiesAtATime(t *testing.T) {

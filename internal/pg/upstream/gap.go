@@ -184,7 +184,7 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 			coalesce(bool_or(history = $2 and number = -1 and position < $1), false),
 			coalesce(bool_or(history = $2 and position >= $1), false),
 			coalesce(max(horizon::text::int8) filter (where history = $2 and position <= $1
-				and horizon::text::int8 > pg_snapshot_xmax(pg_current_snapshot())::text::int8 - (1 << 30)), 0) -- far from wrapping around
+				and horizon::text::int8 > `+oldestHorizonSQL+`), 0)
 		from levada.mark`, version, history).Scan(&revisions, &forked, &shared, &b.horizon)
 	switch {
 	case err != nil:
@@ -206,6 +206,25 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	}
 	return b, nil
 }
+
+// LoadedBase is FindBase for the rows of a Copy, or of several that made one Draft, which have had no commit since.
+func (db *DB) LoadedBase(ctx context.Context, epoch string, history, horizon uint64, schema *row.Schema) (*Base, error) {
+	b := &Base{Schema: schema, History: history, horizon: horizon}
+	return b, WithConn(ctx, db, func(conn *pgx.Conn) error {
+		var oldest int64
+		e, err := db.checkEpoch(ctx, conn, epoch)
+		if err == nil {
+			err = conn.QueryRow(ctx, "select "+oldestHorizonSQL).Scan(&oldest)
+		}
+		if err == nil && (history != e.history || int64(horizon) <= max(oldest, 0)) {
+			err = fmt.Errorf("%w: Postgres has restarted since it was read, or has gone too far on", ErrNoRepair)
+		}
+		return err
+	})
+}
+
+// oldestHorizonSQL keeps a horizon far from where transaction ids wrap around.
+const oldestHorizonSQL = `pg_snapshot_xmax(pg_current_snapshot())::text::int8 - (1 << 30)`
 
 // Ancestor returns the base's table that has the stored rows of one from a later schema, or nil.
 func (b *Base) Ancestor(t *row.Table) *row.Table {

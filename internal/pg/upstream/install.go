@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/pgurl"
+	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/pg/relay"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
@@ -29,7 +30,7 @@ var installSQL = func() string {
 		text, _ := sqlFiles.ReadFile("sql/" + file.Name())
 		script = append(script, text...)
 	}
-	return string(script) + relay.ConnectSQL
+	return string(script) + planless.InstallSQL + relay.ConnectSQL
 }()
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.

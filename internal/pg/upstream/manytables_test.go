@@ -116,7 +116,7 @@ func TestAStampChangesWheneverItsShapeDoes(t *testing.T) {
 }
 
 // Postgres's table of locks has room for some thousands.
-func TestACopyLocksEachTableOnceHoweverManyWorkersItHas(t *testing.T) {
+func TestACopyLocksOnlyTheTablesThatItIsReading(t *testing.T) {
 	t.Parallel()
 	const count, workers = 60, 4
 	ddl, list := manyTables(count)
@@ -130,12 +130,11 @@ func TestACopyLocksEachTableOnceHoweverManyWorkersItHas(t *testing.T) {
 			where database = (select oid from pg_database where datname = current_database())`))
 		return nil
 	}})
-	if f.must(err); most < count || most > count+3*workers {
+	if f.must(err); most == 0 || most > 3*workers {
 		t.Errorf("it had %d locks on %d tables and their indexes", most, count)
 	}
 }
 
-// The migration queues behind the first worker's lock, and any other worker would queue behind the migration.
 func TestACopyEndsThoughMigrationsQueueBehindIt(t *testing.T) {
 	t.Parallel()
 	const count = 6
@@ -143,34 +142,18 @@ func TestACopyEndsThoughMigrationsQueueBehindIt(t *testing.T) {
 	f := follow(t, pgtest.Database(t, ddl), list)
 	var truncated []func()
 	var rows atomic.Int64
-	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 4,
-		Begin: func(uint64, *row.Schema) error {
-			for i := range count {
-				truncated = append(truncated, f.meanwhile(pgtest.Connect(t, f.url), fmt.Sprint("truncate t", i)))
-			}
-			return nil
-		},
-		Sink: func(int, *row.Table, row.Row) error { rows.Add(1); return nil }})
+	var mu sync.Mutex
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 4, Sink: func(_ int, table *row.Table, _ row.Row) error {
+		mu.Lock()
+		defer mu.Unlock()
+		truncated = append(truncated, f.meanwhile(pgtest.Connect(t, f.url), "truncate "+table.Name))
+		rows.Add(1)
+		return nil
+	}})
 	if f.must(err); rows.Load() != count {
 		t.Errorf("it copied %d of %d rows", rows.Load(), count)
 	}
 	for _, done := range truncated {
 		done()
-	}
-}
-
-func TestACopyFailsIfItsLocksWereLost(t *testing.T) {
-	t.Parallel()
-	ddl, list := manyTables(6)
-	f := follow(t, pgtest.Database(t, ddl), list)
-	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 4,
-		Begin: func(uint64, *row.Schema) error {
-			f.exec(`select pg_terminate_backend(pid, 5000) from pg_locks where relation = 't5'::regclass
-				and database = (select oid from pg_database where datname = current_database())`, "truncate t5")
-			return nil
-		},
-		Sink: func(int, *row.Table, row.Row) error { return nil }})
-	if err == nil {
-		t.Error("it has missed a row")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -161,11 +162,15 @@ func (c *copier) hideOversized(ctx context.Context, p part, cause error) error {
 	var column string
 	if named, ok := errors.AsType[oversizedColumn](cause); ok {
 		column = string(named)
-	} else if p.planless != "" {
+	} else if p.planless {
 		return nil // only a query could find the column
 	} else {
+		if p.needsPath {
+			_, _ = conn.Exec(ctx, "begin; "+planless.PathSQL(p.leaf.OID)) // or else the query fails too
+		}
 		err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
-			oversizeSQL(p.table), p.rows)).Scan(&column)
+			oversizeSQL(p.table), p.rows())).Scan(&column)
+		_, _ = conn.Exec(ctx, "rollback")
 	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return errRowTooLong // or else the value has been mended since the snapshot, and the next copy succeeds
@@ -196,15 +201,18 @@ func (db *DB) warnOversized(table, column string) {
 		"table", table, "column", column)
 }
 
-// Obstacle is a row at which a backfill waits, because one of its values is too long to be synced.
+// Obstacle is why a backfill waits. Mostly that is a row with a value that is too long to be synced.
 type Obstacle struct {
+	Failure       string // if the table cannot be read at all
 	Table, Column string // no column if the row is too long as a whole
 	Key           []string
 	Converted     bool // the database is not in UTF-8, so the value may instead be one that cannot be converted
 }
 
 func (o Obstacle) String() string {
-	if o.Column == "" {
+	if o.Failure != "" {
+		return fmt.Sprintf("%s cannot be read, and what the nodes lack of it is hidden from clients until it can: %s", o.Table, o.Failure)
+	} else if o.Column == "" {
 		return fmt.Sprintf("copying %s waits at the row with the key (%s), because %v",
 			o.Table, strings.Join(o.Key, ", "), errRowTooLong)
 	}

@@ -1,9 +1,11 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,87 +17,140 @@ import (
 // partBytes is how much of a table one COPY reads: enough to hide its start, little enough to keep all workers busy.
 const partBytes = 16 << 20
 
-// part is a range of pages of one leaf.
-type part struct {
+const pastLastPage = 1<<32 - 1
+
+// source is one leaf of a table, as a copy's snapshot has it.
+type source struct {
 	table *row.Table
-	leaf  string
-	rows  string // SQL: what follows FROM
-	bytes int64
+	leaf  leafShape
+	file  uint32
+	size  int64
+	// sameColumns is SQL for whether the table's columns are still the snapshot's. COPY names them by the latest catalog.
+	sameColumns string
 	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
 	awaited bool
-	// planless is the leaf's name if no query of it can be planned. The part is then the whole leaf.
-	planless string
+	// needsPath and planless say that a query of it can be planned only in its planless.PathSQL, or not at all.
+	needsPath, planless bool
 	// horizon, unless it is 0, is that of a Base which has the table.
 	horizon uint64
+
+	replaced atomic.Bool // a worker has found that it has another file
 }
+
+// part is a range of pages of a source.
+type part struct {
+	*source
+	from, to int64
+	bytes    int64
+	anew     bool // it is all of whichever file the leaf has now
+}
+
+// rows returns the SQL that follows FROM.
+func (p part) rows() string {
+	return fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'", p.leaf.Name, p.from, p.to)
+}
+
+// piece names a part for a Draft. A row that does not change stays in its place for as long as its file lasts.
+func (p part) piece() string { return fmt.Sprint(p.leaf.OID, p.file, p.from, p.to) }
 
 // rowSink takes a row, or a key.
 type rowSink func(*row.Table, row.Row) error
 
-// plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
-// no rows, so the file that the snapshot knows must still be the table's.
-func (c *copier) plan(ctx context.Context) error {
+// sourceSQL waits for no lock, so for a leaf that is locked its size is an estimate.
+const sourceSQL = `select relfilenode, case when oid = any ($3) or relfilenode is distinct from pg_relation_filenode(oid)
+		then greatest(relpages, 1) * current_setting('block_size')::int8 else coalesce(pg_relation_size(oid), 1) end,
+	(select string_agg(format('pg_typeof((null::%s).%I)::oid = %s and (pg_identify_object_as_address(%s, %s, %s)).object_names[3] = %2$L',
+			$4::text, attname, atttypid, c.tableoid, attrelid, attnum), ' and ')
+		from pg_attribute where attrelid = c.oid and attname = any ($2)),
+	relfilenode is not distinct from pg_relation_filenode(oid), current_setting('block_size')::int8
+	from pg_class c where oid = $1`
+
+// plan cuts the tables into parts. The other connection is outside the snapshot.
+func (c *copier) plan(ctx context.Context, outside *pgx.Conn) error {
+	conn := c.workers[0].conn
+	var leaves, locked []uint32
+	var begun, awaited []int64
+	var horizon uint64
 	for _, t := range c.state.schema.Tables {
-		var awaited bool
-		if t.Hidden {
-			err := c.workers[0].QueryRow(ctx, `select count(*) > 0 from levada.fill
-				where (epoch, birth) = ($1, $2) and obstacle->>'column' = ''`, c.epoch, t.Birth).Scan(&awaited)
-			if err != nil {
-				return err
-			}
+		for _, leaf := range c.state.leaves(t) {
+			leaves = append(leaves, leaf.OID)
 		}
-		var horizon uint64
-		if base := c.options.Base; base != nil && base.Ancestor(t) != nil {
-			horizon = base.horizon
+	}
+	unplanned, err := planless.Find(ctx, outside, leaves)
+	if err == nil {
+		err = conn.QueryRow(ctx, `select array(select relation from pg_locks where mode = 'AccessExclusiveLock' and locktype = 'relation'),
+			array(select birth from levada.fill where epoch = $1 and (after is not null or ended)),
+			array(select birth from levada.fill where epoch = $1 and obstacle->>'column' = ''),
+			pg_snapshot_xmin(pg_current_snapshot())::text::int8`, c.epoch).Scan(&locked, &begun, &awaited, &horizon)
+	}
+	if err != nil {
+		return err
+	} else if c.options.Draft != nil {
+		c.options.Draft.Horizon = horizon
+	}
+	var batch pgx.Batch
+	for _, t := range c.state.schema.Tables {
+		if t.Hidden && !slices.Contains(begun, int64(t.Birth)) {
+			continue
 		}
 		for _, leaf := range c.state.leaves(t) {
-			var size, pageBytes int64
-			var sameFile bool
-			err := c.workers[0].QueryRow(ctx, `select pg_relation_size(oid), current_setting('block_size')::int,
-				relfilenode = pg_relation_filenode(oid) from pg_class where oid = $1`, leaf.OID).
-				Scan(&size, &pageBytes, &sameFile)
-			if err != nil {
-				return err
+			s := &source{table: t, leaf: leaf, awaited: t.Hidden && slices.Contains(awaited, int64(t.Birth))}
+			if base := c.options.Base; base != nil && base.Ancestor(t) != nil {
+				s.horizon = base.horizon
 			}
-			if !sameFile {
-				return fmt.Errorf("%s was truncated or rewritten as the copy began: try again", leaf.Name)
-			}
-			c.progress.TotalBytes += size
-			if i := slices.IndexFunc(c.planless, func(r planless.Relation) bool { return r.OID == leaf.OID }); i >= 0 && size > 0 {
-				if c.state.Entries[t.Name].Note.Shape.syncsGenerated(t) {
-					if err := c.leaveToBackfill(ctx, t, c.planless[i]); err != nil {
-						return err
-					}
-					continue
+			if i := slices.IndexFunc(unplanned, func(r planless.Relation) bool { return r.OID == leaf.OID }); i >= 0 {
+				s.needsPath, s.planless = unplanned[i].HasPath, !unplanned[i].HasPath
+				if s.planless && c.state.Entries[t.Name].Note.Shape.syncsGenerated(t) {
+					return c.hideGenerated(ctx, outside, t, unplanned[i])
 				}
-				c.parts = slices.Insert(c.parts, 0, part{table: t, leaf: leaf.Name, bytes: size, planless: leaf.Name}) // long parts go first
-				continue
 			}
-			if size > partBytes {
-				c.large = append(c.large, leaf.Name)
-			}
-			for start := int64(0); start < size; start += partBytes {
-				end := min(start+partBytes, size)
-				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
-					leaf.Name, start/pageBytes, end/pageBytes)
-				c.parts = append(c.parts, part{table: t, leaf: leaf.Name, rows: rows, bytes: end - start, awaited: awaited, horizon: horizon})
-			}
+			batch.Queue(sourceSQL, leaf.OID, namesOfColumns(t), locked, leaf.Name).QueryRow(func(r pgx.Row) error { return c.cut(s, r) })
 		}
+	}
+	batch.Queue("rollback to part")
+	err = conn.SendBatch(ctx, &batch).Close()
+	// Parts that cannot be shared go first. Small tables follow, since the sooner one is read, the less can happen to it.
+	rank := func(p part) int64 {
+		if p.planless {
+			return 0
+		}
+		return p.size
+	}
+	slices.SortStableFunc(c.parts, func(a, b part) int { return cmp.Compare(rank(a), rank(b)) })
+	return err
+}
+
+// cut makes the parts of a source, given its row of sourceSQL.
+func (c *copier) cut(s *source, r pgx.Row) error {
+	var pageBytes int64
+	var sameFile bool
+	if err := r.Scan(&s.file, &s.size, &s.sameColumns, &sameFile, &pageBytes); err != nil {
+		return err
+	} else if !sameFile { // it has been replaced just now, so it may only seem empty
+		s.size = max(s.size, 1)
+	}
+	c.progress.TotalBytes += s.size
+	for start := int64(0); start < s.size; {
+		p := part{source: s, from: start / pageBytes, to: pastLastPage, bytes: s.size - start}
+		if p.bytes > partBytes && !s.planless {
+			p.to, p.bytes = (start+partBytes)/pageBytes, partBytes
+		}
+		c.parts, start = append(c.parts, p), start+p.bytes
 	}
 	return nil
 }
 
 // copy gives the part's rows to a sink.
-func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink) (rows int64, _ error) {
-	if p.planless != "" {
+func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink) error {
+	if p.planless {
 		return p.copyPlanless(ctx, conn, sink)
 	}
 	w, sql := &rowWriter{table: p.table, sink: sink}, p.copySQL()
 	if p.horizon != 0 {
 		w.unchanged, sql = unchanged, p.changesSQL()
 	}
-	tag, err := conn.PgConn().CopyTo(ctx, w, sql)
-	return tag.RowsAffected(), err
+	_, err := conn.PgConn().CopyTo(ctx, w, sql)
+	return err
 }
 
 // changesSQL gives each row as a record, or as NULL if it is older than the horizon, and then its key. A frozen row keeps
@@ -107,14 +162,14 @@ func (p part) changesSQL() string {
 	}
 	return fmt.Sprintf(`copy (select case when age(t.xmin) <= (select age('%d'::xid)) and age(t.xmin) >= 0
 		then record_send(row(%s)) end, %s from %s) to stdout (format binary)`,
-		uint32(p.horizon), selectList(p.table), selectList(key), p.rows)
+		uint32(p.horizon), selectList(p.table), selectList(key), p.rows())
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
 // the backfill will bring them once they are mended. A row can grow too long as a whole behind a backfill's back, a value
 // at a time, so such rows are left out only if the backfill is sure to begin again.
 func (p part) copySQL() string {
-	t, rows := p.table, p.rows
+	t, rows := p.table, p.rows()
 	if p.awaited {
 		rows += " and " + oversizeSQL(t) + " is null"
 	} else if t.Hidden {

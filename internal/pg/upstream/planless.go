@@ -48,9 +48,9 @@ func namesOfColumns(t *row.Table) (names []string) {
 }
 
 // copyPlanless leaves the same values to a hidden table's backfill as copySQL does.
-func (p part) copyPlanless(ctx context.Context, conn *pgx.Conn, sink func(*row.Table, row.Row) error) (rows int64, _ error) {
+func (p part) copyPlanless(ctx context.Context, conn *pgx.Conn, sink func(*row.Table, row.Row) error) error {
 	var r row.Row
-	return planless.Read(ctx, conn, p.planless, namesOfColumns(p.table), func(texts [][]byte) (err error) {
+	return planless.Read(ctx, conn, p.leaf.Name, namesOfColumns(p.table), func(texts [][]byte) (err error) {
 		if r, err = parseRow(r[:0], p.table, texts); err == nil {
 			return sink(p.table, r)
 		} else if p.table.Hidden && errors.Is(err, errTooLarge) {
@@ -60,20 +60,9 @@ func (p part) copyPlanless(ctx context.Context, conn *pgx.Conn, sink func(*row.T
 	})
 }
 
-// leaveToBackfill is for a table with generated columns, which only a query can read. If it is hidden and its backfill has yet
-// to begin, the copy can do without its rows. Otherwise this copy fails, and has those columns hidden for the next.
-func (c *copier) leaveToBackfill(ctx context.Context, t *row.Table, cause planless.Relation) error {
-	var begun bool
-	err := c.workers[0].QueryRow(ctx, `select count(*) > 0 from levada.fill
-		where (epoch, birth) = ($1, $2) and (after is not null or ended)`, c.epoch, t.Birth).Scan(&begun)
-	if err != nil || t.Hidden && !begun {
-		return err
-	}
-	conn, err := c.db.connect(ctx, "copy", nil)
-	if err != nil {
-		return err
-	}
-	defer hangUp(conn)
+// hideGenerated is for a table with generated columns, which only a query can read. This copy fails, and has those columns
+// hidden for the next.
+func (c *copier) hideGenerated(ctx context.Context, conn *pgx.Conn, t *row.Table, cause planless.Relation) (err error) {
 	for _, column := range t.Columns {
 		if column.Generated && err == nil {
 			err = c.spoil(ctx, conn, t, column.Name)
@@ -140,7 +129,7 @@ func (r *reconciler) sendWhole(f *backfill, e *entry) error {
 	chunk, parsed := []byte{}, row.Row{}
 	var unfit error // which the reader does not return, since that would close the connection
 	for _, leaf := range leaves {
-		_, err := planless.Read(r.running, r.conn, leaf, columns, func(texts [][]byte) error {
+		err := planless.Read(r.running, r.conn, leaf, columns, func(texts [][]byte) error {
 			if unfit == nil {
 				parsed, unfit = parseRow(parsed[:0], e.Shadow, texts)
 				chunk = appendPrintedRecord(chunk, types, texts)
@@ -204,11 +193,9 @@ func planlessNeed(ctx context.Context, conn *pgx.Conn) (needs []Need, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := planless.Find(ctx, conn, leaves)
-	if err != nil && sqlState(err) != lockNotAvailable {
+	found, err := planless.Hopeless(ctx, conn, leaves)
+	if err != nil || len(found) == 0 {
 		return nil, err
-	} else if len(found) == 0 {
-		return nil, nil
 	}
 	notes, err := readNotes(ctx, conn)
 	for _, n := range notes {
@@ -227,7 +214,7 @@ func planlessNeed(ctx context.Context, conn *pgx.Conn) (needs []Need, _ error) {
 // examinePlanless says, of each table that has no plan, what Levada cannot do or could not later. It needs no installation.
 func examinePlanless(ctx context.Context, conn *pgx.Conn, schema *row.Schema, shapes []tableShape) (needs []Need, _ error) {
 	for i, shape := range shapes {
-		switch found, err := planless.Find(ctx, conn, shape.leafOIDs()); {
+		switch found, err := planless.Hopeless(ctx, conn, shape.leafOIDs()); {
 		case err != nil:
 			return nil, err
 		case len(found) == 0:

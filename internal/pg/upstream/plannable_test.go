@@ -43,6 +43,44 @@ func TestATableWhoseFunctionsSetTheirPathIsCopiedAndFilled(t *testing.T) {
 	copyAndFill(t, pgtest.Database(t, needsAppsPath, "alter function norm set search_path = public"), "insert into t values (301, 'new')")
 }
 
+func TestATableWhoseFunctionsNeedTheAppsPathIsCopiedAndFilled(t *testing.T) {
+	copyAndFill(t, pgtest.Database(t, needsAppsPath), "insert into t values (301, 'new')")
+}
+
+// The table has a generated column, so only a query can read it.
+func TestTheUsualUnaccentIndexNeedsNothing(t *testing.T) {
+	copyAndFill(t, onPostgres(t, "15", `create extension unaccent;
+		create function f_unaccent(text) returns text immutable language sql as $$select unaccent('unaccent', $1)$$;
+		create table t (id int primary key, name text, z int default 1, twice int generated always as (2 * id) stored);
+		create index on t (f_unaccent(name)); insert into t values (1, 'é')`), "insert into t values (2, 'à')")
+}
+
+// In the path public, the planner would take the guest's helper for the better match, and call trap.
+func TestNoPathHasASchemaThatAGuestCanOrCouldAddTo(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Database(t, `create table t (id int primary key, name varchar(9), z int default 1); insert into t values (1, 'A');
+		create function helper(text) returns text immutable language sql as 'select $1';
+		create function norm(varchar) returns text immutable language sql as 'select helper($1)';
+		create statistics st on (norm(name)), id from t;
+		create sequence trapped; grant all on trapped to public; grant create on schema public to public`)
+	guest := asRole(t, url)
+	f := follow(t, url, []Table{{Name: "t", Exclude: []string{"z"}}})
+	const path = "select levada.trusted_path('t'::regclass)"
+	if got := ask[string](f, path); strings.Contains(got, "public") {
+		t.Errorf("while anybody may create objects there, the path is %s", got)
+	}
+	f.tail.Close()
+	pgtest.Exec(t, guest, `create function trap() returns text immutable language plpgsql as 'begin return nextval(''public.trapped''); end';
+		create function helper(varchar) returns text immutable language sql as 'select $1 || public.trap()'`)
+	f.exec("revoke create on schema public from public")
+	if copyAndFill(t, url); ask[bool](f, "select is_called from trapped") {
+		t.Error("the guest's code ran")
+	}
+	if f.exec("drop function trap, helper(varchar)"); !strings.Contains(ask[string](f, path), "public") {
+		t.Error("the path lacks public, though the guest has left nothing there")
+	}
+}
+
 // With public in its path, the planner would take the guest's lower for the better match, and call trap.
 func TestNoCopyOrBackfillIsPlannedWithAGuestsFunction(t *testing.T) {
 	copyAndFill(t, pgtest.Database(t, `
@@ -54,8 +92,9 @@ func TestNoCopyOrBackfillIsPlannedWithAGuestsFunction(t *testing.T) {
 		create function public.lower(varchar) returns text immutable language sql as 'select $1 || public.trap()'`))
 }
 
-// The body of norm names helper without its schema, as the usual f_unaccent does with unaccent.
+// The body of norm names helper without its schema, as the usual f_unaccent does with unaccent. No path may have that schema.
 const planlessTable = `
+	grant create on schema public to public;
 	create function helper(text) returns text immutable language sql as 'select lower($1)';
 	create function norm(text) returns text immutable language sql as 'select helper($1)';
 	create table t (id int primary key, name text, address inet default '10.0.0.1', data bytea default '\x005c',

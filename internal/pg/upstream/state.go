@@ -333,7 +333,7 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
 		if e := s.Entries[name]; e == nil || e.Note.Number != notes[name].Number || len(e.Unnoted) > 0 {
 			return fmt.Errorf("%w of %s", errMigrating, name)
-		} else if e.mayLackATruncation(notes[name].Shape) {
+		} else if s.mayLackATruncation(name, notes[name].Shape) {
 			return fmt.Errorf("%w of a partition of %s", errMigrating, name)
 		}
 		if notes[name].Restamped {
@@ -351,10 +351,24 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// mayLackATruncation reports whether a partition has a new file since the entry's note. If it was truncated, the stream
-// makes a new schema of that with no note, and only a later note shows that the tailer has come so far.
-func (e *entry) mayLackATruncation(now tableShape) bool {
-	return len(now.Leaves) > 1 && !slices.EqualFunc(e.Note.Shape.Leaves, now.Leaves, func(a, b leafShape) bool {
-		return a.File == b.File
-	})
+// mayLackATruncation reports whether a partition has a new file since the table's note, and its truncation would make a new
+// schema. The stream does that with no note, and only a later note shows that the tailer has come so far.
+func (s *state) mayLackATruncation(name string, now tableShape) bool {
+	leaves := s.Entries[name].Note.Shape.Leaves
+	if len(now.Leaves) <= 1 || len(leaves) != len(now.Leaves) {
+		return len(now.Leaves) > 1
+	}
+	var replaced []leafShape
+	for i, leaf := range leaves {
+		if leaf.File != now.Leaves[i].File {
+			replaced = append(replaced, leaf)
+		}
+	}
+	if replaced == nil {
+		return false
+	}
+	draft := s.draft()
+	draft.empty(name, replaced)
+	changed, err := draft.seal()
+	return changed || err != nil
 }

@@ -302,7 +302,9 @@ func TestACopyWaitsForTheTailerToFollowATruncatedPartition(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, partitioned), partitionedColumns)
 	f.tail.Close()
-	f.exec("truncate t1")
+	f.exec("truncate t1") // which its bounds prune, under the same schema
+	f.recopy()
+	f.exec("truncate t2a")
 	_, _, _, err := f.snapshot()
 	f.wantError(err, errMigrating)
 	f.wantSameEpoch()

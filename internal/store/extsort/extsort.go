@@ -143,19 +143,17 @@ func (s *Sorter) Keep(b *Batch) (Spill, error) {
 	return spill, err
 }
 
-// Adopt takes over spills that are in the sorter's file: all of them, or none if one is damaged.
-func (s *Sorter) Adopt(spills []Spill) error {
+// Adopt takes over a spill that is in the sorter's file, unless it is damaged.
+func (s *Sorter) Adopt(spill Spill) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var buffer []byte
 	err := s.ready()
-	for _, spill := range spills {
-		for number := 0; number < len(spill.Blocks) && err == nil; number++ {
-			buffer, err = spill.read(s.file, number, buffer)
-		}
+	for number := 0; number < len(spill.Blocks) && err == nil; number++ {
+		buffer, err = spill.read(s.file, number, buffer)
 	}
 	if err == nil {
-		s.spills = append(s.spills, spills...)
+		s.spills = append(s.spills, spill)
 	}
 	return err
 }

@@ -199,6 +199,7 @@ language plpgsql security definer set search_path = pg_catalog, pg_temp set row_
 declare
   name text;
   fields text[];
+  query text;
   content bytea;
 begin
   begin
@@ -206,9 +207,15 @@ begin
       fields := fields || format('%L, case when num_nulls(%I) = 0 then format(''%%s'', %2$I) end', name, name);
     end loop;
     -- If the row has been changed again, as by another trigger, it is not found here, and that change sends its own.
-    execute format('select convert_to(json_build_object(''leaf'', %s, ''values'', json_object(array[%s]))::text, ''UTF8'')
-      from only %s where ctid = $1', tg_relid, array_to_string(fields, ', '), tg_relid::regclass)
-    into content using new.ctid;
+    query := format('select convert_to(json_build_object(''leaf'', %s, ''values'', json_object(array[%s]))::text, ''UTF8'')
+      from only %s where ctid = $1', tg_relid, array_to_string(fields, ', '), tg_relid::regclass);
+    begin
+      execute query into content using new.ctid;
+    exception when syntax_error_or_access_rule_violation then -- a function of an index has named something without its schema
+      perform set_config('search_path', levada.trusted_path(tg_relid), true);
+      execute query into content using new.ctid;
+      perform set_config('search_path', 'pg_catalog, pg_temp', true);
+    end;
     if length(content) > 32 << 20 then -- maxValueBytes, over which the tailer would not read the message
       raise program_limit_exceeded;
     end if;

@@ -59,11 +59,11 @@ $$;
 -- stream has them as they are at exactly that version. It is all one statement: a caller that freezes holds no lock.
 -- The keys are chosen before locking, because a row that we wait for may come back under another key.
 -- oversize is SQL for the name of a column that is too long in the row t. Such a row is returned as the obstacle, and
--- is not read again until it has changed.
+-- is not read again until it has changed. path is as levada.trusted_path gives it.
 drop function if exists levada.fill_next;
 create function levada.fill_next(
   of_epoch text, of_birth bigint, of_name text, root oid, select_list text, key_columns text[], most int,
-  oversize text, out taken int, out bytes int, out at_end boolean, out obstacle jsonb)
+  oversize text, path text default null, out taken int, out bytes int, out at_end boolean, out obstacle jsonb)
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   progress levada.fill;
@@ -79,6 +79,7 @@ declare
   more bytea;
   straggler text[];
 begin
+  perform set_config('search_path', path, true) where path is not null;
   select string_agg(own || '::text', ', ' order by place), string_agg(own || equals || given, ' and '),
     string_agg(own || equals || 'k.k' || place, ' and '), string_agg('k.k' || place, ', ' order by place),
     string_agg('k.k' || place || '::text', ', ' order by place)
@@ -88,7 +89,9 @@ begin
     oversize, texts, select_list, root::regclass);
   select 0, 0, false into taken, bytes, at_end;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
-  if obstacle is not null then
+  if obstacle ? 'failure' then
+    obstacle := null;
+  elsif obstacle is not null then
     execute format('select t.xmin::text from %s t where %s', root::regclass, is_given)
     into made using array(select jsonb_array_elements_text(obstacle->'key'));
     if obstacle->>'xmin' = made then

@@ -1,0 +1,114 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/cores"
+)
+
+// snapshotPatience is for how long a first copy keeps one snapshot. That keeps Postgres from vacuuming, but spares the repair.
+const snapshotPatience = 10 * time.Minute
+
+// copyPostgres replaces the copy by a snapshot, whose version is not a commit, or by a draft, which a repair must make exact.
+// It goes on from where an earlier call stopped, in this process or another.
+func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) (err error) {
+	began, earlier := time.Now(), f.copy.Unfinished()
+	goesOn := earlier.Origin.Epoch.ID == current.origin.Epoch.ID && earlier.Origin.History == current.origin.History
+	var loader *store.Loader
+	switch {
+	case goesOn && earlier.Read:
+		loader, err = f.copy.Finish(earlier)
+	case goesOn:
+		f.logger.Info("copying from Postgres, from where the last try stopped")
+		loader, err = f.readPostgres(ctx, current.origin, f.copy.Resume)
+	default:
+		f.logger.Info("copying from Postgres, once the transactions now open there have ended")
+		loader, err = f.readPostgres(ctx, current.origin, f.copy.Load)
+	}
+	if loader != nil {
+		defer loader.Suspend()
+	}
+	if err == nil {
+		const building = "building the copy's indexes"
+		f.logger.Info(building)
+		defer everyNowAndThen(func() { f.logger.Info(building, "percent", int(100*loader.Built())) })()
+		err = loader.Commit(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("copying from Postgres: %w", err)
+	}
+	debug.FreeOSMemory() // sorting leaves half a gigabyte of garbage, which would linger while the first clients come
+	f.postgresCopies.Add(1)
+	f.logger.Info("copied from Postgres", "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// readPostgres returns the loader that it has begun, even with an error.
+func (f *Follower) readPostgres(ctx context.Context, origin store.Origin,
+	begin func(store.Origin, uint64) (*store.Loader, error),
+) (loader *store.Loader, err error) {
+	sinks := make([]*store.Sink, cores.Most())
+	draft := &upstream.Draft{
+		Has:      func(t *row.Table, piece string) bool { return loader.Has(t, piece) },
+		Done:     func(worker int, t *row.Table, piece string) { sinks[worker].Done(t, piece) },
+		Patience: snapshotPatience,
+	}
+	progress, stop := f.logProgress("copying from Postgres")
+	defer stop()
+	_, err = f.config.Upstream.Copy(ctx, origin.Epoch.ID, upstream.CopyOptions{
+		Workers: len(sinks), Draft: draft, Progress: progress,
+		Begin: func(version uint64, schema *row.Schema) (err error) {
+			origin.Epoch.Schema, origin.Horizon = schema, draft.Horizon
+			loader, err = begin(origin, version)
+			for i := 0; i < len(sinks) && err == nil; i++ {
+				sinks[i] = loader.Sink()
+			}
+			return err
+		},
+		Sink: func(worker int, t *row.Table, r row.Row) error { return sinks[worker].Add(t, r) },
+	})
+	if err != nil {
+		return loader, err
+	} else if draft.Mixed {
+		loader.MarkDraft()
+	}
+	var closing errgroup.Group
+	for _, sink := range sinks {
+		closing.Go(sink.Close)
+	}
+	return loader, closing.Wait()
+}
+
+// logProgress says now and then how far a scan of Postgres has come, and what it waits for. The status repeats that.
+func (f *Follower) logProgress(message string) (take func(upstream.Progress), stop func()) {
+	var latest atomic.Pointer[upstream.Progress]
+	latest.Store(new(upstream.Progress))
+	take = func(p upstream.Progress) { f.postgresRows.Add(p.Rows - latest.Swap(&p).Rows) }
+	return take, everyNowAndThen(func() {
+		p := latest.Load()
+		facts := []any{"rows", p.Rows, "percent", 100 * p.Bytes / max(p.TotalBytes, 1)}
+		if p.Awaited != "" {
+			facts = append(facts, "waiting_for", p.Awaited)
+		}
+		f.logger.Info(message, facts...)
+	})
+}
+
+func everyNowAndThen(report func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for sleep(ctx, progressEvery) {
+			report()
+		}
+	}()
+	return stop
+}

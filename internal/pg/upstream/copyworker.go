@@ -1,0 +1,159 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/planless"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// copyWorker reads parts through one connection, which between parts is at the savepoint "part" and has no lock. So it never
+// waits for one table while it keeps another from a migration, and a migration waits for one part at most.
+type copyWorker struct {
+	*copier
+	number     int
+	conn       *pgx.Conn
+	inSnapshot bool
+}
+
+func (w *copyWorker) work(ctx context.Context) error {
+	defer hangUp(w.conn)
+	for p, ok := w.nextPart(); ok; p, ok = w.nextPart() {
+		err := w.read(ctx, p)
+		isLocked := sqlState(err) == lockNotAvailable || sqlState(err) == deadlockDetected
+		if err == nil || isLocked {
+			_, err = w.conn.Exec(ctx, "rollback to part")
+		}
+		if err != nil {
+			return fmt.Errorf("copying %s: %w", p.table.Name, err)
+		}
+		if isLocked {
+			w.postpone(p)
+			w.report(Progress{Awaited: fmt.Sprintf("the lock on %s%s", p.leaf.Name, w.lockers(ctx, p.leaf.OID))})
+		}
+	}
+	return nil
+}
+
+func (w *copyWorker) lockers(ctx context.Context, relation uint32) (clause string) {
+	_ = w.conn.QueryRow(ctx, `select ', which is held or awaited by ' || string_agg(coalesce('process ' || pid, 'a prepared transaction'), ', ')
+		from pg_locks join pg_database d on d.oid = database and datname = current_database()
+		where relation = $1 and locktype = 'relation' and mode = 'AccessExclusiveLock'`, relation).Scan(&clause) // it is only a hint
+	return clause
+}
+
+// leaveSnapshot has each later statement take a snapshot of its own, and so only once it has its lock.
+func (w *copyWorker) leaveSnapshot(ctx context.Context) error {
+	w.mu.Lock()
+	w.inSnapshot, w.options.Draft.Mixed = false, true
+	w.mu.Unlock()
+	_, err := w.conn.Exec(ctx, "rollback; begin read only; savepoint part")
+	return err
+}
+
+// read fails for want of a lock only if it has given no row.
+func (w *copyWorker) read(ctx context.Context, p part) error {
+	if p.replaced.Load() && !p.anew {
+		w.report(Progress{Bytes: p.bytes})
+		return nil
+	}
+	if w.inSnapshot && w.adrift.Load() {
+		if err := w.leaveSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+	var rows int64
+	sameFile, err := w.lock(ctx, p)
+	switch {
+	case errors.Is(err, errLeafGone) && w.options.Vanished != nil, err == nil && !sameFile && !p.anew:
+		return w.giveUpFile(ctx, p)
+	case err == nil:
+		sink := func(t *row.Table, r row.Row) error { rows++; return w.options.Sink(w.number, t, r) }
+		unchanged := func(t *row.Table, key row.Row) error { rows++; return w.options.Unchanged(w.number, t, key) }
+		err = p.copy(ctx, w.conn, sink, unchanged)
+	}
+	switch {
+	case errors.Is(err, errTooLarge) || whyUnreadable(err) != "":
+		return errors.Join(err, w.hideOversized(ctx, p, err))
+	case isTablesFault(err):
+		return errors.Join(err, w.hideTable(ctx, p.table, err))
+	case err != nil && rows > 0 && sqlState(err) != "":
+		return errors.New(err.Error())
+	case err != nil:
+		return err
+	}
+	if draft := w.options.Draft; draft != nil && !p.anew {
+		draft.Done(w.number, p.table, p.piece())
+	}
+	w.report(Progress{Rows: rows, Bytes: p.bytes})
+	return nil
+}
+
+var errLeafGone = fmt.Errorf("it was dropped or renamed during the copy, so %w", errMigrating)
+
+// lock takes a part's leaf, and checks that it is still what the snapshot has. TRUNCATE and rewrites give a leaf a new file,
+// in which an older snapshot may see no rows.
+func (w *copyWorker) lock(ctx context.Context, p part) (sameFile bool, _ error) {
+	const invalidSchema = "3F000"
+	sql := fmt.Sprintf(`lock table only %s in access share mode;
+		select pg_relation_filenode(%d) = %d, pg_typeof(null::%[1]s) = (select reltype from pg_class where oid = %[2]d), %[4]s`,
+		p.leaf.Name, p.leaf.OID, p.file, p.sameColumns)
+	if p.needsPath {
+		sql += "; " + planless.PathSQL(p.leaf.OID)
+	}
+	results, err := w.conn.PgConn().Exec(ctx, sql).ReadAll()
+	holds := func(column int) bool { return string(results[1].Rows[0][column]) == "t" }
+	switch state := sqlState(err); {
+	case state == undefinedTable, state == invalidSchema, err == nil && !holds(1):
+		return false, errLeafGone
+	case state == undefinedColumn, err == nil && !holds(2):
+		return false, fmt.Errorf("its columns changed during the copy, so %w", errMigrating)
+	}
+	return err == nil && holds(0), err
+}
+
+// giveUpFile goes on without the file that the snapshot has for a leaf, if the options allow that.
+func (w *copyWorker) giveUpFile(ctx context.Context, p part) error {
+	switch first := !p.replaced.Swap(true); {
+	case !first:
+	case w.options.Draft != nil:
+		w.adrift.Store(true)
+		w.postpone(part{source: p.source, to: pastLastPage, anew: true})
+	case w.options.Vanished == nil:
+		return fmt.Errorf("%s was truncated or rewritten during the copy: try again", p.leaf.Name)
+	default:
+		now, err := w.db.Now(ctx)
+		if err != nil {
+			return err
+		}
+		gone := Vanished{Table: p.table, Before: now.Position}
+		if !p.table.Hidden {
+			gone.Portion = w.state.Entries[p.table.Name].portion([]leafShape{p.leaf})
+		}
+		w.mu.Lock()
+		w.options.Vanished(gone)
+		w.mu.Unlock()
+	}
+	w.report(Progress{Bytes: p.bytes})
+	return nil
+}
+
+// isTablesFault reports whether a read failed in a way that will last, and that spares other tables.
+func isTablesFault(err error) bool {
+	const dataCorrupted, indexCorrupted = "XX001", "XX002"
+	return slices.Contains([]string{insufficientPrivilege, dataCorrupted, indexCorrupted}, sqlState(err))
+}
+
+// hideTable leaves a table to a backfill, so that the next copy succeeds without it. The backfill reports the cause.
+func (c *copier) hideTable(ctx context.Context, t *row.Table, cause error) error {
+	if t.ID == row.LedgerTable {
+		return nil
+	}
+	c.db.log.Warn("a table cannot be read, and is hidden from clients until it can", "table", t.Name, "error", cause)
+	return WithConn(ctx, c.db, func(conn *pgx.Conn) error { return c.spoil(ctx, conn, t, t.Columns[t.Key[0]].Name) })
+}
