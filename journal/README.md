@@ -672,3 +672,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1170](1170-edits-of-long-rows.md) A small change to a long row sends little
 - [1190](1190-the-target-on-the-flat-engine.md) The target on the flat engine
 - [1150](1150-a-session-can-be-ended.md) A session can be ended
+- [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
