@@ -11,27 +11,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
-	"golang.org/x/time/rate"
 
 	"github.com/levada-sync/levada/internal/store"
 )
 
 const (
-	offersSubject = "levada.peer.checkpoints"
+	checkpointPath = "/checkpoint"
+	offersSubject  = "levada.peer.checkpoints"
 
 	// A node gives its checkpoint to one other at a time. That one is then done soonest, and can give it on.
 	maxTransfers = 1
-	chunkSize    = 256 << 10
 	stallTimeout = 15 * time.Second // of a transfer that moves nothing
 )
 
@@ -40,6 +37,7 @@ type offer struct {
 	URL     string `json:"url"`
 	Nonce   string `json:"nonce"` // to be signed by whoever fetches
 	Version uint64 `json:"version"`
+	History uint64 `json:"history,omitempty"` // a run of Postgres that had that version
 	Busy    bool   `json:"busy,omitempty"`
 	Idle    bool   `json:"idle,omitempty"` // it has no clients to spare; see Config.Idle
 }
@@ -47,13 +45,13 @@ type offer struct {
 // checkpointServer gives checkpoints to other nodes, while this one has a copy that follows the log. It answers their
 // polls through the log's NATS, and sends the checkpoint over HTTP.
 type checkpointServer struct {
-	copy     *store.Store
-	damaged  func(error)
-	logger   *slog.Logger
-	url      string
-	nonce    string
-	limiter  *rate.Limiter
-	idle     func() bool // may be nil
+	copy    *store.Store
+	damaged func(error)
+	logger  *slog.Logger
+	url     string
+	nonce   string
+	throttle
+	history  func() History
 	slots    chan struct{}
 	server   *http.Server
 	question *nats.Subscription
@@ -81,17 +79,18 @@ func credential(secret []byte, clusterSecret, nonce string) string {
 	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
 }
 
-func startCheckpointServer(config Config, from *store.Store, damaged func(error)) (*checkpointServer, error) {
+func startCheckpointServer(f *Follower) (*checkpointServer, error) {
+	config := f.config
 	listener, err := net.Listen("tcp", config.PeerListen)
 	if err != nil {
 		return nil, fmt.Errorf("--peer-listen: %w", err)
 	}
 	address := cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus()))
 	s := &checkpointServer{
-		copy: from, damaged: damaged, logger: config.Logger, nonce: rand.Text(), idle: config.Idle,
-		slots:   make(chan struct{}, maxTransfers),
-		url:     "http://" + address,
-		limiter: rate.NewLimiter(rate.Limit(config.CheckpointRate), chunkSize),
+		copy: f.copy, damaged: f.ReportDamage, logger: config.Logger, nonce: rand.Text(), history: f.History,
+		slots:    make(chan struct{}, maxTransfers),
+		url:      "http://" + address,
+		throttle: newThrottle(config),
 	}
 	if config.TLS != nil {
 		listener, s.url = tls.NewListener(listener, config.TLS), "https://"+address
@@ -158,14 +157,16 @@ func (s *checkpointServer) answer(question *nats.Msg) {
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
 	if have {
-		busy, idle := len(s.slots) == cap(s.slots), s.idle != nil && s.idle()
-		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), busy, idle})
+		busy, idle := len(s.slots) == cap(s.slots), s.idle()
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), s.history().ID, busy, idle})
 		_ = question.Respond(text) // it will be asked again
 	}
 }
 
 func (s *checkpointServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(nonceHeader, s.nonce)
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex() // the request's body asks for the runs, one by one
 	o, status := s.admit(r)
 	if o == nil {
 		http.Error(w, http.StatusText(status), status)
@@ -175,18 +176,19 @@ func (s *checkpointServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(o.ctx, cancel)()
-	control := http.NewResponseController(w)
-	defer context.AfterFunc(ctx, func() { control.SetWriteDeadline(time.Now()) })()
+	defer context.AfterFunc(ctx, func() { control.SetWriteDeadline(time.Now()); control.SetReadDeadline(time.Now()) })()
+	defer s.limiter.SetLimit(usualRate)
 
 	started := time.Now()
-	if err := s.copy.Checkpoint(ctx, &pacedWriter{ctx, w, control, s.limiter, s.idle}); err != nil {
+	paced := &transfer{throttle: s.throttle, ctx: ctx, to: w, requests: r.Body, control: control}
+	if err := s.copy.Give(ctx, paced, paced); err != nil {
 		s.logger.Warn("a checkpoint for another node was cut short", "to", r.RemoteAddr, "error", err)
 		if errors.Is(err, store.ErrDamaged) {
 			s.damaged(err)
 		}
 		return
 	}
-	s.logger.Info("gave a checkpoint to another node", "to", r.RemoteAddr, "took", time.Since(started))
+	s.logger.Info("gave a checkpoint to another node", "to", r.RemoteAddr, "mib", paced.sent>>20, "took", time.Since(started))
 }
 
 func (s *checkpointServer) admit(r *http.Request) (*offering, int) {
@@ -205,35 +207,4 @@ func (s *checkpointServer) admit(r *http.Request) (*offering, int) {
 	default:
 		return nil, http.StatusServiceUnavailable
 	}
-}
-
-// pacedWriter leaves most of the source's disk and network to its clients, and gives up on a receiver that stalls.
-type pacedWriter struct {
-	ctx     context.Context
-	to      io.Writer
-	control *http.ResponseController
-	limiter *rate.Limiter
-	idle    func() bool
-}
-
-func (w *pacedWriter) Write(p []byte) (written int, _ error) {
-	for chunk := range slices.Chunk(p, chunkSize) {
-		w.control.SetWriteDeadline(time.Now().Add(stallTimeout))
-		if err := w.await(len(chunk)); err != nil {
-			return written, err
-		}
-		n, err := w.to.Write(chunk)
-		written += n
-		if err != nil {
-			return written, err
-		}
-	}
-	return written, nil
-}
-
-func (w *pacedWriter) await(bytes int) error {
-	if w.idle != nil && w.idle() {
-		return w.ctx.Err()
-	}
-	return w.limiter.WaitN(w.ctx, bytes)
 }

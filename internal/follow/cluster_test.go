@@ -154,15 +154,20 @@ func TestLogThatLosesItsTail(t *testing.T) {
 	live.want(0, 1, 0)
 }
 
+// loseLog leaves a gap that the slot cannot fill.
+func (w *world) loseLog() {
+	w.awaitConfirmed(uint64(w.number("select pg_current_wal_insert_lsn() - '0/0' from grow(5)")))
+	w.tailers[0].kill()
+	w.killServers(func(dir string) { must(w.t, os.RemoveAll(dir)) })
+	w.startServers()
+	w.addTailer()
+}
+
 func TestGapThatNoNodeCanFillIsFilledFromPostgres(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.current()
 	n.stop()
-	w.awaitConfirmed(uint64(w.number("select pg_current_wal_insert_lsn() - '0/0' from grow(5)")))
-	w.tailers[0].kill()
-	w.killServers(func(dir string) { must(t, os.RemoveAll(dir)) })
-	w.startServers()
-	w.addTailer()
+	w.loseLog()
 	n = w.restart(n)
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)
@@ -252,6 +257,27 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	source.stop()
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)
+}
+
+// The log loses all that it has before the node that has fetched a checkpoint reads it.
+func TestANodeCatchesUpThoughTheLogNoLongerReachesItsCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	source := w.current()
+	await(t, "a mark", func() bool { return w.number("select count(*) from levada.mark") > 0 })
+	source.awaitCount(w.grow(1))
+	f, err := Open(Config{Dir: t.TempDir(), Upstream: database(w.url), Log: w.connect(), Secret: clusterSecret, Logger: testLogger(t)})
+	must(t, err)
+	current, err := f.awaitPostgres(t.Context())
+	must(t, err)
+	_, err = f.replace(t.Context(), current, ErrNewEpoch)
+	must(t, err)
+	source.stop()
+	w.loseLog()
+	n := runNode(t, f)
+	n.awaitCount(w.grow(1))
+	if n.want(0, 0, 1); n.repairs.Load() != 1 {
+		t.Errorf("%d repairs", n.repairs.Load())
+	}
 }
 
 // It has a server of its own, or every other test's slot would read through its rows too. Its migration keeps the

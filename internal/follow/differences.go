@@ -108,10 +108,13 @@ func (t *ticker) fetchDifference(ctx context.Context, name string) (d *repair.Di
 	if err != nil || json.Unmarshal(reply.Data, &o) != nil || o.Version <= t.spent {
 		return nil
 	}
-	err = t.download(ctx, o, differencePath+name, t.current.secret, func(body io.Reader) (err error) {
-		d, err = repair.Receive(t.config.Dir, body)
-		return err
-	})
+	download := t.newDownload(t.current.secret)
+	defer download.stop()
+	source, err := download.connect(ctx, o, differencePath+name)
+	if err == nil {
+		defer source.Close()
+		d, err = repair.Receive(t.config.Dir, source)
+	}
 	if err != nil {
 		t.logger.Warn("no difference from another node; check its --peer-advertise", "from", o.URL, "error", err)
 	}

@@ -2,7 +2,7 @@
 //
 // It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
 // A repair brings the copy up to date wherever the log cannot: after a lost slot, within the same run of ticks, and after a
-// first copy that was interrupted or took long.
+// first copy or a fetch that was interrupted or took long.
 // A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
 // down, ticks merely stop. Run belongs to one goroutine; Behind, Outdated, History, ReportDamage and Stats are for any.
 package follow
@@ -29,8 +29,6 @@ import (
 )
 
 const (
-	defaultCheckpointRate = 100 << 20
-
 	// The pause after a failure doubles between these, so that one which repeats cannot swamp Postgres with copies.
 	leastPause = 100 * time.Millisecond
 	mostPause  = 30 * time.Second
@@ -42,13 +40,13 @@ type Config struct {
 	Upstream *upstream.DB
 	Log      *changelog.Log
 
-	PeerListen     string                  // where other nodes fetch checkpoints; none if empty
-	PeerAdvertise  string                  // how they reach that, if not by this machine's own address
-	PeerRoutes     map[string]http.Handler // what else is served there, by path
-	Secret         string                  // the cluster secret
-	TLS            *tls.Config             // for both ends of a transfer; nil for none
-	CheckpointRate int                     // bytes a second given to another node, 100 MiB by default
-	Idle           func() bool             // if set, reports that the rate would protect fewer clients than it holds up
+	PeerListen    string                  // where other nodes fetch checkpoints; none if empty
+	PeerAdvertise string                  // how they reach that, if not by this machine's own address
+	PeerRoutes    map[string]http.Handler // what else is served there, by path
+	Secret        string                  // the cluster secret
+	TLS           *tls.Config             // for both ends of a transfer; nil for none
+	Strain        func() Strain           // if set, slows what is given to another node
+	Idle          func() bool             // if set, reports that slowing it would protect fewer clients than it holds up
 
 	// TickGap, if set, returns the least time from the start of a whole tick to that of the next.
 	TickGap func() time.Duration
@@ -79,7 +77,8 @@ type Follower struct {
 	marksMu          sync.Mutex        // for marks, while there is a reader: its stages use them too
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
-	logOf            string // the database against which the log has been checked
+	arrival          *arrival // nil once the copy has caught up
+	logOf            string   // the database against which the log has been checked
 
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
@@ -93,7 +92,6 @@ type Follower struct {
 // Open locks the data folder and listens for other nodes.
 func Open(config Config) (*Follower, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.CheckpointRate = cmp.Or(config.CheckpointRate, defaultCheckpointRate)
 	f := &Follower{config: config, logger: config.Logger, clock: clock{start: time.Now()}}
 	var err error
 	if f.copy, err = store.Open(config.Dir); err != nil {
@@ -106,7 +104,7 @@ func Open(config Config) (*Follower, error) {
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
 	} else if config.PeerListen != "" {
-		if f.checkpointServer, err = startCheckpointServer(config, f.copy, f.ReportDamage); err != nil {
+		if f.checkpointServer, err = startCheckpointServer(f); err != nil {
 			f.copy.Close()
 			return nil, err
 		}
@@ -242,6 +240,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	if err != nil {
 		return 0, err
 	}
+	f.arrival = nil
 	if f.checkpointServer != nil {
 		defer f.checkpointServer.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
 		defer time.AfterFunc(copyLockLinger, releaseCopyLock).Stop()

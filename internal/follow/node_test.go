@@ -53,7 +53,11 @@ func startNode(t testing.TB, url, dir string, log *changelog.Log, tune ...func(*
 	}
 	f, err := Open(config)
 	must(t, err)
-	n := &node{Follower: f, t: t, dir: dir, done: make(chan error, 1)}
+	return runNode(t, f)
+}
+
+func runNode(t testing.TB, f *Follower) *node {
+	n := &node{Follower: f, t: t, dir: f.config.Dir, done: make(chan error, 1)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.done <- f.Run(ctx, n) })

@@ -31,7 +31,7 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 	for pause := leastPause; ; pause = min(2*pause, mostPause) {
 		base, err := t.findBase(ctx)
 		if err == nil {
-			if t.justLoaded() {
+			if t.arrival != nil {
 				t.logger.Info("reading what has changed in Postgres during the copy")
 			} else {
 				t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
@@ -58,25 +58,37 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 
 var errDraft = fmt.Errorf("%w, whose pieces were read at different times", changelog.ErrGap)
 
+// arrival is what is known of a new copy, so that it can be repaired if the log no longer reaches back to it.
+type arrival struct {
+	history, horizon uint64 // in that run of Postgres, the copy has the work of every transaction before the horizon
+	loaded           bool   // from Postgres, and not fetched
+}
+
 // settleDraft begins the repair that gives a draft a version.
 func (t *ticker) settleDraft(ctx context.Context) error {
-	if !t.justLoaded() || !t.copy.Origin().Draft {
+	origin := t.copy.Origin()
+	if !t.copy.Committed().IsZero() {
+		return nil
+	}
+	if t.arrival = (&arrival{origin.History, origin.Horizon, true}); !origin.Draft {
 		return nil
 	}
 	t.readFrom(t.copy.Version())
 	return t.repair(ctx, errDraft)
 }
 
-// justLoaded reports that the copy has had no commit since it was read from Postgres.
-func (t *ticker) justLoaded() bool { return t.copy.Committed().IsZero() }
-
 func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if origin := t.copy.Origin(); t.justLoaded() {
-		return t.config.Upstream.LoadedBase(ctx, t.epoch, origin.History, origin.Horizon, origin.Epoch.Schema)
+	db, version, schema := t.config.Upstream, t.copy.Version(), t.copy.Origin().Epoch.Schema
+	if t.arrival != nil {
+		if slotLost, err := db.GapAfter(ctx, t.epoch, version); err != nil {
+			return nil, err
+		} else if !slotLost || t.copy.Committed().IsZero() {
+			return db.BaseFrom(ctx, t.epoch, t.arrival.history, t.arrival.horizon, schema)
+		}
 	}
-	return t.config.Upstream.FindBase(ctx, t.epoch, t.copy.Version(), t.known, t.copy.Origin().Epoch.Schema)
+	return db.FindBase(ctx, t.epoch, version, t.known, schema)
 }
 
 // beginMending returns once the commit after the difference is at hand too, so that the sink never waits inside the version.
@@ -116,7 +128,7 @@ func (t *ticker) commitsAfter(version uint64, base *upstream.Base) repair.Commit
 
 // obtainDifference asks the other nodes first. Most stand at the same version, so one scan serves them all.
 func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name string) (*repair.Difference, error) {
-	shared := t.config.Log.Shared() && !t.justLoaded()
+	shared := t.config.Log.Shared() && (t.arrival == nil || !t.arrival.loaded) // or this node may have the lock already
 	for shared {
 		// The lock comes before the question, since its last holder offers its difference before it lets go.
 		unlock, obstacle := t.config.Upstream.TryLockCopy(ctx)

@@ -4,11 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +25,9 @@ const (
 
 	epochCheckGap = 2 * time.Second
 
-	maxOffers = 64
-	maxTries  = 2 // for each node that offers a checkpoint
+	maxOffers  = 64
+	maxHelpers = 3 // nodes that give runs beside the source of a checkpoint
+	maxTries   = 2 // for each node that offers a checkpoint
 )
 
 var (
@@ -178,9 +176,10 @@ func (r *replacement) transferCost(o offer) int {
 func hostOf(url string) string { return url[:max(strings.LastIndexByte(url, ':'), 0)] }
 
 func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
-	for _, o := range slices.DeleteFunc(offers, func(o offer) bool { return o.Busy }) {
+	offers = slices.DeleteFunc(slices.Clone(offers), func(o offer) bool { return o.Busy })
+	for i, o := range offers {
 		began := time.Now()
-		err := r.fetch(ctx, o)
+		err := r.fetch(ctx, o, offers[i+1:min(i+1+maxHelpers, len(offers))])
 		if err == nil {
 			r.checkpoints.Add(1)
 			r.logger.Info("took a checkpoint", "from", o.URL, "version", r.copy.Version(), "took", time.Since(began))
@@ -195,64 +194,26 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 	return false
 }
 
-func (r *replacement) fetch(ctx context.Context, o offer) error {
-	return r.download(ctx, o, "/checkpoint", r.current.secret, func(body io.Reader) error {
-		return r.copy.Restore(body, func(origin store.Origin, version uint64) error {
-			if want := r.current.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
-				return errors.New("it is of another epoch")
-			}
-			return nil
-		})
+func (r *replacement) fetch(ctx context.Context, o offer, others []offer) error {
+	d := r.newDownload(r.current.secret)
+	defer d.stop()
+	var helpers []func() (store.Peer, error)
+	for _, other := range others {
+		helpers = append(helpers, func() (store.Peer, error) { return d.connect(ctx, other, checkpointPath) })
+	}
+	source, err := d.connect(ctx, o, checkpointPath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return r.copy.Fetch(source, helpers, func(origin store.Origin, version uint64) error {
+		if want := r.current.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
+			return errors.New("it is of another epoch")
+		}
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		horizon, _ := r.config.Upstream.HorizonAt(asking, version, o.History) // without it, only the log can continue the copy
+		r.arrival = &arrival{history: o.History, horizon: horizon}
+		return nil
 	})
-}
-
-// download gets what another node has offered.
-func (f *Follower) download(ctx context.Context, o offer, path string, secret []byte, take func(io.Reader) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stall := time.AfterFunc(stallTimeout, func() { cancel(errors.New("the source has stalled")) })
-	defer stall.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+path, nil)
-	if err != nil {
-		return err
-	}
-	if f.config.TLS != nil && request.URL.Scheme != "https" {
-		return errors.New("it does not use TLS")
-	}
-	request.Header.Set("Authorization", credential(secret, f.config.Secret, o.Nonce))
-	transport := &http.Transport{TLSClientConfig: f.config.TLS.Clone(), DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get(nonceHeader) == o.Nonce {
-		return errBusy
-	} else if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered %s", response.Status)
-	}
-	return take(&watchedReader{from: response.Body, stall: stall, logged: time.Now(), progress: func(bytes int64) {
-		f.logger.Info("fetching from another node", "from", o.URL+path, "mib", bytes>>20)
-	}})
-}
-
-// watchedReader runs a timer while it waits for bytes, and reports how many have come.
-type watchedReader struct {
-	from     io.Reader
-	stall    *time.Timer
-	progress func(bytes int64)
-	bytes    int64
-	logged   time.Time
-}
-
-func (w *watchedReader) Read(p []byte) (int, error) {
-	w.stall.Reset(stallTimeout)
-	n, err := w.from.Read(p)
-	w.stall.Stop()
-	w.bytes += int64(n)
-	if time.Since(w.logged) > progressEvery {
-		w.progress(w.bytes)
-		w.logged = time.Now()
-	}
-	return n, err
 }

@@ -184,6 +184,7 @@ func (n *Node) openCopy() (err error) {
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(secret []byte) { n.secret.Store(&secret) },
 		TickGap:    func() time.Duration { return n.load().TickGap() },
+		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {
@@ -270,6 +271,11 @@ func (n *Node) openGateway() error {
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
+}
+
+func (n *Node) strain() follow.Strain {
+	const fullCores = 0.85
+	return follow.Strain{Cores: n.gateway.Load().Busy() > fullCores, LinkWaits: n.gateway.Stats()["link_waits"]}
 }
 
 func (n *Node) load() pace.Load {

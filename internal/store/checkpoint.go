@@ -5,22 +5,24 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// A checkpoint is this line; the origin and the manifest, each between its length (8) and its checksum (4); and the
-// files of the runs, whose sizes and checksums are in the manifest.
-const checkpointMagic = "levada checkpoint 4\n"
+// A checkpoint begins with this line, and then the origin and the manifest, each between its length (8) and its checksum (4).
+// The receiver then asks for one run after another by its id (8), and gets its file, whose size and checksum are in the
+// manifest. The id 0 only shows that the receiver is still there.
+const checkpointMagic = "levada checkpoint 5\n"
 
 const copyBuffer = 256 << 10
 
-// Checkpoint writes a whole version of the copy to w, while ticks go on. It is the present version; or, inside a
+// Give offers a whole version of the copy to a Fetch, while ticks go on. It is the present version; or, inside a
 // transaction, the last that was saved. Merged runs keep their disk space until it returns.
-func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
+func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error {
 	e, err := s.whole()
 	if err != nil {
 		return err
@@ -28,42 +30,50 @@ func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
 	if err := e.sync(); err != nil && !errors.Is(err, errMidTransaction) {
 		return err
 	}
-	err = e.folder.checkpoint(ctx, w)
+	err = e.folder.give(ctx, w, requests)
 	if errors.Is(err, ErrDamaged) {
 		e.fail(err)
 	}
 	return err
 }
 
-// checkpoint writes the version that the manifest has, and checks each run against its checksum on the way.
-func (f *folder) checkpoint(ctx context.Context, w io.Writer) error {
+// give offers the version that the manifest has.
+func (f *folder) give(ctx context.Context, w io.Writer, requests io.Reader) error {
 	head, m, files, err := f.openSaved()
 	defer func() {
 		for _, file := range files {
 			file.Close()
 		}
 	}()
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = w.Write(head)
 	}
-	if _, err := w.Write(head); err != nil {
-		return err
+	for buffer := make([]byte, copyBuffer); err == nil; {
+		var id runID
+		if err = binary.Read(requests, binary.LittleEndian, &id); errors.Is(err, io.EOF) {
+			return nil
+		} else if i := slices.IndexFunc(m.runs, func(r manifestRun) bool { return r.ID == id }); i >= 0 {
+			err = sendRun(ctx, w, files[i], m.runs[i].Seal, buffer)
+		} else if id != 0 {
+			err = errors.New("it was asked for a run that it has not offered")
+		}
 	}
-	buffer := make([]byte, copyBuffer)
-	for i, file := range files {
-		var sent run.Seal
-		for want := m.runs[i].Seal; sent != want; {
-			n, err := io.ReadFull(file, buffer[:min(copyBuffer, want.Size-sent.Size)])
-			sent = run.Seal{Size: sent.Size + int64(n), Sum: run.Checksum(sent.Sum, buffer[:n])}
-			if err != nil || sent.Size == want.Size && sent != want {
-				return damaged("%s is not what was written (%v)", file.Name(), err)
-			}
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if _, err := w.Write(buffer[:n]); err != nil {
-				return err
-			}
+	return err
+}
+
+// sendRun checks the file against its checksum on the way.
+func sendRun(ctx context.Context, w io.Writer, file *os.File, want run.Seal, buffer []byte) error {
+	for sent := (run.Seal{}); sent != want; {
+		n, err := file.ReadAt(buffer[:min(copyBuffer, want.Size-sent.Size)], sent.Size)
+		sent = run.Seal{Size: sent.Size + int64(n), Sum: run.Checksum(sent.Sum, buffer[:n])}
+		if err != nil || sent.Size == want.Size && sent != want {
+			return damaged("%s is not what was written (%v)", file.Name(), err)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if _, err := w.Write(buffer[:n]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -90,25 +100,6 @@ func readSection(r io.Reader) ([]byte, error) {
 	return unseal(sealed.Bytes(), "a part of it")
 }
 
-// Restore replaces the copy by a checkpoint, if accept returns nil for it. Nothing is deleted before that; a failure
-// after it leaves the store Empty.
-func (s *Store) Restore(r io.Reader, accept func(origin Origin, version uint64) error) error {
-	origin, content, m, err := readCheckpointHead(r)
-	if err != nil {
-		return fmt.Errorf("read a checkpoint: %w", err)
-	}
-	if err := accept(origin, m.version); err != nil {
-		return err
-	}
-	if err := s.prepare(); err != nil {
-		return err
-	}
-	if err := s.receive(r, origin, content, m); err != nil {
-		return errors.Join(fmt.Errorf("restore a checkpoint: %w", err), s.Wipe())
-	}
-	return nil
-}
-
 func readCheckpointHead(r io.Reader) (origin Origin, content []byte, m manifest, err error) {
 	magic := make([]byte, len(checkpointMagic))
 	if _, err = io.ReadFull(r, magic); err == nil && string(magic) != checkpointMagic {
@@ -128,27 +119,4 @@ func readCheckpointHead(r io.Reader) (origin Origin, content []byte, m manifest,
 		origin.Epoch.Schema = m.schema
 	}
 	return origin, content, m, err
-}
-
-func (s *Store) receive(r io.Reader, origin Origin, content []byte, m manifest) error {
-	buffer := make([]byte, copyBuffer)
-	for _, named := range m.runs {
-		f, err := run.CreateFile(named.ID.path(s.dir), s.durable)
-		if err != nil {
-			return err
-		}
-		if _, err := io.CopyBuffer(f, io.LimitReader(r, named.Seal.Size), buffer); err != nil {
-			f.Abort()
-			return err
-		}
-		switch got, err := f.Finish(); {
-		case err != nil:
-			return err
-		case got.Size < named.Seal.Size:
-			return io.ErrUnexpectedEOF
-		case got != named.Seal:
-			return damaged("a run fails its checksum")
-		}
-	}
-	return s.adopt(origin, content)
 }

@@ -43,7 +43,7 @@ type arena struct {
 // runID names a run's file. It is random, so that no name is ever used twice.
 type runID uint64
 
-func newRunID() runID { return runID(rand.Uint64()) }
+func newRunID() runID { return runID(max(rand.Uint64(), 1)) }
 
 // runFile is an open run, with its side files. Every layout that has the run holds it.
 type runFile struct {

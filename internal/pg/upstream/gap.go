@@ -207,8 +207,17 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	return b, nil
 }
 
-// LoadedBase is FindBase for the rows of a Copy, or of several that made one Draft, which have had no commit since.
-func (db *DB) LoadedBase(ctx context.Context, epoch string, history, horizon uint64, schema *row.Schema) (*Base, error) {
+// HorizonAt returns a transaction before which a copy at a version has all work, or 0. The marks go back an hour.
+func (db *DB) HorizonAt(ctx context.Context, version, history uint64) (horizon uint64, err error) {
+	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "select coalesce(max(horizon::text::int8), 0) from levada.mark where history = $2 and position <= $1",
+			version, history).Scan(&horizon)
+	})
+	return horizon, err
+}
+
+// BaseFrom is FindBase for a copy whose horizon is known, whatever has left the gap after it. That may be a Draft.
+func (db *DB) BaseFrom(ctx context.Context, epoch string, history, horizon uint64, schema *row.Schema) (*Base, error) {
 	b := &Base{Schema: schema, History: history, horizon: horizon}
 	return b, WithConn(ctx, db, func(conn *pgx.Conn) error {
 		var oldest int64

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+)
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// Checkpoint records what the store gives to a Fetch without helpers.
+func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
+	var head bytes.Buffer
+	requests := sync.OnceValue(func() io.Reader {
+		var ids bytes.Buffer
+		_, _, m, err := readCheckpointHead(&head)
+		if err != nil {
+			return iotest.ErrReader(err)
+		}
+		for _, r := range smallestFirst(m.runs) {
+			_ = binary.Write(&ids, binary.LittleEndian, r.ID)
+		}
+		return &ids
+	})
+	return s.Give(ctx, io.MultiWriter(w, &head), readerFunc(func(p []byte) (int, error) { return requests().Read(p) }))
+}
+
+// recording is a Peer that plays back a Checkpoint.
+type recording struct{ io.ReadCloser }
+
+func (recording) Write(p []byte) (int, error) { return len(p), nil }
+
+func (s *Store) Restore(r io.Reader, accept func(Origin, uint64) error) error {
+	return s.Fetch(recording{io.NopCloser(r)}, nil, accept)
+}
+
+// tapped is a Peer whose Read follows a Write only through its hook.
+type tapped struct {
+	net.Conn
+	asked bool
+	hook  func(received []byte)
+}
+
+func (p *tapped) Write(b []byte) (int, error) { p.asked = true; return p.Conn.Write(b) }
+
+func (p *tapped) Read(b []byte) (int, error) {
+	n, err := p.Conn.Read(b)
+	if p.asked && n > 0 {
+		p.hook(b[:n])
+	}
+	return n, err
+}
+
+func connectTo(t *testing.T, s *Store, hook func([]byte)) Peer {
+	ours, theirs := net.Pipe()
+	done := make(chan struct{})
+	go func() { defer close(done); _ = s.Give(t.Context(), theirs, theirs) }()
+	t.Cleanup(func() { ours.Close(); <-done })
+	return &tapped{Conn: ours, hook: hook}
+}
+
+// The source gives nothing until the helper has, so each must give a part. The helper has gone on to another version.
+func TestAHelperGivesTheRunsThatItShares(t *testing.T) {
+	for _, damages := range []bool{false, true} {
+		w, tune := newWorld(2), testTuning()
+		source, _ := openLoaded(t, w, tune, 1000)
+		helper, joiner := reopened(t, t.TempDir()), reopened(t, t.TempDir())
+		must(t, helper.Fetch(connectTo(t, source, func([]byte) {}), nil, acceptAny))
+		commit(t, helper)
+
+		helped, fromSource := make(chan struct{}), atomic.Int64{}
+		help := sync.OnceFunc(func() { close(helped) })
+		second := connectTo(t, helper, func(b []byte) {
+			if help(); damages {
+				b[0]++
+			}
+		})
+		joiner.smallRun = 1
+		must(t, joiner.Fetch(connectTo(t, source, func(b []byte) { <-helped; fromSource.Add(int64(len(b))) }),
+			[]func() (Peer, error){func() (Peer, error) { return second, nil }}, acceptAny))
+		if w.checkStore(t, joiner); damages != (fromSource.Load() == source.Stats()["copy_bytes"]) {
+			t.Errorf("the source gave %d of %d bytes; the helper damages: %v", fromSource.Load(), source.Stats()["copy_bytes"], damages)
+		}
+	}
+}
