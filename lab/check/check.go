@@ -42,6 +42,7 @@ type Config struct {
 
 	Hindrances []Hindrance
 	Doubts     []Doubt
+	RowID      func(table string, key []byte) uint64 // by which Doubts name a Touch's row
 
 	// Replay is a superuser's URL for a database that holds the app's rows as they were when the capture started:
 	// a copy of the seeded one, or the run's own after Rewind. Run changes it, and leaves it at the last commit.
@@ -60,6 +61,7 @@ type checker struct {
 	byteOrder bool
 	commits   []uint64
 	micros    []int64     // the time of each commit
+	marked    []int       // the places among commits of those with a mark
 	changes   map[int]int // for each table
 	ledger    ledger
 	madeIDs   map[writeName][][2]string // a table and an id for each insert, as the ledger has them
@@ -110,10 +112,7 @@ func (k *checker) readCapture() (err error) {
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
 		}
-		for _, q := range k.inquiries[tx.End] {
-			q.changes = tx.Changes
-		}
-		return errors.Join(k.readEra(tx), k.readLedger(tx))
+		return errors.Join(k.readEra(tx), k.readLedger(tx), k.readDoubted(tx))
 	})
 }
 

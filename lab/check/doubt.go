@@ -12,12 +12,16 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Doubt is a row that reached a client long after the commit that last changed it. Either the patch was late, or the
-// row was out of sight until a later commit let it in. Only the client's queries can tell.
+// Doubt is some rows that reached a client long after the commit that last changed them. Either the patch was late, or the
+// rows were out of sight until a later commit let them in. Only the client's rules and queries can tell.
 type Doubt struct {
 	Commit, Patch uint64 // their versions
 	Claims        json.RawMessage
 	Queries       []protocol.Query // all that the client may have had meanwhile
+	Rows          []uint64         // by Config.RowID
+
+	// RuleOnly takes each row that the user may read for needed, whatever the queries. That is quick, and excuses less.
+	RuleOnly bool
 
 	// Access asks instead whether the commit itself changed which rows the queries need, as a grant or a revocation does.
 	// If it did, the answer in Result.LetIn is the commit's own time.
@@ -30,15 +34,15 @@ var probeAges = []time.Duration{
 	30 * time.Millisecond, 0,
 }
 
-// maxDoubtedRows bounds the cost of one doubt. That of a larger commit stands.
+// maxDoubtedRows bounds the cost of one doubt. One of more rows stands.
 const maxDoubtedRows = 20_000
 
-// inquiry is the work on one Doubt. It takes every row of the commit for the one in doubt, which errs towards blame.
+// inquiry is the work on one Doubt. The commit was owed from when the client first needed any of the rows.
 type inquiry struct {
 	Doubt
-	changes []change
-	probes  []probe // in order; the last is at the patch's version
-	letIn   *int64  // in the Result
+	changes []change // of the Rows
+	probes  []probe  // in order; the last is at the patch's version
+	letIn   *int64   // in the Result
 
 	needs [2]map[string]*asked // for Access: the rows before the commit, and after it; nil if SQL could not say
 }
@@ -56,6 +60,50 @@ func (k *checker) openInquiries() {
 	}
 }
 
+// readDoubted gives each inquiry into a commit the changes of its rows.
+func (k *checker) readDoubted(tx *transaction) error {
+	if len(tx.Marks) > 0 {
+		k.marked = append(k.marked, len(k.commits)-1)
+	}
+	if !slices.ContainsFunc(k.inquiries[tx.End], func(q *inquiry) bool { return len(q.Rows) > 0 }) {
+		return nil
+	}
+	byID := map[uint64]change{}
+	for _, c := range tx.Changes {
+		if t := k.eraAt(tx.End).catalog[c.Table]; !t.Own && c.Values != nil {
+			touches, err := c.touches(t)
+			if err != nil {
+				return err
+			}
+			byID[k.config.RowID(t.Name, touches[len(touches)-1].Key)] = c
+		}
+	}
+	for _, q := range k.inquiries[tx.End] {
+		for _, id := range q.Rows {
+			if c, found := byID[id]; found {
+				q.changes = append(q.changes, c)
+			}
+		}
+	}
+	return nil
+}
+
+// probePlaces chooses the commits between two places after which SQL is asked: some by their age, and the one before each
+// marked commit, since those are the likeliest to let rows in.
+func (k *checker) probePlaces(first, last int) []int {
+	var places []int
+	for _, age := range probeAges {
+		after, _ := slices.BinarySearch(k.micros[:last], k.micros[last]-age.Microseconds())
+		places = append(places, after-1)
+	}
+	for _, place := range k.marked {
+		places = append(places, place-1)
+	}
+	places = append(slices.DeleteFunc(places, func(place int) bool { return place < first || place > last }), first, last)
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
 // probes returns the hearings of all inquiries.
 func (k *checker) probes(ctx context.Context) (all []hearing) {
 	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
@@ -65,18 +113,12 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 			all = append(all, q.accessProbes(ctx)...)
 			continue
 		}
-		if !known || !reached || len(q.changes) > maxDoubtedRows {
+		if !known || !reached || len(q.changes) < len(q.Rows) || len(q.changes) > maxDoubtedRows {
 			continue
 		}
-		places := []int{first}
-		for _, age := range probeAges {
-			after, _ := slices.BinarySearch(k.micros[:last], k.micros[last]-age.Microseconds())
-			if after-1 > places[len(places)-1] {
-				places = append(places, after-1)
-			}
-		}
-		q.probes = make([]probe, len(places)+1)
-		for i, place := range append(places, last) {
+		places := k.probePlaces(first, last)
+		q.probes = make([]probe, len(places))
+		for i, place := range places {
 			p := &q.probes[i]
 			p.next = k.micros[min(place+1, last)]
 			all = append(all, hearing{k.commits[place], func(j *judge) ([]Violation, error) {
@@ -121,9 +163,9 @@ func (k *checker) closeInquiries() {
 }
 
 func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
-	tables, tags, err := q.rows(ctx, j)
-	if err != nil {
-		return false, err
+	tables, tags, err := q.readableRows(ctx, j)
+	if err != nil || len(tags) == 0 || q.RuleOnly {
+		return len(tags) > 0, err
 	}
 	needed, err := q.needed(ctx, j, func(table string) bool { return slices.Contains(tables, table) })
 	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil }), err
@@ -150,20 +192,34 @@ func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string
 	return needed, nil
 }
 
-// rows names the tables and the rows that the commit inserted or updated.
-func (q *inquiry) rows(ctx context.Context, j *judge) (tables, tags []string, err error) {
-	var names []string
+// readableRows names those of the rows that the user may read, and their tables.
+func (q *inquiry) readableRows(ctx context.Context, j *judge) (tables, tags []string, err error) {
+	var claims map[string]json.RawMessage
+	if err := json.Unmarshal(q.Claims, &claims); err != nil {
+		return nil, nil, err
+	}
+	keys := map[*table][]string{}
 	for _, c := range q.changes {
 		t := j.eraAt(q.Commit).catalog[c.Table]
-		if t.Own || c.Values == nil {
-			continue
-		}
 		key := c.newKey(t)
 		for i, position := range t.Key {
 			key[i] = quote(key[i]) + "::" + t.Columns[position].Type.SQL
 		}
-		tables, names = append(tables, t.Name), append(names, tagOf(t, key))
+		keys[t] = append(keys[t], "("+strings.Join(key, ", ")+")")
 	}
-	err = j.conn.QueryRow(ctx, fmt.Sprintf("SELECT ARRAY[%s]::text[]", strings.Join(names, ", "))).Scan(&tags)
-	return tables, tags, err
+	for t, listed := range keys {
+		x := j.translation(&asked{}, claims, false)
+		s := x.source(t.Name, false)
+		sql := fmt.Sprintf("SELECT ARRAY(SELECT %s FROM %s WHERE (%s) IN (VALUES %s) AND %s)",
+			s.tag(), x.from(s), strings.Join(s.key(), ", "), strings.Join(listed, ", "), x.readable(s))
+		if x.err != nil {
+			return nil, nil, x.err
+		}
+		var found []string
+		if err := j.conn.QueryRow(ctx, sql, x.args...).Scan(&found); err != nil {
+			return nil, nil, err
+		}
+		tables, tags = append(tables, t.Name), append(tags, found...)
+	}
+	return tables, tags, nil
 }

@@ -1,12 +1,48 @@
 package check
 
 import (
+	"hash/crc32"
 	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
+
+func rowID(table string, key []byte) uint64 {
+	return uint64(crc32.ChecksumIEEE(append([]byte(table), key...)))
+}
+
+func doubtOf(c Commit, entered []Touch, patch Commit, who string, queries ...protocol.Query) Doubt {
+	d := Doubt{Commit: c.End, Patch: patch.End, Claims: []byte(`{"sub": "` + who + `"}`), Queries: queries}
+	for _, touch := range entered {
+		d.Rows = append(d.Rows, rowID(touch.Table, touch.Key))
+	}
+	return d
+}
+
+func TestADoubtOfALargeCommitGoesByTheRowsThatEntered(t *testing.T) {
+	t.Parallel()
+	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)
+	large := f.commit(`INSERT INTO "Note" VALUES (6, 2, 1), (7, 1, 2)`)
+	joined := f.commit(`BEGIN; INSERT INTO "Team Member" VALUES (2, 'ann');
+		SELECT pg_logical_emit_message(true, '` + MarkPrefix + `', 'hot'); COMMIT`)
+	patch := f.commit(`UPDATE "Note" SET title = 'x' WHERE id = 5`)
+	hidden, inSight, unknown := large.Rows[0], large.Rows[1], patch.Rows[0]
+	f.config.RowID = rowID
+	var want []int64
+	for _, ruleOnly := range []bool{false, true} {
+		for _, entered := range [][]Touch{{hidden}, {inSight}, {hidden, inSight}, {hidden, unknown}, {}} {
+			d := doubtOf(large, entered, patch, "ann", topNotes)
+			d.RuleOnly = ruleOnly
+			f.config.Doubts = append(f.config.Doubts, d)
+		}
+		want = append(want, joined.Time.UnixMicro(), 0, 0, 0, 0)
+	}
+	if got := f.finish().LetIn; !slices.Equal(got, want) {
+		t.Errorf("the rows were let in at %v, want %v", got, want)
+	}
+}
 
 func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
 	t.Parallel()
@@ -16,8 +52,9 @@ func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
 	f.commit(`UPDATE "Note" SET title = 'x' WHERE id = 5`)
 	joined := f.commit(`INSERT INTO "Team Member" VALUES (2, 'ann')`)
 	doubt := func(c Commit, who string, queries ...protocol.Query) Doubt {
-		return Doubt{Commit: c.End, Patch: joined.End, Claims: []byte(`{"sub": "` + who + `"}`), Queries: queries}
+		return doubtOf(c, c.Rows, joined, who, queries...)
 	}
+	f.config.RowID = rowID
 	broken := protocol.Query{Query: []byte(`{"from": "Note", "where": ["none", "=", 1]}`)}
 	f.config.Doubts = []Doubt{
 		doubt(hidden, "ann", oneNote, topNotes), doubt(inSight, "ann", oneNote, topNotes),

@@ -63,12 +63,13 @@ func (x *translation) from(s source) string {
 }
 
 // tag is an expression that names a row in the same way in every statement, and readably.
-func (s source) tag() string {
-	var key []string
+func (s source) tag() string { return tagOf(s.table, s.key()) }
+
+func (s source) key() (key []string) {
 	for _, position := range s.table.Key {
 		key = append(key, s.alias+"."+s.table.Columns[position].sql())
 	}
-	return tagOf(s.table, key)
+	return key
 }
 
 // tagOf leaves out the padding of a char(n), which Postgres's rows have and a replica's lack.

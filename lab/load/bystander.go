@@ -39,7 +39,7 @@ func (t *timeline) sumUpBystanders(summary *measure.Tally, schedule part.Schedul
 			continue
 		}
 		from := change.time.Add(-justBefore)
-		until := change.time.Add(max(leastShadow, time.Duration(change.lastMS)*time.Millisecond))
+		until := change.time.Add(max(leastShadow, time.Duration(max(change.lastMS, change.doubtedMS))*time.Millisecond))
 		first := sort.Search(int(index), func(i int) bool { return t.commits[i].time >= from })
 		var longestMS float32
 		for i := first; i < len(t.commits) && t.commits[i].time <= until; i++ {

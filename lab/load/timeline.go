@@ -46,6 +46,13 @@ type timeline struct {
 	owed    []int32                 // scratch, in commits
 	doubted []int32                 // likewise
 	certain []int32                 // those of owed that changed a row that the client held
+	entered []entry                 // scratch: the rows for which the others are owed or doubted
+}
+
+// entry is a row that is new to a client, with the commit that last changed it.
+type entry struct {
+	commit int32
+	row    part.RowID
 }
 
 type commit struct {
@@ -56,6 +63,7 @@ type commit struct {
 	lastMS  float32 // of the deliveries that are not in doubt
 
 	large       bool    // it is hot, changes many rows, or migrates a table
+	doubtedMS   float32 // like lastMS, of the deliveries whose doubts are RuleOnly
 	bystanderMS float32 // like lastMS, of the patches that no large commit had a part in
 }
 
@@ -187,7 +195,7 @@ func (t *timeline) join(all bool) {
 // makes a long wait, the checker asks SQL whether the row was in sight.
 func (t *timeline) sample(d delivery) {
 	t.auditReplaced(d)
-	t.owed, t.doubted, t.certain = t.owed[:0], t.doubted[:0], t.certain[:0]
+	t.owed, t.doubted, t.certain, t.entered = t.owed[:0], t.doubted[:0], t.certain[:0], t.entered[:0]
 	unexplained := 0
 	for _, c := range d.changes {
 		explained := len(t.owed) + len(t.doubted)
@@ -230,7 +238,7 @@ func (t *timeline) sample(d delivery) {
 			!slices.Contains(t.certain, index) {
 			t.doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
-				Hot: c.hot,
+				Hot: c.hot, Rows: t.rowsThatEntered(index),
 			})
 			continue
 		}
@@ -245,6 +253,15 @@ func (t *timeline) sample(d delivery) {
 			c.bystanderMS = max(c.bystanderMS, float32(d.at.MS(c.time)))
 		}
 	}
+}
+
+func (t *timeline) rowsThatEntered(commit int32) (rows []uint64) {
+	for _, e := range t.entered {
+		if e.commit == commit {
+			rows = append(rows, uint64(e.row))
+		}
+	}
+	return rows
 }
 
 // suspectHotCommits has the checker find out whether a hot commit in the patch's span changed the client's access. The
@@ -273,7 +290,11 @@ func (c *commit) delivered(at measure.Time) { c.lastMS = max(c.lastMS, float32(a
 func (t *timeline) doubt(d measure.Doubt) {
 	if counted, ok := t.tally.Doubt(d); ok && !counted.Access {
 		i := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version >= counted.Commit })
-		t.commits[i].delivered(counted.Until)
+		if c := &t.commits[i]; counted.RuleOnly {
+			c.doubtedMS = max(c.doubtedMS, float32(counted.Until.MS(c.time)))
+		} else {
+			c.delivered(counted.Until)
+		}
 	}
 }
 
@@ -312,11 +333,12 @@ func (t *timeline) collect(c change, from, to uint64) {
 		if t.commits[touched.commit].version > to || touched.op == part.Migrate {
 			continue
 		}
-		if c.columns == nil && touched.created {
-			t.owed = append(t.owed, touched.commit)
-			return
-		} else if c.columns == nil {
-			t.doubted = append(t.doubted, touched.commit)
+		if c.columns == nil {
+			if t.entered = append(t.entered, entry{touched.commit, c.row}); touched.created {
+				t.owed = append(t.owed, touched.commit)
+			} else {
+				t.doubted = append(t.doubted, touched.commit)
+			}
 			return
 		}
 		was := content{sum: c.was}

@@ -8,9 +8,14 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot, and of those about
-// Access. The rest count as if the checker had not answered.
-const maxDoubts = 200
+const (
+	// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot, and of those about
+	// Access. The rest count as if the checker had not answered.
+	maxDoubts = 200
+	// maxRuleDoubts is how many more that are Hot are kept, as RuleOnly. One grant can let a hot commit's rows in for a crowd,
+	// and the longest of those waits is a figure.
+	maxRuleDoubts = 5000
+)
 
 // Doubt is a sample of Commit or HotCommit that may be too long: the commit changed only rows that were new to the client, and a
 // later one may have let them in.
@@ -20,6 +25,8 @@ type Doubt struct {
 	Hot           bool // the commit was made by a script with every_s
 	Claims        json.RawMessage
 	Queries       []protocol.Query
+	Rows          []uint64 // the part.RowID of each row of the commit that the patch brought
+	RuleOnly      bool     // the checker is to ask only when the user could first read one, which is quick
 
 	// Access says that the doubt is the other way round: the patch moved many rows that no commit had changed, and this
 	// hot commit, of which it had no row, may have granted or revoked them. It is a sample only if the checker says so.
@@ -29,7 +36,7 @@ type Doubt struct {
 	Others   Time // which is no shorter than the commit's other deliveries, up to this time
 }
 
-// Doubt holds a sample back until Settle. To make room, it may count one in full, and returns that.
+// Doubt holds a sample back until Settle. To make room, it may count one in full or make it RuleOnly, and returns that.
 func (t *Tally) Doubt(d Doubt) (counted Doubt, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -55,16 +62,22 @@ func (t *Tally) doubt(d Doubt) (counted Doubt, ok bool) {
 	t.Doubts = slices.Insert(t.Doubts, i, d)
 	alike, shortest := 0, 0
 	for i := range t.Doubts {
-		if t.Doubts[i].Hot == d.Hot && t.Doubts[i].Access == d.Access {
+		if other := &t.Doubts[i]; other.Hot == d.Hot && other.Access == d.Access && other.RuleOnly == d.RuleOnly {
 			alike, shortest = alike+1, i
 		}
 	}
-	if alike > maxDoubts {
-		counted, ok = t.Doubts[shortest], true
-		t.Doubts = slices.Delete(t.Doubts, shortest, shortest+1)
+	if alike <= maxDoubts || d.RuleOnly && alike <= maxRuleDoubts {
+		return Doubt{}, false
+	}
+	counted = t.Doubts[shortest]
+	t.Doubts = slices.Delete(t.Doubts, shortest, shortest+1)
+	if d.Hot && !d.Access && !d.RuleOnly {
+		counted.RuleOnly, counted.Queries = true, nil
+		t.doubt(counted)
+	} else {
 		t.count(counted, 0)
 	}
-	return counted, ok
+	return counted, true
 }
 
 // Settle counts each of Doubts from the time at which its rows were let in, or in full if that is 0 or not given.

@@ -71,6 +71,24 @@ func TestOnlyTheLongestDoubtsAreHeldBackAndNoneIsLost(t *testing.T) {
 	}
 }
 
+func TestFurtherDoubtsOfHotCommitsAreKeptForTheRuleAloneAndNoneIsLost(t *testing.T) {
+	tally, all := NewTally(), func(Second) bool { return true }
+	const doubts = maxDoubts + maxRuleDoubts + 50
+	for ms := range Time(doubts) {
+		tally.Doubt(Doubt{From: 1, Until: 1 + (doubts-ms)*1000, Hot: true})
+	}
+	if h := tally.Sum(all, HotCommit); h.Count != 50 || h.Max != 50 {
+		t.Errorf("%d samples of up to %v ms are counted at once", h.Count, h.Max)
+	}
+	if tally.Doubts[maxDoubts-1].RuleOnly || !tally.Doubts[maxDoubts].RuleOnly {
+		t.Error("it is not the longest that keep their queries")
+	}
+	tally.Settle(nil)
+	if h := tally.Sum(all, HotCommit); h.Count != doubts || tally.Hot[0].LastMS != doubts {
+		t.Errorf("%d samples of up to %v ms are counted in the end", h.Count, tally.Hot[0].LastMS)
+	}
+}
+
 func TestAStepMovesNeitherTheClockNorACommit(t *testing.T) {
 	s := Steady{Clock: NewClock()}
 	start := s.Clock.origin

@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
 )
 
 // The contents of a run's folder.
@@ -51,10 +52,13 @@ func (o *Observation) Check(ctx context.Context, dir, replay string, states int)
 	config := check.Config{
 		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir), Rules: rules,
 		ByteOrder: o.ByteOrder, Hindrances: o.Hindrances, Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
+		RowID: func(table string, key []byte) uint64 { return uint64(part.NewRowID(part.TableID(table), key)) },
 	}
 	for _, d := range o.Tally.Doubts {
-		config.Doubts = append(config.Doubts,
-			check.Doubt{Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries, Access: d.Access})
+		config.Doubts = append(config.Doubts, check.Doubt{
+			Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries, Access: d.Access, RuleOnly: d.RuleOnly,
+			Rows: d.Rows,
+		})
 	}
 	slog.Info("checking histories and snapshots against SQL")
 	result, err := check.Run(ctx, config)
