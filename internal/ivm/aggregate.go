@@ -64,7 +64,7 @@ func (s *stage) recount(c *store.Change) {
 	n := s.node
 	s.Spend(1)
 	had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
-	if had && has && !differ(c, n.decides) {
+	if had && has && !c.Alters(n.decides) {
 		return
 	}
 	if had {

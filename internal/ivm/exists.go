@@ -173,12 +173,12 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
 		switch {
 		case !had && !has:
-		case !differ(c, n.reads) && n.Hidden:
-		case !differ(c, n.reads) && (len(s.entries) <= shortList || !n.toOneListRow()):
+		case !c.Alters(n.reads) && n.Hidden:
+		case !c.Alters(n.reads) && (len(s.entries) <= shortList || !n.toOneListRow()):
 			s.replaceEvidence(c.Table, c.New)
 		default:
 			sameParents := had && has && !slices.ContainsFunc(n.Query.On, func(j query.Join) bool {
-				return !sameCell(c.Old.Row.Cell(j.Child), c.New.Row.Cell(j.Child))
+				return !c.Old.Row.Cell(j.Child).Same(c.New.Row.Cell(j.Child))
 			})
 			if sameParents {
 				reversal{stage: s, until: until, adds: true, admits: true, expels: true}.follow(n, c.New.Row)

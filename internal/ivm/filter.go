@@ -62,7 +62,7 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	if had {
 		was = f.locate(v, n, c.Old.Row)
 	}
-	sameVerdict := was.inside && !differ(c, n.decides)
+	sameVerdict := was.inside && !c.Alters(n.decides)
 	return was.found || has && !sameVerdict && f.locate(v, n, c.New.Row).inside
 }
 

@@ -137,7 +137,7 @@ func (s *stage) change(c *store.Change) {
 	stays := n.passes(&s.Reader, c.New.Row)
 	// If the row was judged before and its subqueries depend on nothing that changed, they have the same answers. Should
 	// their own rows have changed too, the exists operator has the row judged again.
-	sameVerdict := stays && was.inside && !differ(c, n.decides)
+	sameVerdict := stays && was.inside && !c.Alters(n.decides)
 	switch {
 	case sameVerdict && !was.found:
 	case sameVerdict && n.Query.Table.Compare(n.order, c.Old.Row, c.New.Row) == 0:

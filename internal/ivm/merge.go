@@ -60,7 +60,7 @@ func (r *run) mergeChanges() {
 			net[place].New, net[place].isFinal, net[place].bounced = c.New, isFinal, true
 		} else {
 			places[rowName{c.Table, string(r.key)}] = len(net)
-			net = append(net, netChange{Change: *c, isFinal: isFinal})
+			net = append(net, netChange{Change: store.Change{Table: c.Table, Old: c.Old, New: c.New}, isFinal: isFinal})
 		}
 	}
 	merged := make([]*store.Change, 0, len(net))

@@ -1,8 +1,6 @@
 package ivm
 
 import (
-	"slices"
-
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -16,17 +14,14 @@ import (
 // those together, to sort and join by, and has a relation for each piece.
 func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Several() }
 
-// planColumns completes a node's lists of columns, and sorts them.
+// planColumns completes a node's sets of columns.
 func (n *Node) planColumns() {
-	n.heeds = slices.Clone(n.reads)
+	n.heeds = n.reads
 	for column := range n.Query.Table.Columns {
 		if !n.Hidden && n.Query.Table.FamilyOf(column)&n.Query.Families != 0 {
-			n.heeds = append(n.heeds, column)
+			n.heeds = n.heeds.With(column)
 		}
 	}
-	slices.Sort(n.decides)
-	slices.Sort(n.reads)
-	slices.Sort(n.heeds)
 }
 
 // ignoresSome reports whether the node keeps less than whole rows.
@@ -34,7 +29,7 @@ func (n *Node) ignoresSome() bool { return n.Hidden || n.Query.Families != 0 }
 
 // ignores reports whether a change alters only columns that the node neither reads nor keeps. A piece may therefore have an
 // older version than its row, but has had the same cells ever since, which is all that a resume asks of a version.
-func (n *Node) ignores(c *store.Change) bool { return n.ignoresSome() && !differ(c, n.heeds) }
+func (n *Node) ignores(c *store.Change) bool { return n.ignoresSome() && !c.Alters(n.heeds) }
 
 // keep returns a copy of a stored row, with only some of its families unless those are none.
 func (r *run) keep(t *row.Table, found store.Stored, families row.Families) rows.Row {

@@ -22,6 +22,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
 )
 
 // Plan is how to run every form of one shape.
@@ -55,15 +56,15 @@ type Node struct {
 	// Hidden says that its rows only serve a read rule or an aggregate, and are never sent.
 	Hidden bool
 
-	number  int        // in Plan.Lists, or -1 for a subquery
-	list    *Node      // the node itself, or the list whose condition this subquery is part of
-	below   []*Node    // of a list: its subqueries at any depth
-	order   []row.Sort // in which a list keeps its rows
-	export  int        // the number of its first export
-	decides []int      // the columns on which it depends whether a row passes, once it has passed the Source's tests,
+	number  int           // in Plan.Lists, or -1 for a subquery
+	list    *Node         // the node itself, or the list whose condition this subquery is part of
+	below   []*Node       // of a list: its subqueries at any depth
+	order   []row.Sort    // in which a list keeps its rows
+	export  int           // the number of its first export
+	decides store.Columns // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
-	reads    []int          // those, and the columns of the tests
-	heeds    []int          // those, and the columns of the families that it keeps (piece.go)
+	reads    store.Columns  // those, and the columns of the tests
+	heeds    store.Columns  // those, and the columns of the families that it keeps (piece.go)
 	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
 	// Of a subquery:
@@ -122,9 +123,9 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
 	if p.Kind == query.ValueSet {
-		n.reads = append(n.reads, p.gather)
+		n.reads = n.reads.With(p.gather)
 	}
-	n.decides, n.reads = append(n.decides, q.Aggregate.Columns()...), append(n.reads, q.Aggregate.Columns()...)
+	n.decides, n.reads = n.decides.With(q.Aggregate.Columns()...), n.reads.With(q.Aggregate.Columns()...)
 	fed, byKey := parent == nil && p.Kind == query.PersonalRows, parent != nil && query.NamesKey(q.On, parent.Query.Table)
 	if (fed || byKey) && n.isPinned() && q.Aggregate == nil {
 		if n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret); byKey {
@@ -147,13 +148,13 @@ func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 	n.Source = access.NewSource(q.Table, q.On, q.Where, readOrder, p.secret)
 	p.nodes, p.tables = append(p.nodes, n), p.tables|rows.TableBit(q.Table.ID)
 	for _, j := range q.On {
-		n.decides = append(n.decides, j.Child)
+		n.decides = n.decides.With(j.Child)
 	}
 	for _, c := range n.Source.Rest {
-		n.decides = appendColumns(n.decides, c)
+		n.decides = n.decides.With(appendColumns(nil, c)...)
 		p.addSubqueries(n, c)
 	}
-	n.reads = appendColumns(slices.Clone(n.decides), conjunction(n.Source.Tests))
+	n.reads = n.decides.With(appendColumns(nil, conjunction(n.Source.Tests))...)
 }
 
 // putCheapPartsFirst orders each and and each or of a generic condition by the number of subqueries in their parts, and returns

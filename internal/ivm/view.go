@@ -417,25 +417,3 @@ func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {
 func (n *Node) passes(r *access.Reader, cells row.Row) bool {
 	return cells != nil && r.Passes(n.Query.Table, n.Source.Tests, cells)
 }
-
-// differ reports whether a change adds or removes its row, or alters one of some columns, which are sorted.
-func differ(c *store.Change, columns []int) bool {
-	old, now := c.Old.Row, c.New.Row
-	if old == nil || now == nil {
-		return true
-	}
-	var was, is row.Cell
-	read := 0
-	for _, column := range columns {
-		for ; read <= column; read++ {
-			was, old = old.Next()
-			is, now = now.Next()
-		}
-		if !sameCell(was, is) {
-			return true
-		}
-	}
-	return false
-}
-
-func sameCell(a, b row.Cell) bool { return (a == nil) == (b == nil) && string(a) == string(b) }

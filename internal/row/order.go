@@ -49,8 +49,11 @@ func (t *Type) Equal(a, b Cell) bool {
 	} else if !t.Canonical() {
 		return t.Compare(a, b) == 0
 	}
-	return bytes.Equal(a, b) && (a == nil) == (b == nil)
+	return a.Same(b)
 }
+
+// Same reports whether two cells have the same bytes, and are both NULL or both not.
+func (c Cell) Same(other Cell) bool { return bytes.Equal(c, other) && (c == nil) == (other == nil) }
 
 // Compare orders two rows of the table.
 func (t *Table) Compare(order []Sort, a, b Row) int {

@@ -162,7 +162,7 @@ func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
 		}
 		place = len(c.edits)
 		c.places[string(c.key)] = place
-		c.edits = append(c.edits, Change{t, old, old})
+		c.edits = append(c.edits, Change{Table: t, Old: old, New: old})
 	}
 	return &c.edits[place]
 }

@@ -99,6 +99,8 @@ type Cursor interface {
 type Change struct {
 	Table    *row.Table
 	Old, New Stored
+
+	altered uint64 // what Alters has found, or 0; it is read and written atomically
 }
 
 // Tick is one step of the copy. Its rows are never changed or reused.

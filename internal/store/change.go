@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Columns is a set of one table's columns. The zero Columns is empty.
+type Columns struct {
+	bits  uint64 // one for each column; those from sharedBit on have that together
+	later []int  // those columns, sorted
+}
+
+const sharedBit, comparedBit = 62, 63
+
+func bitOf(column int) uint64 { return 1 << min(column, sharedBit) }
+
+// With returns a set that has some more columns.
+func (s Columns) With(columns ...int) Columns {
+	for _, column := range columns {
+		if s.bits |= bitOf(column); column >= sharedBit {
+			at, _ := slices.BinarySearch(s.later, column)
+			s.later = slices.Insert(slices.Clip(s.later), at, column)
+		}
+	}
+	return s
+}
+
+// Alters reports whether the change adds or removes its row, or alters one of some columns. Thousands of views may ask
+// that, so the rows are compared only once. Any goroutine may call it.
+func (c *Change) Alters(columns Columns) bool {
+	if c.Old.Row == nil || c.New.Row == nil {
+		return true
+	}
+	altered := atomic.LoadUint64(&c.altered)
+	if altered == 0 {
+		altered = 1 << comparedBit
+		for column := range c.alteredColumns {
+			altered |= bitOf(column)
+		}
+		atomic.StoreUint64(&c.altered, altered)
+	}
+	if altered &= columns.bits; altered != 1<<sharedBit {
+		return altered != 0
+	}
+	for column := range c.alteredColumns {
+		if _, found := slices.BinarySearch(columns.later, column); found {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Change) alteredColumns(yield func(int) bool) {
+	var was, is row.Cell
+	for column, old, now := 0, c.Old.Row, c.New.Row; len(old) > 0 && len(now) > 0; column++ {
+		was, old = old.Next()
+		if is, now = now.Next(); !was.Same(is) && !yield(column) {
+			return
+		}
+	}
+}
