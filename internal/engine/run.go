@@ -151,7 +151,7 @@ func (r *run) dispatch() {
 	for wanted := min(r.unsure+1+int(backlog/wakeTime), r.config.Workers); r.awake < wanted; r.awake++ {
 		r.work.Signal()
 	}
-	if backlog > rushTime {
+	if backlog > rushTime || r.hub.Views().IsMatching() {
 		cores.Rush()
 	}
 }
@@ -229,7 +229,7 @@ func (r *run) takeBatch(batch *[]*sched.Run) {
 			break
 		}
 		*batch, work = append(*batch, run), work+run.Expected()
-		if class := run.Class(); class != sched.Upkeep && class != sched.Awaited && class != sched.Bulk {
+		if class := run.Class(); !class.KeepsUp() {
 			break
 		}
 	}

@@ -49,7 +49,11 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	if n.ignores(c) {
 		return false
 	}
-	had, has := f.passes(n, c.Old.Row), f.passes(n, c.New.Row)
+	has := f.passes(n, c.New.Row)
+	had := has
+	if c.Alters(n.reads) {
+		had = f.passes(n, c.Old.Row)
+	}
 	switch {
 	case !had && !has:
 		return false

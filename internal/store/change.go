@@ -28,6 +28,14 @@ func (s Columns) With(columns ...int) Columns {
 	return s
 }
 
+// WithOrder is With for the columns of an order.
+func (s Columns) WithOrder(order []row.Sort) Columns {
+	for _, by := range order {
+		s = s.With(by.Column)
+	}
+	return s
+}
+
 // Alters reports whether the change adds or removes its row, or alters one of some columns. Thousands of views may ask
 // that, so the rows are compared only once. Any goroutine may call it.
 func (c *Change) Alters(columns Columns) bool {

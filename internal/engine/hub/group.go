@@ -222,7 +222,7 @@ func (g *Group) Prefetch() {
 
 // Payer implements registry.Subscriber.
 func (g *Group) Payer(class sched.Class) *sched.Client {
-	if class == sched.Upkeep || class == sched.Bulk {
+	if class.KeepsUp() {
 		return &g.upkeep
 	}
 	return &g.opening
@@ -271,6 +271,10 @@ func (g *Group) bindingClass() sched.Class {
 		return sched.Arriving
 	case g.queries.count.unanswered > 0:
 		return sched.Opening
+	case g.patcher.timer.prompt:
+		return sched.Awaited
+	case g.queries.count.unready == 0:
+		return sched.Rebinding
 	}
 	return sched.Bulk
 }

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -183,4 +184,49 @@ func TestViewsThatAreSeveralBurstsBehindCatchUpBeforeTheirClientsArePatched(t *t
 	}
 	n.runUntil(func() bool { return n.Queue().Waiting() == 0 })
 	n.expect("patches", n.Stats.Patches-patches, 5000)
+}
+
+func TestAnOrdinaryCommitThatComesWhileItsViewIsHeldIsNotLeftInTheLine(t *testing.T) {
+	n, d := crowdOfOwnViews(t)
+	n.advance(n.ops(row.Update, "notice", 5000, func(i int) []int { return []int{5000 + (i+2500)%5000, 7} })...)
+	hits, repairs := n.stats.Hits, n.stats.Repairs
+	n.runUntil(func() bool { return n.stats.Hits-hits > 3500 })
+	n.advance(n.op(row.Update, "notice", 9999, 8))
+	n.slowest(d)
+	atMost(t, "repairs before its patch", n.stats.Repairs-repairs, 100)
+}
+
+// crowdThatGainsAccess has 600 users with five lists each, of projects that they are all about to join.
+func crowdThatGainsAccess(t *testing.T) (*node, []*device) {
+	const users, lists = 600, 5
+	n := newNode(t, slowReads(20))
+	n.notices(users)
+	n.insert("task", users*lists, func(i int) []int { return []int{i, i / lists, i} })
+	devices := n.crowd(users)
+	for i, d := range devices {
+		for limit := range lists {
+			d.open(fmt.Sprintf(`{"from": "task", "where": ["project", "=", {"param": "p"}], "limit": %d}`, 1+limit), i)
+		}
+	}
+	n.wait(time.Minute)
+	n.advance(n.ops(row.Insert, "member", users, func(i int) []int { return []int{i, 1000 + i} })...)
+	return n, devices
+}
+
+func TestAChangeOfAccessEndsForOneClientAfterAnother(t *testing.T) {
+	n, devices := crowdThatGainsAccess(t)
+	patches, hydrations := n.Stats.Patches, n.stats.Hydrations
+	n.runUntil(func() bool { return n.Stats.Patches-patches >= 100 })
+	atMost(t, "of 3,000 views, those that are hydrated before 100 clients have theirs", n.stats.Hydrations-hydrations, 1000)
+	n.slowest(devices...)
+}
+
+func TestAnOrdinaryCommitDoesNotWaitForTheNewViewsOfOthers(t *testing.T) {
+	n, devices := crowdThatGainsAccess(t)
+	for _, last := range []int{599, 598, 597} {
+		n.advance(n.op(row.Update, "notice", last, 7))
+		atMost(t, "work before its patch", n.slowest(devices[last]), promptly)
+		n.expect("its rows", devices[last].rows(), 6)
+		n.runFor(50 * time.Millisecond)
+	}
 }

@@ -51,6 +51,7 @@ const busyRetry = 20 * time.Millisecond
 // rowsChanged takes news of one of the group's views, from a tick that arrived at some time.
 func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	t := &p.timer
+	t.prompt = t.prompt || !bulk
 	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now()); {
 	case t.due == 0:
 		t.burst = bulk && !p.awaitsPromptNews()
@@ -141,7 +142,7 @@ func (p *patcher) awaitsOtherSockets() bool {
 }
 
 func (p *patcher) addLedger(e ledgerEntry) {
-	p.news.ledger = append(p.news.ledger, e)
+	p.news.ledger, p.timer.prompt = append(p.news.ledger, e), true
 	p.sendSoon()
 }
 
@@ -202,6 +203,7 @@ func (p *patcher) cut() (at registry.Stamp, ok bool) {
 	g, h := p.group, p.hub
 	if g.schema.mustMove || g.queries.count.rebinding > 0 || g.state == loading && g.queries.count.unready > 0 ||
 		g.session.is(sessionUnknown) {
+		p.hurryRebinding()
 		return at, false // the last of those to become ready wakes the group
 	}
 	span := p.span(g.state == loading)
@@ -212,6 +214,16 @@ func (p *patcher) cut() (at registry.Stamp, ok bool) {
 		ok = false
 	}
 	return at, ok
+}
+
+// hurryRebinding takes the new views that keep ordinary news from the client out of the line.
+func (p *patcher) hurryRebinding() {
+	for i := 0; p.timer.prompt && i < len(p.group.queries.all); i++ {
+		if s := p.group.queries.all[i]; s.complete && s.state.unready() {
+			s.views((*registry.View).Hurry)
+			s.common.views((*registry.View).Hurry)
+		}
+	}
 }
 
 // await has the group woken when a view has moved on, or without one at the next whole tick.
@@ -226,8 +238,9 @@ func (p *patcher) await(v *registry.View) {
 	}
 	if v == nil {
 		p.awaitsTick = true
-	} else if p.awaited = v; !p.timer.burst {
-		v.Hurry()
+	} else {
+		p.awaited = v
+		v.Hurry() // even for a burst, whose turn has come; the view may be in the line of a far larger one
 	}
 }
 

@@ -18,6 +18,8 @@ type patchTimer struct {
 
 	// burst says that all its news came to very many groups at once. Patches of other news may then pass this one.
 	burst bool
+	// prompt says that some of its news is of an ordinary commit, so that the bulk work which holds that up is hurried.
+	prompt bool
 	// excused says that something other than the node has put off the patch that is due, and socketWasBusy that the
 	// group's socket has.
 	excused, socketWasBusy bool
@@ -49,6 +51,7 @@ func (t *patchTimer) heldBySocket() { t.heldSince, t.excused, t.socketWasBusy = 
 
 // taken notes that a patch has taken all the news. Unblocked says that it has come to a later tick, or that none is awaited.
 func (t *patchTimer) taken(unblocked bool) {
+	t.prompt = t.prompt && !unblocked
 	if t.due, t.owedSince, t.burst, t.excused, t.socketWasBusy = 0, 0, false, false, false; unblocked {
 		t.heldSince = 0
 	}

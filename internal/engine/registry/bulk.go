@@ -82,10 +82,15 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 	return false
 }
 
-// Hurry says that ordinary news waits for the view's next repair.
+// Hurry says that news which is due waits for the view's next repair, or for its first hydration.
 func (v *View) Hurry() {
-	if base := v.base; base != nil && base.through <= v.through {
+	if base := v.base; base != nil && (base.through <= v.through || v.state == empty) {
 		base.Hurry()
+	}
+	if v.state == empty && v.class == sched.Bulk {
+		if v.class = sched.Awaited; v.waitsInBulk() {
+			v.schedule()
+		}
 	}
 	v.goOn()
 }

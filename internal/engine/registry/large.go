@@ -149,7 +149,7 @@ func (h *helper) Start() sched.Step {
 func (h *helper) Run(run *sched.Run) {
 	work := 0
 	if h.from < h.to {
-		work, h.from = h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to), h.to
+		work, h.from = h.to-h.from+h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to), h.to
 	}
 	cost := time.Duration(work+h.match()) * matchPrice
 	run.Spent(cost)
@@ -206,6 +206,9 @@ func (r *largeTicks) tellTruncated(l *largeTick) {
 		l.nextView = 0
 	}
 }
+
+// IsMatching reports whether views are held for a large tick, so that every core is needed.
+func (r *Registry) IsMatching() bool { return len(r.large.all) > 0 }
 
 // Stop cancels the registry's own tasks. No tick may follow.
 func (r *Registry) Stop() {

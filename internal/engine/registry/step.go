@@ -48,7 +48,9 @@ func (v *View) Start() sched.Step {
 	// A personal part is never ahead of its base. A new one does not start from before it was asked for: its base may have
 	// outlasted a migration, and an earlier snapshot may lack its tables.
 	if base != nil && base.known() < max(at.number, v.created, v.extra().outgrewAt+1) {
-		r.Await(base, v)
+		if r.Await(base, v); v.task.Class() <= sched.Opening {
+			base.Hurry()
+		}
 		return nil
 	}
 

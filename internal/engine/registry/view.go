@@ -255,12 +255,22 @@ func (v *View) scheduleAs(class sched.Class) {
 		if areBulkWork(v.hits, v.way) {
 			class = sched.Bulk
 		}
+		if class == sched.Bulk && haveOrdinaryWork(v.hits, v.way) { // which came while it was held, or waited for its base
+			class = sched.Awaited
+		}
 		q.Add(&v.task, v.account(class, q.Now), class, v.pinned.end.arrived)
 	}
 }
 
-// Wake implements Waiter, for a personal part that waits for its base.
-func (v *View) Wake() { v.scheduleAs(sched.Bulk) }
+// Wake implements Waiter, for a personal part that waits for its base. It keeps the place that it had out of the line.
+func (v *View) Wake() {
+	if class := v.task.Class(); class > sched.Awaited {
+		v.scheduleAs(sched.Bulk)
+	} else {
+		v.scheduleAs(class)
+		v.goOn()
+	}
+}
 
 // restart has the view hydrated again, even if a step of it has begun.
 func (v *View) restart() {

@@ -78,9 +78,10 @@ type Class uint8
 // The classes, most urgent first.
 const (
 	Upkeep     Class = iota // repairing a view, or sending a patch
-	Awaited                 // a bulk repair that an ordinary commit waits for, or that follows another of its view
+	Awaited                 // bulk work that an ordinary commit waits for, or a repair that follows another of its view
 	Opening                 // a connected client's new query
 	Bulk                    // upkeep that one commit causes for very many clients at once, and reopening their views
+	Rebinding               // the first look at a client whose access has changed, from which Bulk tasks follow
 	Arriving                // the queries of a client that has just connected
 	Long                    // the rest of a task that has used up a slice
 	Background              // what nobody waits for
@@ -96,12 +97,16 @@ var classes = [classCount]struct {
 	stretch time.Duration
 }{
 	Upkeep:     {"upkeep", 0, 0},
-	Awaited:    {"awaited", 0, 2},
+	Awaited:    {"awaited", TaskPrice, 2}, // just behind the upkeep of the same moment, which its patch can then include
 	Opening:    {"opening", 10 * time.Millisecond, 2},
 	Bulk:       {"bulk", 10 * time.Millisecond, 8},
+	Rebinding:  {"rebinding", 10 * time.Millisecond, 64}, // so far apart that one client's work ends before the next one's begins
 	Arriving:   {"arriving", 50 * time.Millisecond, 4},
 	Long:       {"long", 200 * time.Millisecond, 0},
 	Background: {"background", mostDebt + 2*spentDelay, 0}, // behind even the users who are deepest in debt
 }
 
 func (c Class) String() string { return classes[c].name }
+
+// KeepsUp reports whether the class's work follows from commits, and not from what a client has asked for.
+func (c Class) KeepsUp() bool { return c <= Rebinding && c != Opening }

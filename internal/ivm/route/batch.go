@@ -21,6 +21,7 @@ type Batch struct {
 	Apart []*row.Table
 
 	templates map[*row.Table][]*templateUse // as they were when it was begun
+	edits     int64                         // of the index's templates, by then
 	failure   atomic.Pointer[error]
 	altered   alteredJoins
 
@@ -154,12 +155,15 @@ func (b *Batch) sortWith(more []changeKey) {
 }
 
 // Missed calls hit for each change of a batch that has one of a view's keys, unless it is set apart. The keys must be
-// sorted, and the batch must have been begun.
+// sorted, the templates must have been added, and the batch must have been begun.
 func (x *Index[V]) Missed(b *Batch, templates []*Template, keys []Key, bounds Range, hit func(change int)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.makeKeys(x.isRegistered)
-	if b.addLaterKeys(templates); b.sorted == nil && len(b.keys) > 4*len(keys) {
+	if b.edits != x.edits.Load() {
+		b.addLaterKeys(templates)
+	}
+	if b.sorted == nil && len(b.keys) > 4*len(keys) {
 		b.sortWith(nil)
 	}
 	all := b.keys

@@ -72,6 +72,9 @@ func (ks *keyedRows) forget() {
 
 // appendChange adds the keys of a change's old and new row.
 func (k *keyer) appendChange(keys []changeKey, t *Template, c *store.Change, number int32) []changeKey {
+	if !c.Alters(t.keyed) {
+		return k.appendKeys(keys, t, c.New.Row, number)
+	}
 	start := len(keys)
 	keys = k.appendKeys(keys, t, c.Old.Row, number)
 	middle := len(keys)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -12,6 +13,7 @@ import (
 // templates is those under which changes are looked up.
 type templates struct {
 	mu      sync.Mutex
+	edits   atomic.Int64
 	byTable map[*row.Table][]*templateUse // never changed, only replaced: a Batch keeps the one that it was begun with
 }
 
@@ -75,6 +77,7 @@ func (ts *templates) edit(list []*Template, edit func([]*templateUse, int, *Temp
 		}
 	}
 	ts.byTable = byTable
+	ts.edits.Add(1)
 	return true
 }
 
@@ -82,5 +85,5 @@ func (ts *templates) edit(list []*Template, edit func([]*templateUse, int, *Temp
 func (ts *templates) Begin(b *Batch) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	b.templates = ts.byTable
+	b.templates, b.edits = ts.byTable, ts.edits.Load()
 }

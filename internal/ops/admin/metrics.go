@@ -46,7 +46,7 @@ var metrics = []metric{
 		"How long tasks wait beyond their due times. Users who are over their share cannot raise it."),
 	{name: "work_seconds_total", help: "Work done for users, as it was charged to them.", label: "class", stats: map[string]string{
 		"upkeep": "work_upkeep_us", "awaited": "work_awaited_us", "opening": "work_opening_us", "bulk": "work_bulk_us",
-		"arriving": "work_arriving_us", "long": "work_long_us", "background": "work_background_us",
+		"rebinding": "work_rebinding_us", "arriving": "work_arriving_us", "long": "work_long_us", "background": "work_background_us",
 	}},
 	one("schema", "schema", "Migrations that the node has followed in this epoch."),
 	one("groups_migrating", "groups_migrating", "Groups that have yet to move on to the latest schema."),
