@@ -49,12 +49,17 @@ type thawer struct {
 
 var freezers = sync.Pool{New: func() any { return new(freezer) }}
 
+// MayFreeze reports whether the view is small enough.
+func (v *View) MayFreeze() bool {
+	return len(v.routes.keys)+v.Places() <= mostFrozen && v.result.Rows.Len() <= 2*mostFrozen
+}
+
 // Freeze returns the view's state, unless that is large. If it does, the View is closed. The view's last
 // run must have succeeded.
 func (v *View) Freeze() (Frozen, bool) {
 	if v.lists == nil {
 		return Frozen{}, true
-	} else if len(v.routes.keys)+v.Places() > mostFrozen || v.result.Rows.Len() > 2*mostFrozen {
+	} else if !v.MayFreeze() {
 		return Frozen{}, false
 	}
 	if !v.holds.exact {
@@ -64,8 +69,8 @@ func (v *View) Freeze() (Frozen, bool) {
 	defer freezers.Put(f)
 	f.out, f.sent, f.unsent = f.out[:0], v.result.Rows.AppendRows(f.sent[:0]), 0
 	f.sets = append(append(append(f.sets[:0], v.result.Rows, v.result.Mentions), v.result.Exports...), v.feeds...)
+	f.word(uint64(v.holds.bytes))
 	f.routes(&v.routes)
-	f.numbers(v.holds.bytes)
 	rest := unserialized{own: v.own, driven: v.routes.driven}
 	for i := range v.lists {
 		if f.list(&v.lists[i], v.plan.Lists[i]); v.lists[i].totals != nil {
@@ -109,6 +114,11 @@ func (f *Frozen) sets(plan *Plan) (result, feeds []rows.Set) {
 	return all[:2+plan.exports], all[2+plan.exports:]
 }
 
+func (f *Frozen) addHeldBytes(more int) {
+	_, _, data := f.bundle.Contents()
+	binary.LittleEndian.PutUint64(data, binary.LittleEndian.Uint64(data)+uint64(more))
+}
+
 func (f *Frozen) read(v *View, last Result) {
 	_, unsent, data := f.bundle.Contents()
 	result, feeds := f.sets(v.plan)
@@ -122,9 +132,9 @@ func (f *Frozen) read(v *View, last Result) {
 	if f.rest != nil {
 		t.unserialized = *f.rest
 	}
+	bytes := int(t.word())
 	t.routes(&v.routes)
 	v.feeds, v.own = slices.Concat(feeds), t.own
-	bytes := t.number()
 	v.holds = holds{f.bundle.Table(), append(v.holds.rows, unsent...), bytes, bytes, true}
 	v.lists = slices.Grow(v.lists, len(v.plan.Lists))[:len(v.plan.Lists)]
 	for i := range v.lists {

@@ -16,12 +16,18 @@ func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Sever
 
 // planColumns completes a node's sets of columns.
 func (n *Node) planColumns() {
-	n.heeds = n.reads
-	for column := range n.Query.Table.Columns {
-		if !n.Hidden && n.Query.Table.FamilyOf(column)&n.Query.Families != 0 {
-			n.heeds = n.heeds.With(column)
+	if n.heeds = n.reads; !n.Hidden {
+		n.heeds = n.heeds.Union(columnsIn(n.Query.Table, n.Query.Families))
+	}
+}
+
+func columnsIn(t *row.Table, families row.Families) (columns store.Columns) {
+	for column := range t.Columns {
+		if t.FamilyOf(column)&families != 0 {
+			columns = columns.With(column)
 		}
 	}
+	return columns
 }
 
 // ignoresSome reports whether the node keeps less than whole rows.

@@ -40,6 +40,7 @@ type Plan struct {
 	exports    int
 	sites      map[*access.Cover]*site // for the covers of the root, and of every driver
 	childSites map[*access.Cover]*site // for those of the root that have ChildTerms
+	swappings  []swapping              // for each table
 	secret     func(*row.Index) bool
 
 	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
@@ -85,6 +86,7 @@ func NewPlan(form query.Form) *Plan {
 	}
 	for _, n := range p.nodes {
 		n.planColumns()
+		p.planSwaps(n)
 	}
 	p.planRoutes()
 	p.planMerges()

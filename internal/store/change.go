@@ -28,6 +28,12 @@ func (s Columns) With(columns ...int) Columns {
 	return s
 }
 
+// Union returns the columns of both sets.
+func (s Columns) Union(other Columns) Columns {
+	s.bits |= other.bits
+	return s.With(other.later...)
+}
+
 // WithOrder is With for the columns of an order.
 func (s Columns) WithOrder(order []row.Sort) Columns {
 	for _, by := range order {

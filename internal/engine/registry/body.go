@@ -43,18 +43,22 @@ func (b *body) freeze() {
 }
 
 // Most views that are hit are not hit again for a long time. So a step that has thawed one freezes it again, while its memory
-// is still in the processor's cache. Only a view that has two steps within busyTicks is left to the freezer.
+// is still in the processor's cache. Only a view that two steps within busyTicks have needed thawed is left to the freezer, or
+// to a later step that could have done with a swap.
 const busyTicks = 128
 
-// isBusy reports whether a step at a tick is to leave the body thawed.
-func (b *body) isBusy(at *tick) bool {
-	return b.running != nil || b.frozen.Mark-uint32(at.number) <= busyTicks
-}
-
-// refreeze follows a repair of a view that is not busy.
-func (b *body) refreeze(at *tick) {
-	b.freeze()
-	b.frozen.Mark = uint32(at.number) + busyTicks
+// cool follows a repair. It takes the body as it was before that, and whether a swap would have done. It returns how many
+// places it has frozen.
+func (b *body) cool(before body, at *tick, swaps bool) (places int) {
+	mark := before.frozen.Mark
+	if isBusy := before.running != nil && !swaps || mark-uint32(at.number) <= busyTicks; !isBusy && b.running.MayFreeze() {
+		places = b.running.Places()
+		b.freeze()
+	}
+	if b.frozen.Mark = mark; !swaps || before.running == nil {
+		b.frozen.Mark = uint32(at.number) + busyTicks
+	}
+	return places
 }
 
 // skipTo is ivm.View.SkipTo.

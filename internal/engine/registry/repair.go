@@ -62,6 +62,29 @@ func (p *plan) endsMerge(h hit) bool {
 		h.change == allChanges && p.build().EndsMerge(nil)
 }
 
+// movesRows reports whether any of the step's hits needs the view's operators.
+func (s *step) movesRows() bool {
+	plan := s.view.plan
+	return s.hydrates || plan.registry.config.Unfiltered || slices.ContainsFunc(s.hits, func(h hit) bool {
+		return h.change < 0 || h.tick.truncates(plan) || plan.build().MovesRows(&h.tick.Changes[h.change])
+	})
+}
+
+// swap takes in hits that move no row, unless the view has to be thawed for that. It needs no lock.
+func (s *step) swap() bool {
+	v := s.view
+	for _, h := range s.hits {
+		s.in.Changes = append(s.in.Changes, &h.tick.Changes[h.change])
+	}
+	out, grown, ok := v.body.frozen.Swap(&v.plan.registry.config.Env, v.plan.build(), s.last, s.in.Changes)
+	clear(s.in.Changes)
+	if s.in.Changes, s.size = s.in.Changes[:0], s.size+grown; ok && (out.Rows != s.last.Rows || grown != 0) {
+		s.from = s.hits[0].tick
+	}
+	s.out = out
+	return ok
+}
+
 // takeIn repairs the view, or hydrates it again if that is cheaper or some change is not known. It needs no lock.
 func (s *step) takeIn(body *ivm.View) {
 	env := &s.view.plan.registry.config.Env

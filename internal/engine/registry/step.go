@@ -59,7 +59,7 @@ func (v *View) Start() sched.Step {
 	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
 		s.class = sched.Bulk
 	}
-	s.first, s.last = v.state == empty, v.newest.Result
+	s.first, s.last, s.size = v.state == empty, v.newest.Result, v.Size()-viewSize
 	v.warmth.use()
 	s.givesUp = s.first && !v.plan.worthGathering()
 	if v.state == behind {
@@ -117,9 +117,14 @@ func (s *step) price(work int) time.Duration {
 // Run implements sched.Step.
 func (s *step) Run(run *sched.Run) {
 	v, plan, env := s.view, s.view.plan.build(), &s.view.plan.registry.config.Env
+	moves := s.movesRows()
+	if !moves && v.body.running == nil && s.swap() {
+		run.Spent(s.price(s.out.Work))
+		return
+	}
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
 	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
-	isBusy := v.body.isBusy(s.tick)
+	before := v.body
 	switch args := v.Key().ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()
@@ -137,10 +142,10 @@ func (s *step) Run(run *sched.Run) {
 	case s.out.Err != nil:
 	case s.first:
 		v.body.freeze()
-	case !isBusy:
+	default:
 		const placesPerRead = 16
-		run.Spent(time.Duration(v.body.running.Places()/placesPerRead) * sched.ReadPrice)
-		v.body.refreeze(s.tick)
+		frozen := v.body.cool(before, s.tick, !moves && s.out.RowsChanged)
+		run.Spent(time.Duration(frozen/placesPerRead) * sched.ReadPrice)
 	}
 	run.Spent(s.price(s.out.Work))
 }

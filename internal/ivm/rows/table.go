@@ -73,6 +73,14 @@ func (t *Table) Tuple(cells row.Row, key []byte) Row {
 	return t.intern(&content{cells: cells, key: key})
 }
 
+// IsAmong reports whether one of some rows has these key cells.
+func (t *Table) IsAmong(rows []Row, table uint32, key []byte) bool {
+	class := t.class(table, key)
+	return slices.ContainsFunc(rows, func(r Row) bool {
+		return r.Key&^t.ownBits == class && r.Table() == table && bytes.Equal(r.KeyCells(), key)
+	})
+}
+
 // class returns what the Key of a row is without its own bits.
 func (t *Table) class(table uint32, key []byte) Key {
 	return Key(t.hasher.Key(table, key)) &^ t.ownBits
