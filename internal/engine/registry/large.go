@@ -22,8 +22,8 @@ const (
 	mostLarge = 4
 	// mostHelpers is how many cores may work on one tick.
 	mostHelpers = 8
-	// A helper takes about half a millisecond for so many changes, and a tenth of one under the lock for so many views.
-	changesAtOnce, viewsAtOnce = 256, 512
+	// A helper takes a millisecond or two for the keys of so many changes, and a tenth of one under the lock for so many views.
+	changesAtOnce, viewsAtOnce = 1024, 512
 )
 
 // largeTicks is the ticks whose changes are still being matched.

@@ -23,7 +23,7 @@ type repair struct {
 
 // mostChanges is how many changes cost about as much as hydrating the view again.
 func (v *View) mostChanges() int {
-	return cmp.Or(v.plan.registry.config.Env.Tuning.Slack, 64+2*int(v.hydrationWork))
+	return cmp.Or(v.plan.registry.config.Env.Tuning.Slack, 64+2*int(v.hydrationWork.Load()))
 }
 
 // takeHits chooses the tick of a repair, and moves the hits up to there from the view to the step.
@@ -132,8 +132,9 @@ func (s *step) listChanges(h hit) bool {
 	}
 	if h.change == allChanges {
 		s.listed = h.tick
-		s.run.Spent(time.Duration(len(h.tick.Changes)) * sched.CheckPrice)
-		s.in.Changes = h.tick.appendChanges(s.in.Changes, plan.build(), s.most+1)
+		var looked int
+		s.in.Changes, looked = h.tick.appendChanges(s.in.Changes, plan.build(), s.most+1)
+		s.run.Spent(time.Duration(looked) * sched.CheckPrice)
 	} else if h.change >= 0 && h.tick != s.listed {
 		s.in.Changes = append(s.in.Changes, &h.tick.Changes[h.change])
 	}

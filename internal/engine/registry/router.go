@@ -58,6 +58,8 @@ func (r *router) take(m *matcher) {
 			if r.charge(v, m.tick, hitLot) {
 				r.turnAway(v, m.tick)
 			}
+		case found.change == tooMany:
+			v.takeAll(m.tick)
 		default:
 			if v.unpaidHits++; v.unpaidHits%hitLot != 0 || r.charge(v, m.tick, hitLot) {
 				r.hit(v, m.tick, found.change)
@@ -82,10 +84,15 @@ func (r *router) hit(v *View, t *tick, change int32) {
 	}
 	// A view that much of a tick hits looks at all of that tick, so that its hits take little memory.
 	if most := max(64, min(len(t.Changes)/8, v.mostChanges())); v.gather(t, most) {
-		v.takesAll.Store(t.mark())
-		change = allChanges
+		v.takeAll(t)
+	} else {
+		v.hitAndSchedule(hit{tick: t, change: change}, sched.Upkeep)
 	}
-	v.hitAndSchedule(hit{tick: t, change: change}, sched.Upkeep)
+}
+
+func (v *View) takeAll(t *tick) {
+	v.takesAll.Store(t.mark())
+	v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Upkeep)
 }
 
 // turnAway counts a lot of hits that were in vain. Each time that those have doubled, the view may look for narrower routes.

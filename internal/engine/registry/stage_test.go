@@ -96,6 +96,22 @@ func TestALargeTickCostsTheLesserOfMatchingAndHydrating(t *testing.T) {
 	}
 }
 
+func TestALargeTickThatReachesEveryViewCostsNoProductOfTheTwo(t *testing.T) {
+	f := newFixture(t)
+	_, moves := f.boards(2000)
+	var broad []*reader
+	for i := range 300 {
+		broad = append(broad, f.open(fmt.Sprintf(`{"or": [["board", "<", %d], ["id", "<", 0]]}`, -1-i)))
+	}
+	f.work()
+	tick := f.commit(append(moves, f.post(-1, 0))...)
+	f.work()
+	f.expect("rows, and polled views", []any{broad[299].rowsAt(tick), f.Stats.Polled}, []int{1, 0})
+	if most := int64(3 * len(moves)); f.Stats.Hits > most {
+		t.Errorf("%d changes made %d hits, and may make %d", len(moves), f.Stats.Hits, most)
+	}
+}
+
 func TestATestWithoutValuesIsDecidedOnceForAllViews(t *testing.T) {
 	f := newFixture(t)
 	var last *reader

@@ -232,7 +232,7 @@ func (s *step) count() {
 		stats.Skips, stats.Rehydrations = stats.Skips+1, stats.Rehydrations+1
 	}
 	if s.hydrates {
-		v.hydrationWork = int32(min(work, math.MaxInt32))
+		v.hydrationWork.Store(int32(min(work, math.MaxInt32)))
 		stats.Hydrations, stats.HydrationWork = stats.Hydrations+1, stats.HydrationWork+work
 		cost.Hydrations, cost.HydrationWork = cost.Hydrations+1, cost.HydrationWork+work
 		return

@@ -180,12 +180,13 @@ func (t *tick) truncates(p *plan) bool {
 
 func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated) == 0 }
 
-// appendChanges adds the tick's changes that are in the tables of a plan to a list, until that has so many.
-func (t *tick) appendChanges(changes []*store.Change, plan *ivm.Plan, most int) []*store.Change {
-	for i := 0; i < len(t.Changes) && len(changes) < most; i++ {
+// appendChanges adds the tick's changes that are in the tables of a plan to a list, until that has so many. It also returns
+// how many it has looked at.
+func (t *tick) appendChanges(changes []*store.Change, plan *ivm.Plan, most int) (_ []*store.Change, i int) {
+	for ; i < len(t.Changes) && len(changes) < most; i++ {
 		if plan.Reads(t.Changes[i].Table) {
 			changes = append(changes, &t.Changes[i])
 		}
 	}
-	return changes
+	return changes, i
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -34,10 +35,10 @@ type View struct {
 
 	routing
 	id            ID
-	sameHash      ID    // the next in the viewTable
-	basePlace     int32 // among its base's dependents
-	hydrationWork int32 // of its latest hydration
-	size          int32 // in bytes
+	sameHash      ID           // the next in the viewTable
+	basePlace     int32        // among its base's dependents
+	hydrationWork atomic.Int32 // of its latest hydration; matching reads it without the lock
+	size          int32        // in bytes
 
 	state  state
 	class  sched.Class // of its hydration

@@ -27,11 +27,11 @@ const (
 	sortCost = 64
 )
 
-// parts yields the parts of a bucket in which a key may find views. A nil crowd has one.
-func (c *crowd) parts(all []registration, k *changeKey) iter.Seq[[]registration] {
+// parts yields the parts of a bucket in which some changes may find views. A nil crowd has one.
+func (c *crowd) parts(all []registration, changes Run) iter.Seq[[]registration] {
 	return func(yield func([]registration) bool) {
 		for i := 0; c != nil && i < len(c.runs); i++ {
-			if k.within(c.runs[i]) && !yield(all[:runLength]) {
+			if len(changes.within(c.runs[i])) > 0 && !yield(all[:runLength]) {
 				return
 			}
 			all = all[runLength:]
