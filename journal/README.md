@@ -673,3 +673,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1190](1190-the-target-on-the-flat-engine.md) The target on the flat engine
 - [1150](1150-a-session-can-be-ended.md) A session can be ended
 - [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
+- [1120](1120-a-large-commit-was-blamed-for-a-later-grant.md) The lab blamed a large commit for a later grant

@@ -57,7 +57,7 @@ func (m *migrator) begin() {
 		if g.schema.Ends != 0 {
 			g.planChores(g.schema.Ends)
 		}
-		g.enqueue(sched.Bulk)
+		g.enqueue(sched.Rebinding)
 	}
 }
 
