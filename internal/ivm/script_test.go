@@ -173,7 +173,10 @@ func (s *script) hydrate(name string, form query.Form, feeds []rows.Set) *script
 }
 
 // Hit implements route.Watcher.
-func (s *script) Hit(v *scriptView, change int) { v.hits = append(v.hits, change) }
+func (s *script) Hit(v *scriptView, changes route.Run) int {
+	v.hits = append(v.hits, changes.Change(0))
+	return 1
+}
 
 // Passed implements route.Watcher.
 func (s *script) Passed(*scriptView) {}
