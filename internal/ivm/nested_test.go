@@ -19,8 +19,11 @@ import (
 // routedChanges is a route.Watcher that notes which changes reach a view.
 type routedChanges map[int]bool
 
-func (r routedChanges) Hit(_ struct{}, change int) { r[change] = true }
-func (routedChanges) Passed(struct{})              {}
+func (r routedChanges) Hit(_ struct{}, changes route.Run) int {
+	r[changes.Change(0)] = true
+	return 1
+}
+func (routedChanges) Passed(struct{}) {}
 
 // Post n has the tags n%1000 and n%7, and the same two numbers in its jsonb column.
 func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
