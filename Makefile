@@ -1,6 +1,6 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
-.PHONY: build packages prepare dev release lint known mutants soak check upgrade docs postgres programs
+.PHONY: build packages prepare dev release lint known mutants soak check upgrade browser docs postgres programs
 .PHONY: test test-ts test-e2e test-huge test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab race-write
 
 # Only the race detector needs a C compiler.
@@ -132,6 +132,10 @@ check: node_modules
 FROM ?= ee4c080f
 upgrade: prepare
 	$(IN_SCRATCH) lab/upgrade/run.sh $(FROM)
+
+# Measures the client in Chromium: see lab/browser/README.md.
+browser: prepare
+	$(IN_SCRATCH) npm test -- --mode measure
 
 # Writes docs/api and llms.txt again. Run it after a change to an exported name, its comment, or the list of pages.
 docs: node_modules

@@ -1,10 +1,12 @@
 import { defineConfig } from "vitest/config";
 import { LastWords } from "./packages/testing/reporter.ts";
 
+/** By mode, what only `make known` and `make browser` run. The tests of open bugs are expected to fail. */
+const apart: Record<string, string> = { known: "packages/**/*.known.ts", measure: "lab/browser/measure.ts" };
+
 export default defineConfig(({ mode }) => ({
   test: {
-    // The tests of open bugs are expected to fail, so only `make known` runs them.
-    include: [mode === "known" ? "packages/**/*.known.ts" : "{packages,examples}/**/*.test.{ts,tsx}"],
+    include: [apart[mode] ?? "{packages,examples}/**/*.test.{ts,tsx}"],
     setupFiles: ["packages/testing/setup.ts"],
     reporters: ["default", new LastWords()],
     // The files mostly wait for servers and browsers, so several run at once even on two cores.

@@ -81,3 +81,27 @@ export function collationKey(text: Bytes): string {
   keys.set(text, (key = [...levels.map((level) => level.join("")), tie].join("\0")));
   return key;
 }
+
+/** By a character's bytes: the first letter of its key, unless it has none or its neighbors can change that. */
+const firstLetters = new Map<Bytes, string>();
+
+function letterAt(text: Bytes, at: number): string {
+  const c = text.slice(at, at + (Math.clz32(~text.charCodeAt(at) << 24) || 1));
+  let letter = firstLetters.get(c);
+  if (letter === undefined) {
+    letter = collationKey(c).slice(0, 3);
+    if (letter[0] === "\0" || /[·\u0e01-\u0ec4]/.test(toText(c))) letter = "";
+    firstLetters.set(c, letter);
+  }
+  return letter;
+}
+
+/** Compares two different texts as their keys do. The first characters that differ mostly decide, and then no key is made. */
+export function collatesBefore(a: Bytes, b: Bytes): boolean {
+  let at = 0;
+  while (a.charCodeAt(at) === b.charCodeAt(at)) at++;
+  while (a.charCodeAt(at) >> 6 === 2) at--;
+  const left = letterAt(a, at);
+  const right = letterAt(b, at);
+  return left && right && left !== right ? left < right : collationKey(a) < collationKey(b);
+}

@@ -1,7 +1,7 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
 import type { ColumnType } from "../query/schema.ts";
 import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
-import { collationKey } from "./collate.ts";
+import { collatesBefore } from "./collate.ts";
 import { foldText } from "./equality.ts";
 import { parseJson } from "./json.ts";
 import type { Stored } from "./stored.ts";
@@ -13,7 +13,7 @@ export type Sortable = number | bigint | string | null;
 /** NULL is the largest value. */
 export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
   if (a === b || a === null || b === null) return a === b ? 0 : a === null ? 1 : -1;
-  return (type.collated ? collationKey(a as Bytes) < collationKey(b as Bytes) : a < b) ? -1 : 1;
+  return (type.collated ? collatesBefore(a as Bytes, b as Bytes) : a < b) ? -1 : 1;
 }
 
 /** An integer is a number whenever one can hold it, so each has one form. */

@@ -40,7 +40,9 @@ export function lowerCase(way: string | undefined, text: string): string {
     const small = new Map(pairs.match(/../gu)?.map((pair) => [...pair] as [string, string]));
     const parts = new RegExp(`([^${kept}${laterCapitals}]+)|.`, "gu");
     let final: RegExp | undefined;
+    const unusual = new RegExp(`[\\x80-\\u{10ffff}${kept}]`, "u");
     lowerCases.set(way, (text) => {
+      if (!unusual.test(text)) return text.toLowerCase();
       if (plain === "simple") text = text.replaceAll("İ", "i");
       else if (usual && text.includes("Σ")) text = text.replace((final ??= finalSigma(difference)), "ς");
       // Until a node has spoken, JavaScript's own letters decide.

@@ -1,7 +1,7 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
 import { appLayout } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
-import { detach, forEachItem, hash, type Bytes } from "./bytes.ts";
+import { Reader, detach, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
 import { Table, type Row } from "./table.ts";
@@ -14,14 +14,20 @@ type Undo = readonly [table: Table, id: Sortable, before: Row | undefined];
 
 // Past this many bytes in one change, building the indexes again is cheaper than searching them for each row.
 const BULK_BYTES = 256 << 10;
+// Past this many, running the pending mutators again is cheaper than testing each row against their queries.
+const TESTED_BYTES = 16 << 10;
 
 export class Replica {
   layout = "";
   readonly schema: Schema;
   /** Of the confirmed rows. */
   digest = 0;
-  /** Each `rewind` begins a round. Within one, the confirmed rows stay the same, and guesses are only added. */
-  round = 1;
+  /** Rises with each `takeMoves`. */
+  round = 0;
+  /** Rises with each `rebase`. In between, guesses are only added, and the confirmed rows beneath them stay. */
+  rebases = 0;
+  /** So many pending writes are laid on the rows. */
+  laid = 0;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: Table[] = [];
   /** The layouts of `tables`, as JSON. */
@@ -68,47 +74,72 @@ export class Replica {
     return table;
   }
 
+  /** Also those that only the app knows, and some twice. */
+  get allTables(): Iterable<Table> {
+    return this.#byNameOrId.values();
+  }
+
   get size(): number {
     return this.tables.reduce((sum, table) => sum + table.rows.size, 0);
   }
 
-  /** Takes back all guesses, and changes the confirmed rows. If it throws, the replica is of no further use. */
-  apply({ layout, deletes, puts }: Change): void {
-    this.rewind();
-    for (const table of this.tables) {
-      if (layout || deletes.length + puts.length > BULK_BYTES) table.indexes.clear();
-      if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
-    }
-    forEachItem(deletes, (id, key) => {
-      const table = this.table(id);
-      const rowId = table.idOfKey(table.families ? key.slice(0, -2) : key);
-      const old = table.families ? table.rows.get(rowId) : undefined;
-      const left = table.held(old) & ~key.charCodeAt(key.length - 1);
-      this.#confirm(table, rowId, left ? table.parse(table.join(old!.bytes, left)) : undefined);
-    });
-    forEachItem(puts, (id, bytes) => {
-      const table = this.table(id);
-      const row = table.parse(layout ? bytes : detach(bytes));
-      const rowId = table.idOf(row);
-      const old = table.families && table.rows.get(rowId);
-      this.#confirm(table, rowId, old ? table.parse(table.join(bytes, table.held(row), old)) : row);
-    });
+  /** Changes the confirmed rows, and takes back all guesses if any depends on those. If it throws, the replica is of no further use. */
+  apply(change: Change): void {
+    Array.from(this.applying([change]));
   }
 
-  /** Returns what puts the rows back as they are now. After that, the replica can be shown, but takes no more changes. */
+  /** The same, with a step for each row. Nothing may read the replica between the steps. */
+  *applying(changes: readonly Change[]): Generator<void> {
+    for (const { layout, deletes, puts } of changes) {
+      const size = deletes.length + puts.length;
+      const bulk = layout || size > BULK_BYTES;
+      if (layout || (size > TESTED_BYTES && this.tables.some((table) => table.reads[0]))) this.rebase();
+      for (const table of this.tables) {
+        if (bulk) table.dropIndexes();
+        if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
+      }
+      for (const reader = new Reader(deletes); !reader.done; yield) {
+        const table = this.table(reader.varint());
+        const key = reader.take(reader.varint());
+        const id = table.idOfKey(table.families ? key.slice(0, -2) : key);
+        const old = this.#uncover(table, id);
+        const left = table.held(old) & ~key.charCodeAt(key.length - 1);
+        this.#confirm(table, id, left ? table.parse(table.join(old!.bytes, left)) : undefined);
+      }
+      for (const reader = new Reader(puts); !reader.done; yield) {
+        const table = this.table(reader.varint());
+        const bytes = reader.take(reader.varint());
+        const row = table.parse(layout || !this.#edits ? bytes : detach(bytes));
+        const id = table.idOf(row);
+        const old = this.#uncover(table, id);
+        this.#confirm(table, id, table.families && old ? table.parse(table.join(bytes, table.held(row), old)) : row);
+      }
+    }
+  }
+
+  /** Returns a confirmed row, which no guess covers any more. */
+  #uncover(table: Table, id: Sortable): Row | undefined {
+    if (table.beneath.has(id)) this.rebase();
+    return table.rows.get(id);
+  }
+
+  /** Returns what puts the confirmed rows back as they are now. After that, the replica can be shown, but takes no more changes. */
   undoer(): () => void {
-    const mark = this.#edits?.length;
+    const [mark, guesses] = [this.#edits?.length, [...this.#guesses]];
     return () => {
       for (const [table, id, before] of this.#edits?.splice(mark!).reverse() ?? []) {
-        table.indexes.clear(); // a damaged row may not sort
+        table.dropIndexes(); // a damaged row may not sort
         table.swap(id, before);
       }
+      this.#guesses = guesses;
+      this.rebase();
     };
   }
 
   #confirm(table: Table, id: Sortable, row: Row | undefined): void {
     const old = this.#edit(table, id, row);
     if (old) table.depart(id, old, row);
+    if (table.reads.some((read) => (old && read(old)) || (row && read(row)))) this.rebase();
     for (const bytes of table.pieces(old)) this.digest = (this.digest - hash(table.layout.id, bytes)) | 0;
     for (const bytes of table.pieces(row)) this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
   }
@@ -128,9 +159,18 @@ export class Replica {
     return this.#guesses.length;
   }
 
-  rewind(mark = 0): void {
-    this.round++;
+  rewind(mark: number): void {
     for (const undo of this.#guesses.splice(mark).reverse()) this.#edit(...undo);
+  }
+
+  /** Takes back all guesses. To be called when the pending writes change other than at their end. */
+  rebase(): void {
+    this.rewind((this.laid = 0));
+    this.rebases++;
+    for (const table of this.allTables) {
+      table.beneath.clear();
+      table.reads = [];
+    }
   }
 
   /** Returns the net effect of all edits since the last call. A row that came back unchanged keeps its identity. */
@@ -140,6 +180,7 @@ export class Replica {
       first.set(table, (first.get(table) ?? new Map()).set(id, before));
     }
     this.#edits = [];
+    this.round++;
     const moves = new Map<Table, Move[]>();
     for (const [table, rows] of first) {
       const list: Move[] = [];
@@ -166,16 +207,14 @@ export class Replica {
 
   /** Looks up a table's rows without the guesses. Unlike `confirmed`, it moves no row in any index. */
   confirmedIn(table: Table): (id: Sortable) => Row | undefined {
-    const before = new Map<Sortable, Row | undefined>();
-    for (const [guessed, id, row] of this.#guesses) if (guessed === table && !before.has(id)) before.set(id, row);
-    return (id) => (before.has(id) ? before : table.rows).get(id);
+    return (id) => (table.beneath.has(id) ? table.beneath : table.rows).get(id);
   }
 
-  forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
-    this.confirmed(() => {
-      for (const table of this.tables)
-        for (const row of table.rows.values()) for (const bytes of table.pieces(row)) visit(table.layout.id, bytes);
-    });
+  /** Visits the confirmed rows as they are at its first step, with a step for each. */
+  *visitingConfirmed(visit: (table: number, row: Bytes) => void): Generator<void> {
+    const lists = this.confirmed(() => this.tables.map((table) => [table, [...table.rows.values()]] as const));
+    for (const [table, rows] of lists)
+      for (const row of rows) for (const bytes of table.pieces(row)) yield visit(table.layout.id, bytes);
   }
 }
 

@@ -1,5 +1,6 @@
 /**
- * One table's rows, with a hash index on each column that a query has looked rows up by.
+ * One table's rows, with a hash index on each column that a query has looked rows up by, and an ordered one for each
+ * order in which queries keep asking for the first of many rows.
  *
  * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
@@ -10,46 +11,63 @@ import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { parseLiteral } from "./literal.ts";
+import { newOrdered, type Ordered } from "./ordered.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
-/** A row's cells never change; an update makes another. */
-export interface Row {
+/** A row, or a list of values by column. */
+export interface Cells {
+  at(column: number): Sortable | undefined;
+}
+
+/** A row's cells never change; an update makes another. Most rows of a large replica are never compared, so none is read early. */
+export class Row {
   readonly bytes: Bytes;
-  readonly cells: readonly Sortable[];
+  readonly #types: readonly ColumnType[];
+  #cells: Sortable[] | undefined;
   /** What the app reads, made when it first does. Most rows of a large replica are never shown. */
-  value: object | undefined;
+  value: object | undefined = undefined;
   /** The app has read it, or some of its columns. */
-  read: boolean;
+  read = false;
   /**
    * The columns of a pending row whose values only Postgres can tell. Their cells are placeholders, which may decide whether
    * and where a query lists the row. Nothing else may read them.
    */
-  readonly absent?: readonly number[];
+  readonly absent: readonly number[] | undefined;
+
+  constructor(types: readonly ColumnType[], bytes: Bytes, absent?: readonly number[]) {
+    this.#types = types;
+    this.bytes = bytes;
+    this.absent = absent;
+  }
+
+  /** A cell as queries compare it. It is made once. */
+  at(column: number): Sortable {
+    return ((this.#cells ??= Array(this.#types.length))[column] ??= this.cell(column));
+  }
+
+  /** The same, for a pass over all rows that need not leave anything in them. */
+  cell(column: number): Sortable {
+    const reader = new Reader(this.bytes);
+    let length = 0;
+    for (let i = 0; i <= column; i++) if ((length = reader.varint())) reader.skip(length - 1);
+    return length ? sortable(this.#types[column]!, this.bytes, reader.at - length + 1, reader.at) : null;
+  }
 }
 
 /** A row's cells with NULL for each absent value, so that the value joins no row. */
-export function knownCells(row: Row | undefined): readonly Sortable[] {
-  return row?.absent ? row.cells.map((value, at) => (row.absent!.includes(at) ? null : value)) : (row?.cells ?? []);
+export function knownCells(row: Row | undefined): Cells {
+  return row?.absent ? { at: (column) => (row.absent!.includes(column) ? null : row.at(column)) } : row!;
 }
 
 /** One value that is equal for two rows just if these cells are. */
-export function combine(cells: readonly Sortable[], columns: readonly number[]): Sortable {
-  if (columns.length === 1) return cells[columns[0]!]!;
+export function combine(cells: Cells, columns: readonly number[]): Sortable {
+  if (columns.length === 1) return cells.at(columns[0]!)!;
   let combined = "";
-  for (const column of columns) combined += `${cells[column]}${cells[column] === null ? "\u0101" : "\u0100"}`;
+  for (const column of columns) {
+    const value = cells.at(column);
+    combined += value === null ? "\u0101" : `${value}\u0100`;
+  }
   return combined;
-}
-
-function readCells(types: readonly ColumnType[], bytes: Bytes): Sortable[] {
-  const reader = new Reader(bytes);
-  const cells = types.map((type) => {
-    const length = reader.varint() - 1;
-    if (length < 0) return null;
-    reader.skip(length);
-    return sortable(type, bytes, reader.at - length, reader.at);
-  });
-  if (!reader.done) throw new RangeError("a row has too many cells");
-  return cells;
 }
 
 type Index = Map<Sortable, Row[]>;
@@ -68,6 +86,11 @@ function removeFrom(index: Index, value: Sortable, row: Row): void {
   if (rows.length === 0) index.delete(value);
 }
 
+/** So few rows are quickly scanned, and get no ordered index. */
+const FEW_TO_ORDER = 1024;
+/** So many orders are kept of one set of rows. */
+const MOST_ORDERS = 8;
+
 /** How many bytes a table keeps of rows that it no longer holds. */
 const DEPARTED_BYTES = 1 << 20;
 
@@ -77,13 +100,20 @@ export class Table {
   readonly layout: TableLayout;
   readonly types: readonly ColumnType[];
   readonly rows = new Map<Sortable, Row>();
-  /** By column. Any may be dropped at any time, and is built again when it is wanted. */
-  readonly indexes = new Map<number, Index>();
+  /** By column. */
+  #indexes = new Map<number, Index>();
+  /** By a list in an index, or by `rows`, and then by an order's name, with the latest used last. One that was used once has no index. */
+  #orders = new WeakMap<object, Map<string, Ordered<Row> | undefined>>();
 
   /** Rows or pieces with JSON that have left, oldest first. The app may still have one, as in a form, and save it back. */
   readonly #departed = new Map<string, Bytes>();
   readonly #jsonFamilies: ReadonlySet<number>;
   #departedBytes = 0;
+
+  /** The confirmed row, or its lack, for each id that a guess has changed or tried to. */
+  readonly beneath = new Map<Sortable, Row | undefined>();
+  /** Each holds for at least the rows that a query of a pending mutator would have read. */
+  reads: ((row: Row) => boolean)[] = [];
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
@@ -102,7 +132,7 @@ export class Table {
 
   /** The families that a row has. */
   held(row: Row | undefined): number {
-    return this.families && this.families & (row?.cells.at(-1) as number);
+    return this.families && this.families & (row?.bytes.charCodeAt(row.bytes.length - 1) as number);
   }
 
   /** Returns the row with the key and some families from `bytes`, and all others from an older row. */
@@ -124,20 +154,17 @@ export class Table {
     return column;
   }
 
-  parse(bytes: Bytes): Row {
-    return { bytes, cells: readCells(this.types, bytes), value: undefined, read: false };
+  parse(bytes: Bytes, absent?: readonly number[]): Row {
+    return new Row(this.types, bytes, absent);
   }
 
   idOf(row: Row): Sortable {
-    return combine(row.cells, this.layout.key);
+    return combine({ at: (column) => row.cell(column) }, this.layout.key);
   }
 
   idOfKey(key: Bytes): Sortable {
-    const cells = readCells(
-      this.layout.key.map((column) => this.types[column]!),
-      key,
-    );
-    return combine(cells, [...cells.keys()]);
+    const types = this.layout.key.map((column) => this.types[column]!);
+    return combine(new Row(types, key), [...types.keys()]);
   }
 
   /** The id of the row that has the same key as an app's object. It throws if the key does not fit. */
@@ -170,11 +197,31 @@ export class Table {
     const old = this.rows.get(id);
     if (row) this.rows.set(id, row);
     else this.rows.delete(id);
-    for (const [column, index] of this.indexes) {
-      if (old) removeFrom(index, old.cells[column]!, old);
-      if (row) addTo(index, row.cells[column]!, row);
+    const reorder = (from: object | undefined, to: object | undefined) => {
+      if (old) this.#orders.get(from!)?.forEach((ordered) => ordered?.runOf(old).delete(old));
+      if (row) this.#orders.get(to!)?.forEach((ordered) => ordered?.runOf(row).add(row));
+    };
+    reorder(this.rows, this.rows);
+    for (const [column, index] of this.#indexes) {
+      const [from, to] = [old?.cell(column) as Sortable, row?.cell(column) as Sortable];
+      if (row) addTo(index, to, row);
+      reorder(index.get(from), index.get(to));
+      if (old) removeFrom(index, from, old);
     }
     return old;
+  }
+
+  /** Each is built again when it is wanted. */
+  dropIndexes(): void {
+    this.#indexes = new Map();
+    this.#orders = new WeakMap();
+  }
+
+  /** The row that a pending write finds under an id. The write's guess then depends on the confirmed one. */
+  forGuess(id: Sortable): Row | undefined {
+    const row = this.rows.get(id);
+    if (!this.beneath.has(id)) this.beneath.set(id, row);
+    return row;
   }
 
   #has(row: Row | undefined, family: number): boolean {
@@ -213,12 +260,23 @@ export class Table {
       const row = this.rows.get(value);
       return row ? [row] : none;
     }
-    let index = this.indexes.get(column);
+    let index = this.#indexes.get(column);
     if (!index) {
       const built: Index = (index = new Map());
-      this.rows.forEach((row) => addTo(built, row.cells[column]!, row));
-      this.indexes.set(column, built);
+      this.rows.forEach((row) => addTo(built, row.cell(column), row));
+      this.#indexes.set(column, built);
     }
     return index.get(value) ?? none;
+  }
+
+  /** Cuts what `find` gave, or all rows, into runs that are in order. `name` is the same just for the same order. */
+  inOrder(rows: Iterable<Row>, name: string, compare: (a: Row, b: Row) => number): Iterable<Iterable<Row>> {
+    const [source, size] = Array.isArray(rows) ? [rows, rows.length] : [this.rows, this.rows.size];
+    if (size <= FEW_TO_ORDER) return [rows];
+    const orders = this.#orders.get(source) ?? new Map<string, Ordered<Row> | undefined>();
+    let ordered = orders.get(name);
+    if (orders.delete(name)) ordered ??= newOrdered(rows, compare);
+    this.#orders.set(source, new Map([...orders.set(name, ordered)].slice(-MOST_ORDERS)));
+    return ordered?.runs() ?? [rows];
   }
 }

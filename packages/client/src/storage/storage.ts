@@ -43,7 +43,7 @@ export interface GroupState {
   sent: number;
   /** A write's number, less this, is its id. */
   offset: number;
-  /** Of the log since the last snapshot, roughly in bytes. */
+  /** What the log has that a snapshot would not, roughly in bytes. */
   logCost: number;
   /** The log has rows that have left the replica. If it is unset, any log may. */
   residue?: boolean;

@@ -25,10 +25,12 @@ export function newCompaction(state: GroupState, commit: () => void) {
 
     /** Counts the changes of a commit, and returns the snapshot that it is to have, if any. */
     snapshotFor(changes: readonly Change[], held: Held | undefined): Change | undefined {
-      for (const { layout, puts, deletes } of changes) {
+      // A row that is still held takes no longer to read from the log than from a snapshot.
+      for (const { layout, deletes } of changes) {
         if (layout) beginLog();
-        else state.logCost += puts.length + deletes.length + LOG_ENTRY_COST;
+        else state.logCost += deletes.length + LOG_ENTRY_COST;
       }
+      if (held) [state.logCost, held.wasted] = [state.logCost + held.wasted, 0];
       const due = held && (demanded || state.logCost > Math.max(held.bytes / 2, LEAST_LOG_COST));
       if (due) beginLog();
       // The changes are stored beside a snapshot too, for the tabs that are up to date.

@@ -34,8 +34,20 @@ export function saltedFingerprint(salt: Bytes, table: Bytes, row: Bytes): Finger
   let b = d ^ 0xee;
   let c = a ^ 0x6c796765;
   d ^= 0x74656462;
-  const rounds = (n: number) => {
-    while (n--) {
+  const length = table.length + 1 + row.length;
+  const bytes = `${table}\0${row}\0\0\0\0`;
+  const words = (length >> 2) + 1;
+  let low = 0;
+  // Each turn has two rounds. One takes each word, and two more give each half. A closure for them would box the state.
+  for (let turn = 0; turn < words + 4; turn++) {
+    const word = turn < words ? wordAt(bytes, 4 * turn) | (turn === words - 1 ? length << 24 : 0) : 0;
+    if (turn === words) c ^= 0xee;
+    if (turn === words + 2) {
+      low = b ^ d;
+      b ^= 0xdd;
+    }
+    d ^= word;
+    for (let round = 0; round < 2; round++) {
       a = (a + b) | 0;
       b = rotate(b, 5) ^ a;
       c = (c + d) | 0;
@@ -46,19 +58,9 @@ export function saltedFingerprint(salt: Bytes, table: Bytes, row: Bytes): Finger
       b = rotate(b, 13) ^ c;
       c = rotate(c, 16);
     }
-    return (b ^ d) >>> 0;
-  };
-  const bytes = `${table}\0${row}`;
-  for (let i = 0; i <= bytes.length; i += 4) {
-    const word = wordAt(bytes, i) | (i + 4 > bytes.length ? bytes.length << 24 : 0);
-    d ^= word;
-    rounds(2);
     a ^= word;
   }
-  c ^= 0xee;
-  const low = rounds(4);
-  b ^= 0xdd;
-  return [rounds(4), low];
+  return [(b ^ d) >>> 0, low >>> 0];
 }
 
 export function newSalt(): Bytes {
@@ -66,7 +68,7 @@ export function newSalt(): Bytes {
   return fromArray(globalThis.crypto?.getRandomValues(salt) ?? salt);
 }
 
-/** Little-endian. A byte past the end is NaN, which counts as 0. */
+/** Little-endian. */
 const wordAt = (bytes: Bytes, i: number) =>
   bytes.charCodeAt(i) |
   (bytes.charCodeAt(i + 1) << 8) |
@@ -91,17 +93,31 @@ interface Content {
 export function encodeContent(fingerprints: readonly Fingerprint[], brief: boolean): Content {
   const n = fingerprints.length;
   const width = checkBits(n, brief);
-  const bucket = (i: number) => fingerprints[i]![0] % n;
-  const check = (i: number) => fingerprints[i]![1] % 2 ** width;
-  const compare = (a: number, b: number) => bucket(a) - bucket(b) || check(a) - check(b);
-  const order = Array.from(fingerprints.keys()).sort(compare);
-  const tied = order.some((i, place) => place && !compare(i, order[place - 1]!));
+  const checks = 2 ** width;
+  const keys = new Float64Array(n);
+  // A counting sort by bucket. A bucket has about one row, so each is sorted by insertion.
+  const starts = new Uint32Array(n + 1);
+  fingerprints.forEach((print, i) => {
+    keys[i] = (print[0] % n) * checks + ((print[1] & (checks - 1)) >>> 0);
+    starts[(print[0] % n) + 1]!++;
+  });
+  for (let i = 0; i < n; i++) starts[i + 1]! += starts[i]!;
+  const order: number[] = Array(n).fill(n);
+  let tied = false;
+  keys.forEach((key, i) => {
+    let place = starts[(key / checks) | 0]!++;
+    for (; keys[order[place - 1]!]! > key; place--) order[place] = order[place - 1]!;
+    tied ||= keys[order[place - 1]!] === key;
+    order[place] = i;
+  });
   const sizes = Math.ceil(n / 4);
   const bytes = new Uint8Array(sizes + Math.ceil((n * width) / 8));
-  const set = (bit: number) => (bytes[bit >> 3]! |= 1 << (bit & 7));
+  const set = (at: number, bits: number) => {
+    for (; bits; bits >>>= 8 - (at & 7), at = (at | 7) + 1) bytes[at >> 3]! |= bits << (at & 7);
+  };
   order.forEach((i, place) => {
-    set(place + bucket(i)); // each earlier row has taken one bit, and so has each earlier bucket
-    for (let bit = 0, low = check(i); bit < width; bit++) if ((low >>> bit) & 1) set(8 * sizes + place * width + bit);
+    set(place + ((keys[i]! / checks) | 0), 1); // each earlier row has taken one bit, and so has each earlier bucket
+    set(8 * sizes + place * width, keys[i]! & (checks - 1));
   });
   return { bytes: varint(n) + fromArray(bytes), order, tied };
 }

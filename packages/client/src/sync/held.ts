@@ -18,13 +18,23 @@ import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts
 import { contentSize, encodeContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
 
+interface Entry {
+  readonly table: TableLayout;
+  readonly key: Bytes;
+  readonly row: Bytes;
+  /** Under the present salt, once it has been needed. */
+  print: Fingerprint | undefined;
+}
+
 export class Held {
   readonly layout: string;
   /** Of all rows together. */
   bytes = 0;
+  /** Of the rows that have left or been replaced, since this was last set to 0. */
+  wasted = 0;
   readonly #tables: ReadonlyMap<number, TableLayout>;
   /** By the item that holds the row's key. */
-  readonly #rows = new Map<Bytes, Bytes>();
+  readonly #rows = new Map<Bytes, Entry>();
   #digest = 0;
   #salt = newSalt();
   /** The last step at which each key entered or left, for all that did after the step `#since`. */
@@ -42,8 +52,10 @@ export class Held {
   /** Adds a row that the replica had at the step given to the constructor, or with `step` one that came later. */
   put(table: number, row: Bytes, step?: number): void {
     const key = detach(this.#keyOf(table, row));
+    const entry = { table: this.#tables.get(table)!, key, row, print: undefined };
+    if (step === undefined) this.#print(entry); // now, while the work comes in slices, and not for the hello
     if (!this.#remove(table, key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
-    this.#rows.set(key, row);
+    this.#rows.set(key, entry);
     this.#digest = (this.#digest + hash(table, row)) | 0;
     this.bytes += row.length;
   }
@@ -54,26 +66,26 @@ export class Held {
     return item(table, key.join(""));
   }
 
-  #tableOf(key: Bytes): TableLayout {
-    return this.#tables.get(new Reader(key).varint())!;
+  #print(entry: Entry): Fingerprint {
+    return (entry.print ??= saltedFingerprint(this.#salt, fromText(entry.table.name), entry.row));
   }
 
   /** Returns the rows that are kept under another layout: those of the tables that have not changed. */
   migrate(layout: string, step: number): Held {
     const next = new Held(layout, step);
-    for (const [key, row] of this.#rows) {
-      const { id, revision } = this.#tableOf(key);
-      const table = next.#tables.get(id);
-      if (table && table.revision === revision) next.put(id, row);
+    for (const { table, row } of this.#rows.values()) {
+      const kept = next.#tables.get(table.id);
+      if (kept && kept.revision === table.revision) next.put(table.id, row, step);
     }
     return next;
   }
 
   #remove(table: number, key: Bytes): boolean {
-    const row = this.#rows.get(key);
+    const row = this.#rows.get(key)?.row;
     if (row === undefined) return false;
     this.#digest = (this.#digest - hash(table, row)) | 0;
     this.bytes -= row.length;
+    this.wasted += row.length;
     return this.#rows.delete(key);
   }
 
@@ -82,7 +94,7 @@ export class Held {
     let puts = "";
     forEachItem(edits, (table, edit) => {
       const steps = new Reader(edit);
-      const old = new Reader(this.#rows.get(item(table, steps.take(steps.varint())))!);
+      const old = new Reader(this.#rows.get(item(table, steps.take(steps.varint())))!.row);
       let row = "";
       while (!steps.done) {
         row += old.take(steps.varint());
@@ -122,17 +134,15 @@ export class Held {
    * Returns the content's bytes, and its rows in the order of their places there. Up to one salt in eight cannot tell two
    * rows apart, and is replaced if `redraws` allows.
    */
-  #content(brief: boolean, redraws = 0): { bytes: Bytes; rows: { key: Bytes; print: Fingerprint }[] } {
-    const rows = Array.from(this.#rows, ([key, row]) => ({
-      key,
-      print: saltedFingerprint(this.#salt, fromText(this.#tableOf(key).name), row),
-    }));
+  #content(brief: boolean, redraws = 0): { bytes: Bytes; rows: Entry[] } {
+    const rows = [...this.#rows.values()];
     const { bytes, order, tied } = encodeContent(
-      rows.map((row) => row.print),
+      rows.map((entry) => this.#print(entry)),
       brief,
     );
     if (tied && redraws) {
       this.#salt = newSalt();
+      for (const entry of rows) entry.print = undefined;
       return this.#content(brief, redraws - 1);
     }
     return { bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) };
@@ -147,21 +157,26 @@ export class Held {
   verify(kept: Bytes, sum: Bytes | number): boolean {
     if (typeof sum === "number") {
       const rows: [table: number, key: Bytes, row: Bytes][] = [];
-      for (const [key, row] of this.#rows) forEachItem(key, (table, cells) => rows.push([table, cells, row]));
+      for (const { key, row } of this.#rows.values())
+        forEachItem(key, (table, cells) => rows.push([table, cells, row]));
       rows.sort((a, b) => a[0] - b[0] || (a[1] < b[1] ? -1 : 1));
       return !rows.reduce((rest, [table, , row], at) => (hasBit(kept, at) ? (rest - hash(table, row)) | 0 : rest), sum);
     }
     const rest = new DataView(toArray(sum).buffer);
     let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
     this.#content(true).rows.forEach(({ print }, place) => {
-      if (hasBit(kept, place)) [high, low] = [high ^ print[0], low ^ print[1]];
+      if (hasBit(kept, place)) [high, low] = [high ^ print![0], low ^ print![1]];
     });
     return (high | low) === 0;
   }
 
   /** Returns the deletes by which an ordinary patch would do what one by content does, under the same layout. */
   deletes(kept: Bytes, brief: boolean, puts: Bytes): Bytes {
-    const unkept = new Set(this.#content(brief).rows.flatMap(({ key }, place) => (hasBit(kept, place) ? [] : key)));
+    const unkept = new Set(
+      this.#content(brief)
+        .rows.filter((_, place) => !hasBit(kept, place))
+        .map(({ key }) => key),
+    );
     forEachItem(puts, (table, row) => unkept.delete(this.#keyOf(table, row)));
     return [...unkept].join("");
   }
@@ -170,8 +185,8 @@ export class Held {
   carryOver(kept: Bytes, brief: boolean, layout: string, step: number): Held {
     const next = new Held(layout, step);
     const ids = new Map(parseLayout(layout).map((table) => [table.name, table.id]));
-    this.#content(brief).rows.forEach(({ key }, place) => {
-      if (hasBit(kept, place)) next.put(ids.get(this.#tableOf(key).name)!, this.#rows.get(key)!);
+    this.#content(brief).rows.forEach(({ table, row }, place) => {
+      if (hasBit(kept, place)) next.put(ids.get(table.name)!, row, step);
     });
     return next;
   }
@@ -190,7 +205,7 @@ export class Held {
   }
 
   snapshot(): Change {
-    const puts = Array.from(this.#rows, ([key, row]) => item(this.#tableOf(key).id, row));
+    const puts = Array.from(this.#rows.values(), ({ table, row }) => item(table.id, row));
     return { layout: this.layout, deletes: "", puts: puts.join("") };
   }
 }

@@ -6,7 +6,7 @@ import { between } from "./link.ts";
 import type { Patch, Verdict } from "./patch.ts";
 
 /** A query with its handle, which names one opening in one tab and is never used again. */
-export type Interest = readonly [handle: string, query: WireQuery];
+export type Interest = readonly [handle: string, query: WireQuery, preload?: boolean];
 import {
   FIRST_QUERY_RETRY_MS,
   MAX_BODY_BYTES,
@@ -45,6 +45,8 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
    */
   let inherited = new Set(stored.slice(-MAX_INHERITED));
   let closing: number[] = [];
+  /** Those whose answers some tab shows. */
+  let shown = new Set<Opening>();
   let lastId = 0;
   let changed = false;
 
@@ -102,14 +104,20 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       };
       inherited.forEach(opening);
       handles = new Map(interests.map(([handle, query]) => [handle, opening(bodyOf(query))]));
+      shown = new Set(interests.flatMap(([handle, , preload]) => (preload ? [] : handles.get(handle)!)));
       closeUnwanted();
     },
 
-    /** The list for a hello, as JSON. Those that it has no room for are opened later. */
-    forHello(): string {
+    /**
+     * The list for a hello, as JSON. Those that it has no room for are opened later. The first patch waits for the whole list,
+     * so the preloads come later too if the replica is `empty`, and has no rows to lose by that.
+     */
+    forHello(empty?: boolean): string {
       closing = [];
       for (const opening of open.values()) opening.sent = !isAlive(opening);
-      return `[${first().map(offer)}]`;
+      return `[${first()
+        .filter((opening) => !empty || !shown.size || shown.has(opening))
+        .map(offer)}]`;
     },
 
     /** The same list for a prepare message, which changes nothing on the present socket. */

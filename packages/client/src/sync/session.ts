@@ -8,6 +8,7 @@ import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
+import { inSlices } from "../slices.ts";
 import { newLink } from "./link.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
@@ -89,7 +90,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const state = { ...start.state };
   const host = { wake: start.wake, report: start.report };
   const link = newLink(config.urls, config.Socket, {
-    wanted: () => !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
+    wanted: () => !loading && !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
     earlyHello: canDeflate(),
     hello,
     prepare: () => introduce({ type: "prepare", token: tokens.current }, queries.list()),
@@ -108,6 +109,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let gathering: ReturnType<typeof setTimeout> | undefined;
   /** Unset if the rows cannot be trusted, which asks for a reset. */
   let held: Held | undefined;
+  /** `held` is still being made of the stored rows. */
+  let loading = !!start.replica;
   /** Until the first patch, the verdicts of the session before still describe the rows. */
   let patched = false;
   /** The commit that has the socket's first patch. The app is told `online` only once it has been shown that. */
@@ -177,7 +180,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function hello(): string {
     welcome = beat = undefined;
     const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)) };
-    return introduce(hello, queries.forHello());
+    return introduce(hello, queries.forHello(!held));
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
@@ -360,8 +363,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   if (start.replica) {
-    held = new Held(start.replica.layout, start.state.position.step);
-    start.replica.forEachConfirmed((table, row) => held!.put(table, row));
+    const loaded = new Held(start.replica.layout, start.state.position.step);
+    void inSlices(start.replica.visitingConfirmed((table, row) => loaded.put(table, row))).then(() => {
+      held = loaded;
+      loading = false;
+      touch();
+      link.dial();
+    });
   }
   if (!state.client && state.sent > state.settled) {
     const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";

@@ -72,5 +72,5 @@ function takeWrites(screen: Screen, parse: Parse, { writes, state, last }: News,
   if (theirs.length === 0) return;
   const place = (write: PendingWrite) => write.number ?? last + 1;
   screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
-  screen.rebase();
+  screen.replica.rebase();
 }

@@ -148,7 +148,8 @@ export function newTrader(
     const added = adds.length > 0 && news.writes.size > 0;
     if (news.given) noteSpans(config.name, news.given);
     if (home.where === "device" && (added || commit)) lead.stored(added ? "writes" : "commit");
-    await screen.idle(() => show(news));
+    const changes = await screen.prepare(news.changes);
+    await screen.idle(() => show({ ...news, changes }));
     // A session knows only its own commits. After another leader's, it would send writes by a state that is out of date.
     if (news.conflict || news.state.commits !== (commit?.state.commits ?? commits)) {
       if (lead.session && lead.session === committer) lead.overtaken();

@@ -6,9 +6,10 @@ export function like(pattern: string): (text: string) => boolean {
     if (token === "%") pieces.push("");
     else pieces[pieces.length - 1] += token === "_" ? "." : `\\u{${[...token].pop()!.codePointAt(0)!.toString(16)}}`;
   }
-  pieces[pieces.length - 1] += "$";
+  if (pieces.length > 1 && !pieces.at(-1)) pieces.pop();
+  else pieces[pieces.length - 1] += "$";
   const counted = (piece: string) => piece.replace(/\.+/g, (dots) => `.{${dots.length}}`); // a long run would not compile
-  const finders = pieces.map((piece, i) => new RegExp(counted(piece), i === 0 ? "suy" : "sug"));
+  const finders = pieces.flatMap((piece, i) => (piece ? new RegExp(counted(piece), i === 0 ? "suy" : "sug") : []));
   return (text) => {
     let at = 0;
     return finders.every((finder) => {

@@ -4,7 +4,7 @@ import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
-import { knownCells, type Row, type Table } from "../replica/table.ts";
+import { knownCells, type Cells, type Row, type Table } from "../replica/table.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
@@ -51,6 +51,8 @@ export class Plan {
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
+  /** Those, and the plans of its relations. */
+  readonly #below: readonly Plan[];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
   #needs = 0;
   readonly replica: Replica;
@@ -113,7 +115,8 @@ export class Plan {
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
     this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));
-    const joinedBy = [...this.#exists, ...this.related.map(([, plan]) => plan)].flatMap((plan) => plan.parentColumns);
+    this.#below = [...this.#exists, ...this.related.map(([, plan]) => plan)];
+    const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
     table.layout.columns.forEach(({ name, guarded }, column) => {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
       const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
@@ -123,8 +126,15 @@ export class Plan {
 
   /** Whether it reads a table that only the app knew, and that the node has since described. */
   get stale(): boolean {
-    const below = [...this.#exists, ...this.related.map(([, plan]) => plan)];
-    return this.table !== this.replica.table(this.table.layout.name) || below.some((plan) => plan.stale);
+    return this.table !== this.replica.table(this.table.layout.name) || this.#below.some((plan) => plan.stale);
+  }
+
+  /** Notes that a pending write's guess depends on its answer. */
+  forGuess(): Plan {
+    this.table.reads.push(this.#mayMatch);
+    if (this.aggregate) this.replica.table(0).reads.push(all([]));
+    for (const plan of this.#below) plan.forGuess();
+    return this;
   }
 
   /** Finds a column that decides which rows the answer has, or their order. */
@@ -159,8 +169,7 @@ export class Plan {
 
   #existsFor(parent: Row): boolean {
     if (this.limit === 0) return false;
-    for (const row of this.candidates(parent))
-      if (this.#cellsJoin(row.cells, parent.cells) && this.matches(row)) return true;
+    for (const row of this.candidates(parent)) if (this.#cellsJoin(row, parent) && this.matches(row)) return true;
     return false;
   }
 
@@ -175,29 +184,31 @@ export class Plan {
       if (operand === undefined) throw new TypeError("a cursor must name a leading part of the order");
       cursor[column] = operandValue(this.table.types[column]!, operand, this.#claims);
     }
-    return [(row) => this.#compareCells(row.cells, cursor, length) >= least];
+    return [(row) => this.#compareCells(row, cursor, length) >= least];
   }
 
-  #compareCells(a: readonly Sortable[], b: readonly Sortable[], length: number): number {
+  #compareCells(a: Cells, b: Cells, length: number): number {
     for (let i = 0; i < length; i++) {
       const { column, sign, nullSign } = this.#order[i]!;
-      const order = compare(this.table.types[column]!, a[column]!, b[column]!);
-      if (order !== 0) return order * (a[column] === null || b[column] === null ? nullSign : sign);
+      const left = a.at(column)!;
+      const right = b.at(column)!;
+      const order = compare(this.table.types[column]!, left, right);
+      if (order !== 0) return order * (left === null || right === null ? nullSign : sign);
     }
     return 0;
   }
 
-  readonly compare = (a: Row, b: Row): number => this.#compareCells(a.cells, b.cells, this.#order.length);
+  readonly compare = (a: Row, b: Row): number => this.#compareCells(a, b, this.#order.length);
 
   /** Whether a row is listed under a parent. Unlike a filter, a relation would tell the app what a placeholder is. */
   joins(row: Row, parent: Row | undefined): boolean {
     return this.#cellsJoin(knownCells(row), knownCells(parent));
   }
 
-  #cellsJoin(cells: readonly Sortable[], parent: readonly Sortable[]): boolean {
+  #cellsJoin(cells: Cells, parent: Cells): boolean {
     for (let i = 0; i < this.columns.length; i++) {
-      const value = cells[this.columns[i]!];
-      if (value === null || value !== parent[this.parentColumns[i]!]) return false;
+      const value = cells.at(this.columns[i]!);
+      if (value === null || value !== parent.at(this.parentColumns[i]!)) return false;
     }
     return true;
   }
@@ -209,11 +220,17 @@ export class Plan {
     for (let i = 0; i < joins + this.#equalities.length && (!best || best.length > FEW_ROWS); i++) {
       const rows =
         i < joins
-          ? this.table.find(this.columns[i]!, parent!.cells[this.parentColumns[i]!]!)
+          ? this.table.find(this.columns[i]!, parent!.at(this.parentColumns[i]!))
           : this.table.find(...this.#equalities[i - joins]!);
       if (!best || rows.length < best.length) best = rows;
     }
     return best ?? this.table.rows.values();
+  }
+
+  /** The candidates, in runs of which each comes wholly before the next. */
+  runs(parent: Row | undefined): Iterable<Iterable<Row>> {
+    const rows = this.candidates(parent);
+    return this.limit < Infinity ? this.table.inOrder(rows, JSON.stringify(this.#order), this.compare) : [rows];
   }
 
   /**
@@ -228,7 +245,7 @@ export class Plan {
       const seen = new Set<Sortable>();
       const [column] = child.columns;
       for (const row of child.affected(moves).flat()) {
-        const value = row && (column === undefined ? null : row.cells[column]!);
+        const value = row && (column === undefined ? null : row.at(column));
         if (value === undefined || seen.has(value)) continue;
         seen.add(value);
         const rows = column === undefined ? this.table.rows.values() : this.table.find(child.parentColumns[0]!, value);

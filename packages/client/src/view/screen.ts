@@ -5,13 +5,14 @@
 import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
-import { callEach, firstToHear, listen, liveRecord } from "../live.ts";
+import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { Replica } from "../replica/replica.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
+import { inSlices } from "../slices.ts";
 import { floors, newFloor } from "./floor.ts";
 import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
 
@@ -35,6 +36,9 @@ export interface PendingWrite extends Guessable {
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
 }
+
+/** With a `replica`, that has the rows already. */
+type Prepared = Change & { readonly replica?: Replica };
 
 export class Screen {
   readonly signedOut: boolean;
@@ -62,8 +66,6 @@ export class Screen {
   #claims: Claims;
   /** The real ids that guesses use. A saved row that is still shown as a guess keeps its temporary id. */
   #ids: GroupState["ids"];
-  /** So many pending writes are laid on the replica. */
-  #laid = 0;
   /** Set while a mutator is running. */
   #replay: Promise<void> | undefined;
   #outcomes: (readonly [PendingWrite, Settlement])[] = [];
@@ -95,14 +97,26 @@ export class Screen {
     return action();
   }
 
+  /** Reads a first load in slices, into a replica that nothing sees until `advance` is given the result. */
+  async prepare(changes: readonly Change[]): Promise<readonly Prepared[]> {
+    try {
+      if (!this.sound && changes.findLastIndex((change) => change.layout) === 0) {
+        const replica = new Replica(changes[0]!.layout!, this.#app.schema);
+        await inSlices(replica.applying(changes));
+        return [{ ...changes[0]!, replica }];
+      }
+    } catch {
+      // They are damaged, as `advance` will find.
+    }
+    return changes;
+  }
+
   /** Moves to a later state. If its stored rows are damaged or deleted, it keeps those that it shows, and returns false. */
-  advance(state: GroupState, changes: readonly Change[]): boolean {
+  advance(state: GroupState, changes: readonly Prepared[]): boolean {
     if (state.claims && state.claims !== this.state.claims) {
       this.#claims = parseClaims(state.claims);
-      this.rebase();
+      this.replica.rebase();
     }
-    // A group that gives up its id may give up the real ids of its rows too, which the guesses have used.
-    if (changes.length > 0 || state.client !== this.state.client) this.rebase();
     this.state = state;
     if (!state.schemaId) {
       this.sound = false;
@@ -124,10 +138,10 @@ export class Screen {
     return (this.sound = false);
   }
 
-  #apply(change: Change): void {
+  #apply(change: Prepared): void {
     if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
       if (!this.sound || !this.replica.extend(change.layout))
-        this.replica = new Replica(change.layout, this.#app.schema);
+        this.replica = change.replica ?? new Replica(change.layout, this.#app.schema);
       this.sound = true;
       const misfit = findMisfit(
         this.#app.schema,
@@ -137,19 +151,12 @@ export class Screen {
       if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
       else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
     }
-    if (this.sound) this.replica.apply(change);
+    if (this.sound && !change.replica) this.replica.apply(change);
   }
 
   #empty(): void {
     this.replica = new Replica(guessLayout(this.#app.schema));
     this.sound = false;
-    this.#laid = 0;
-  }
-
-  /** Takes back all guesses. To be called when `pending` changes other than at its end. */
-  rebase(): void {
-    this.replica.rewind();
-    this.#laid = 0;
   }
 
   /** Removes the pending writes that have outcomes. Those are reported once queries no longer show the guesses. */
@@ -162,7 +169,7 @@ export class Screen {
       }
       return !outcome;
     });
-    if (rest.length < this.pending.length) this.rebase();
+    if (rest.length < this.pending.length) this.replica.rebase();
     this.pending = rest;
   }
 
@@ -178,14 +185,20 @@ export class Screen {
   show(): void {
     const { replica } = this;
     const claims = this.#claims;
-    if (!this.pending[0]?.outcome) this.#ids = this.state.ids;
-    while (!this.#replay && this.#laid < this.pending.length) {
+    const { ids } = this.state;
+    if (!this.pending[0]?.outcome) {
+      if (replica.laid && differ({ ids }, { ids: this.#ids })) replica.rebase();
+      this.#ids = ids;
+    }
+    while (!this.#replay && replica.laid < this.pending.length) {
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
-      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids }, this.pending[this.#laid++]!)?.then(() => {
-        this.#replay = undefined;
-        this.show();
-      });
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids }, this.pending[replica.laid++]!)?.then(
+        () => {
+          this.#replay = undefined;
+          this.show();
+        },
+      );
     }
     if (this.#replay) return;
     const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});

@@ -89,7 +89,7 @@ export function compileTest(
   const column = table.column(name!);
   const columnType = table.types[column]!;
   const type = checkTest(subject, columnType, test, operand);
-  const read = ({ cells }: Row) => (name === subject ? cells[column]! : scalarAt(cells[column]!, path));
+  const read = (row: Row) => (name === subject ? row.at(column) : scalarAt(row.at(column), path));
   const whenKnown = (holds: (cell: Present) => boolean | undefined): Predicate => {
     return (row) => {
       const cell = read(row);
@@ -98,8 +98,8 @@ export function compileTest(
   };
   if (takesElements(test)) {
     const values = listValues(type, operand, claims);
-    return ({ cells }) => {
-      const elements = elementsAt(columnType, cells[column]!, path);
+    return (row) => {
+      const elements = elementsAt(columnType, row.at(column), path);
       const has = (value: Sortable) => value !== null && elements!.includes(value);
       return elements !== null && (test === "contains" ? values.every(has) : values.some(has)) !== negated;
     };

@@ -40,15 +40,10 @@ interface List {
 }
 
 /** One plan of the query's tree, with all its lists. */
-interface Level {
+export interface Level {
   readonly plan: Plan;
   readonly lists: Map<Sortable, List>;
   readonly below: readonly Level[];
-  /**
-   * Set if its totals may have the effect of a pending write, which can be settled without moving any row. Once all have
-   * been recounted, it is the replica's `round` at that time.
-   */
-  guessed?: boolean | number;
 }
 
 const empty: readonly object[] = Object.freeze([]);
@@ -65,7 +60,6 @@ function listFor(level: Level, parent: Row | undefined): List {
   let list = level.lists.get(id);
   if (!list) {
     const window = new Window(level.plan, parent);
-    level.guessed ||= level.plan.replica.mark > 0;
     level.lists.set(
       id,
       (list = {
@@ -85,7 +79,7 @@ function listFor(level: Level, parent: Row | undefined): List {
   return list;
 }
 
-function markStale(list: List): void {
+export function markStale(list: List): void {
   if (list.stale) return;
   list.stale = true;
   for (const parent of list.parents.keys()) {
@@ -112,24 +106,8 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
   for (const list of shrunk) if (list.window.short) refill(list);
 }
 
-/** Only apps that have aggregates load this, through `viewExtensions`. */
-export function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
-  const { aggregate, replica, columns } = level.plan;
-  if (level.guessed || affected.length > 0 || moves.has(replica.table(0))) {
-    // Each total takes back and redoes all guesses, so a further guess recounts only the lists that it touches.
-    const touched = new Set(affected.flat().map((row) => row && combine(row.cells, columns)));
-    for (const list of level.lists.values()) {
-      if (level.guessed === replica.round && !touched.has(list.id)) continue;
-      const total = aggregate!(list.window.parent, list.total);
-      if (Object.is(total, list.total)) continue;
-      list.total = total;
-      markStale(list);
-    }
-  }
-  level.guessed = replica.mark > 0 && replica.round;
-}
-
-export const viewExtensions: { recount?: typeof recount } = {};
+/** Only apps that have aggregates load what brings their totals up to date. */
+export const viewExtensions: { recount?: (level: Level, moves: Moves, affected: readonly Move[]) => void } = {};
 
 function route(level: Level, moves: Moves): void {
   if (level.lists.size === 0) return;

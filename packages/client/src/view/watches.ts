@@ -29,6 +29,7 @@ interface Watch extends Live<Result<unknown>> {
   readonly key: string;
   readonly ast: QueryAst;
   readonly wire: WireQuery;
+  readonly answered: boolean;
   readonly listeners: ReadonlySet<(value: Result<unknown>) => void>;
   /** Unset while it is closed. */
   handle?: string | undefined;
@@ -69,6 +70,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     key,
     ast,
     wire,
+    answered,
     listeners,
     refusal,
 
@@ -216,7 +218,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
 
     get interests(): Interest[] {
       const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
-      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire]);
+      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire, !watch.answered]);
       const wire = padding && synced[0]?.wire;
       if (wire) interests.push([probeHandle, { ...wire, params: wire.params + padding }]);
       return interests;

@@ -1,8 +1,11 @@
 /** The first rows of a plan for one parent, in order, with spare ones past the limit so that most deletes need no scan. */
+import { placeIn } from "../replica/ordered.ts";
 import type { Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
 const LEAST_SPARE = 16;
+/** A new window looks among at most so many rows for spare ones, since most windows never need them. */
+const SPARE_SEARCH = 1024;
 
 export class Window {
   /** Every matching row up to `#edge`, or all of them if there is no edge. */
@@ -16,23 +19,29 @@ export class Window {
     this.#plan = plan;
     this.parent = parent;
     this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
-    this.fill();
+    this.fill(SPARE_SEARCH);
   }
 
-  /** Scans the candidates once, and sorts only those that beat the edge so far. */
-  fill(): void {
+  /** Scans runs of candidates until it has enough rows, and sorts only those that beat the edge so far. */
+  fill(spareSearch = Infinity): void {
     const plan = this.#plan;
-    this.rows = [];
+    const rows: Row[] = (this.rows = []);
     this.#edge = undefined;
     if (plan.aggregate) return;
-    for (const row of plan.candidates(this.parent)) {
-      if (this.#belongs(row) && this.rows.push(row) > 2 * this.#capacity) {
-        this.rows.sort(plan.compare);
-        this.#trim();
+    let enough = false;
+    for (const run of plan.runs(this.parent)) {
+      for (const row of run) {
+        spareSearch--;
+        if (this.#belongs(row) && rows.push(row) > 2 * this.#capacity) {
+          rows.sort(plan.compare);
+          this.#trim();
+        }
       }
+      if ((enough = rows.length > (spareSearch > 0 ? this.#capacity - 1 : plan.limit))) break;
     }
-    this.rows.sort(plan.compare);
+    rows.sort(plan.compare);
     this.#trim();
+    if (enough) this.#edge = rows.at(-1);
   }
 
   /** True if it has lost more rows than it had to spare, and must be filled again. */
@@ -42,7 +51,7 @@ export class Window {
 
   /** Returns whether the rows within the limit changed, as does `add`. */
   remove(row: Row): boolean {
-    const at = this.#place(row);
+    const at = placeIn(this.rows, row, this.#plan.compare);
     if (this.rows[at] !== row) return false;
     this.rows.splice(at, 1);
     return at < this.#plan.limit;
@@ -51,7 +60,7 @@ export class Window {
   /** Takes a row that it does not have, if it belongs. */
   add(row: Row): boolean {
     if (!this.#belongs(row)) return false;
-    const at = this.#place(row);
+    const at = placeIn(this.rows, row, this.#plan.compare);
     this.rows.splice(at, 0, row);
     this.#trim();
     return at < this.#plan.limit;
@@ -66,15 +75,5 @@ export class Window {
     if (this.rows.length <= this.#capacity) return;
     this.rows.length = this.#capacity;
     this.#edge = this.rows.at(-1);
-  }
-
-  #place(row: Row): number {
-    let [low, high] = [0, this.rows.length];
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (this.#plan.compare(this.rows[middle]!, row) < 0) low = middle + 1;
-      else high = middle;
-    }
-    return low;
   }
 }

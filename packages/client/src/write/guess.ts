@@ -146,7 +146,7 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   );
   if (key.some((column) => given.get(column) == null)) return;
   const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));
-  const old = table.rows.get(id);
+  const old = table.forGuess(id);
   if (old && op.insert) throw new Error(`${name} already has a row with this key`);
   if (op.delete) return old && replica.guess(table, id, undefined);
   if (!old && op.update) return;
@@ -171,8 +171,8 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
     return parseLiteral(column.type, left.value);
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
-  const row = table.parse(cells.map(cell).join(""));
-  replica.guess(table, id, absent.some((at) => columns[at]!.name) ? { ...row, absent } : row);
+  const lacks = absent.some((at) => columns[at]!.name);
+  replica.guess(table, id, table.parse(cells.map(cell).join(""), lacks ? absent : undefined));
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
@@ -215,7 +215,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     ...rowWriter(scene.schema, replica, idsOf(body), (op) => during(() => apply(op()))),
     location: "client",
     claims: copyOf(claims) as Claims,
-    read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),
+    read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims).forGuess()).answer) as never),
   };
   // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
   const reports = write.guessed && !write.ran;
