@@ -36,7 +36,21 @@ function canBeArrow(node) {
   return fits;
 }
 
+/** Functions of the language that need no `this`. Under a name of their own, a minifier can shorten them. */
+const builtins = [
+  ...["entries", "fromEntries", "keys", "values", "hasOwn"].map((name) => `Object.${name}`),
+  ...["Array.isArray", "Array.from", "JSON.stringify", "JSON.parse", "Math.min", "Math.max", "String.fromCharCode"],
+];
+const aliasOf = (builtin) => builtin.replace(".", "_");
+
 const visitor = {
+  MemberExpression(path, { file }) {
+    const builtin = builtins.find((name) => path.matchesPattern(name));
+    if (!builtin) return;
+    path.replaceWith(types.identifier(aliasOf(builtin)));
+    (file.metadata.aliases ??= new Set()).add(aliasOf(builtin));
+  },
+
   "ImportDeclaration|ExportDeclaration"({ node }) {
     if (node.source) node.source = types.stringLiteral(node.source.value.replace(/\.ts$/, ".js"));
   },
@@ -70,6 +84,7 @@ function writeIfChanged(path, text) {
   writeFileSync(path, text);
 }
 
+writeIfChanged("dist/builtins.js", builtins.map((name) => `export const ${aliasOf(name)} = ${name};\n`).join(""));
 for (const file of files) {
   const [source, built] = [`src/${file}`, `dist/${file.replace(/ts$/, "js")}`];
   const plain = transformSync(read(source), {
@@ -82,12 +97,14 @@ for (const file of files) {
     sourcefile: relative(dirname(built), source),
     sourcemap: "inline",
   });
-  const { code, map } = babel.transformSync(plain.code, {
+  const { code, map, metadata } = babel.transformSync(plain.code, {
     configFile: false,
     babelrc: false,
     sourceMaps: true,
     plugins: [{ visitor }],
   });
-  writeIfChanged(built, `${code}\n//# sourceMappingURL=${basename(built)}.map\n`);
+  const from = `./${relative(dirname(built), "dist/builtins.js")}`;
+  const aliases = metadata.aliases ? `import { ${[...metadata.aliases].join(", ")} } from "${from}";` : "";
+  writeIfChanged(built, `${code}\n${aliases}\n//# sourceMappingURL=${basename(built)}.map\n`);
   writeIfChanged(`${built}.map`, JSON.stringify(map));
 }

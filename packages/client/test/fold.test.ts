@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { fromText } from "../src/replica/bytes.ts";
-import type { Row, Table } from "../src/replica/table.ts";
+import { cell, fromText } from "../src/replica/bytes.ts";
+import { Row, type Table } from "../src/replica/table.ts";
 import { compileTest } from "../src/view/test.ts";
 import { lowerCase } from "../src/replica/equality.ts";
 
@@ -13,7 +13,7 @@ test("the capitals that a database is too old to know stay as they are", () => {
 test("a pattern counts bytes if the database has no encoding", () => {
   const table = { column: () => 0, types: [{ kind: "text", name: "text", lower: "bytes" }] } as unknown as Table;
   const finds = (how: "like" | "ilike", pattern: string) =>
-    compileTest(table, ["name", how, pattern], false, {} as never)({ cells: [fromText("Café")] } as unknown as Row);
+    compileTest(table, ["name", how, pattern], false, {} as never)(new Row(table.types, cell(fromText("Café"))));
   expect([finds("like", "Caf_"), finds("like", "Caf__"), finds("like", "caf%")]).toEqual([false, true, false]);
   expect([finds("ilike", "café"), finds("ilike", "CAFÉ")]).toEqual([true, false]);
 });

@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import { expect, onTestFinished, test } from "vitest";
 import { root } from "../../testing/dev.ts";
 import type { QueryAst } from "../src/query/ast.ts";
+import { listsIn } from "../src/view/view.ts";
 import { Bench, parseExactly, withParams, type Labelled, type Values } from "./engine.ts";
 
 const seeds = Number(process.env["LEVADA_SEEDS"] ?? 100);
@@ -49,7 +50,7 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
       const fresh = bench.once(ast, check.claims ?? {});
       expect(bench.spell(ast, fresh.answer, check.whole), context).toBe(check.answer);
       expect(bench.spell(ast, view.answer, check.whole), `kept, ${context}`).toBe(check.answer);
-      expect(view.size, `lists left behind, ${context}`).toBe(fresh.size);
+      expect(listsIn(view.root.level), `lists left behind, ${context}`).toBe(listsIn(fresh.root.level));
       // A row gets a new value when a further piece of it arrives.
       if (!divided) expect(view.answer, `identity, ${context}`).toBe(before ?? view.answer);
       before = view.answer;

@@ -1,7 +1,7 @@
 /** What the client tells the console, and how it waits out an overloaded node. */
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { createClient, type ClientOptions } from "../src/index.ts";
+import { createClient, type ClientOptions, type Transaction } from "../src/index.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 
@@ -92,7 +92,9 @@ test("an overloaded query stays partial, says why, and is tried again with back-
 });
 
 test("a mutator that throws on the device says so once, however often it is replayed", async () => {
-  const run = vi.fn(() => Promise.reject(new Error("No such issue")));
+  const run = vi.fn((tx: Transaction<typeof schema>) =>
+    tx.read(q.issue).then(() => Promise.reject(new Error("No such issue"))),
+  );
   /** Keeps the write pending, so that the next patch replays it. */
   class LosesWrites extends WebSocket {
     override send(frame: string) {

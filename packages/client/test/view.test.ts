@@ -7,7 +7,7 @@ import type { Query, Row } from "../src/index.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { Replica } from "../src/replica/replica.ts";
 import { Plan } from "../src/view/plan.ts";
-import { View } from "../src/view/view.ts";
+import { View, listsIn } from "../src/view/view.ts";
 import { seeded } from "./engine.ts";
 import { q, schema } from "./tracker.ts";
 
@@ -86,7 +86,7 @@ test.each([1, 2, 3, 4])("windows follow random changes (seed %i)", (seed) => {
         .filter(({ id }) => !of(id).some((c) => c.author_id < 3n))
         .slice(0, 3),
     );
-    expect(nested[3]!.size).toBe(1 + want.length);
+    expect(listsIn(nested[3]!.root.level)).toBe(1 + want.length);
   }
 });
 

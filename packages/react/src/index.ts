@@ -127,9 +127,14 @@ export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: S
   const { client } = scope;
   const result = useQuery(query);
   const inBrowser = useSource(browser);
+  /** The query whose answer this component has on the page. */
+  const shown = useRef<Live<unknown>>(undefined);
+  useEffect(() => void (shown.current = client.watch(query)));
   if (result.status === "refused") throw new LevadaError(result.reason!);
   if (!inBrowser || result.status === "complete" || (until === "data" && !isEmpty(result))) return result;
   const live = client.watch(query);
+  // A new snapshot takes no answer off the page, just as a transition would not.
+  if (until !== "data" && shown.current === live && live.current.status === "complete") return live.current;
   // What the client calls complete is partial here, while it is older than the snapshot.
   const answer = until === "data" ? live : querySource(scope, query);
   const ready = () =>

@@ -44,10 +44,18 @@ export interface Current<T> {
 
 const key = Symbol("levada");
 
+/**
+ * Svelte hydrates each root in one pass, and does not say when it is doing so. So the components below an outermost provider
+ * count as hydrating until one of them is mounted.
+ */
+const rootKey = Symbol("levada root");
+type Root = { hydrated: boolean };
+
 /** Gives this component and those below it a client, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
   const outer = getContext<(() => Scope) | undefined>(key);
   setContext(key, () => innerScope(outer?.(), scope()));
+  if (!outer) setContext<Root>(rootKey, { hydrated: false });
 }
 
 function useScope(): () => Scope {
@@ -65,17 +73,15 @@ export function useClient(): Current<AppClient> {
 /** Runes need the compiler, and this package is plain JavaScript. */
 const state = <T>(first: T) => fromStore(writable(first));
 
-/** Svelte hydrates a page in one pass, and does not say when it is doing so. */
-let hydrated = false;
-
 /** The source is subscribed to for as long as a template or an effect reads the returned function. */
 function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
   const live = state(startsLive(scope()));
-  onMount(() => void (live.current = hydrated = true));
+  const root = getContext<Root>(rootKey);
+  onMount(() => void (live.current = root.hydrated = true));
   const trackers = new WeakMap<Source<T>, () => void>();
   return () => {
     const source = getSource();
-    if (!hydrated) source.hydrate?.();
+    if (!root.hydrated) source.hydrate?.();
     if (!live.current) return source.rendered;
     if (!trackers.has(source)) trackers.set(source, createSubscriber(source.subscribe));
     trackers.get(source)!();

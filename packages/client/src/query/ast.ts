@@ -91,6 +91,9 @@ export function fieldOf(object: object | undefined, name: string): unknown {
     : undefined;
 }
 
+/** For a query that the device cannot evaluate. The app hears the reason from the node, or from its backend. */
+export const malformed = () => new TypeError("the query is not valid");
+
 const containsItself = "a value that contains itself is not JSON";
 /** So often may one node of a tree occur in a value. */
 const MOST_CUTS = 100;

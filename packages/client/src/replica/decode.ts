@@ -1,4 +1,5 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
+import { toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collatesBefore } from "./collate.ts";
@@ -118,9 +119,7 @@ export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
     case "timestamp":
       return formatTime(type, BigInt(readInt(bytes, 0, bytes.length)));
     case "uuid":
-      return Array.from(toArray(bytes), (byte) => byte.toString(16).padStart(2, "0"))
-        .join("")
-        .replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+      return (toLiteral(toArray(bytes)) as string).replace(/\\x(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
     case "json":
       return parseJson(toText(bytes));
     case "bytes":

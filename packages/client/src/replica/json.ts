@@ -9,7 +9,7 @@ import type { ColumnType, Json } from "../query/schema.ts";
 const token = /\\.|"|-?\d[\d.eE+-]*/g;
 
 /** Passes each number in some JSON through `replace`, and starts each string with `tag`. */
-function replaceNumbers(text: string, replace: (number: string) => string, tag = ""): string {
+export function replaceNumbers(text: string, replace: (number: string) => string, tag = ""): string {
   let quoted = false;
   return text.replace(token, (found) => {
     if (found !== '"') return quoted ? found : replace(found);

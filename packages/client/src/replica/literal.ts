@@ -4,7 +4,16 @@ import type { ColumnType, Json } from "../query/schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
 import { withoutPadding } from "./equality.ts";
-import { jsonText, literalText, longNumber, notes, parseJson, spelledArray, textLiteral } from "./json.ts";
+import {
+  jsonText,
+  literalText,
+  longNumber,
+  notes,
+  parseJson,
+  replaceNumbers,
+  spelledArray,
+  textLiteral,
+} from "./json.ts";
 import { jsonArrayLiteral, type Stored } from "./stored.ts";
 import { parseTime } from "./time.ts";
 
@@ -139,7 +148,7 @@ export const exactClaims = notes<Json>();
 /** For the app, an integer that a double cannot hold becomes a string. */
 export function parseClaims(json: string): Claims {
   const quoteIfInexact = (t: string) => (/^-?\d+$/.test(t) && !Number.isSafeInteger(Number(t)) ? `"${t}"` : t);
-  const claims = JSON.parse(json.replace(/"(?:\\.|[^"\\])*"|[-+.\deE]+/g, quoteIfInexact));
+  const claims = JSON.parse(replaceNumbers(json, quoteIfInexact));
   return exactClaims.set(claims, parseJson(json)) as Claims;
 }
 

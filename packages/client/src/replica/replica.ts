@@ -94,6 +94,7 @@ export class Replica {
       const size = deletes.length + puts.length;
       const bulk = layout || size > BULK_BYTES;
       if (layout || (size > TESTED_BYTES && this.tables.some((table) => table.reads[0]))) this.rebase();
+      if (layout) this.digest = 0;
       for (const table of this.tables) {
         if (bulk) table.dropIndexes();
         if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
@@ -102,8 +103,8 @@ export class Replica {
         const table = this.table(reader.varint());
         const key = reader.take(reader.varint());
         const id = table.idOfKey(table.families ? key.slice(0, -2) : key);
-        const old = this.#uncover(table, id);
-        const left = table.held(old) & ~key.charCodeAt(key.length - 1);
+        const old = this.#release(table, id, key);
+        const left = table.held(old?.bytes) & ~table.held(key);
         this.#confirm(table, id, left ? table.parse(table.join(old!.bytes, left)) : undefined);
       }
       for (const reader = new Reader(puts); !reader.done; yield) {
@@ -111,16 +112,22 @@ export class Replica {
         const bytes = reader.take(reader.varint());
         const row = table.parse(layout || !this.#edits ? bytes : detach(bytes));
         const id = table.idOf(row);
-        const old = this.#uncover(table, id);
-        this.#confirm(table, id, table.families && old ? table.parse(table.join(bytes, table.held(row), old)) : row);
+        const old = this.#release(table, id, bytes);
+        this.#confirm(table, id, table.families && old ? table.parse(table.join(bytes, table.held(bytes), old)) : row);
+        // A whole string is read faster than a slice of it.
+        this.digest = (this.digest + hash(table.layout.id, puts, reader.at - bytes.length, reader.at)) | 0;
       }
     }
   }
 
-  /** Returns a confirmed row, which no guess covers any more. */
-  #uncover(table: Table, id: Sortable): Row | undefined {
+  /** Returns the confirmed row that a key or a put names, once no guess covers it and the digest lacks its old piece. */
+  #release(table: Table, id: Sortable, named: Bytes): Row | undefined {
     if (table.beneath.has(id)) this.rebase();
-    return table.rows.get(id);
+    const old = table.rows.get(id);
+    if (old)
+      for (const piece of table.pieces(old, table.held(named)))
+        this.digest = (this.digest - hash(table.layout.id, piece)) | 0;
+    return old;
   }
 
   /** Returns what puts the confirmed rows back as they are now. After that, the replica can be shown, but takes no more changes. */
@@ -140,8 +147,6 @@ export class Replica {
     const old = this.#edit(table, id, row);
     if (old) table.depart(id, old, row);
     if (table.reads.some((read) => (old && read(old)) || (row && read(row)))) this.rebase();
-    for (const bytes of table.pieces(old)) this.digest = (this.digest - hash(table.layout.id, bytes)) | 0;
-    for (const bytes of table.pieces(row)) this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
   }
 
   #edit(table: Table, id: Sortable, row: Row | undefined): Row | undefined {

@@ -23,6 +23,7 @@ export interface Cells {
 export class Row {
   readonly bytes: Bytes;
   readonly #types: readonly ColumnType[];
+  /** For each column, what `at` and `folded` have made. */
   #cells: Sortable[] | undefined;
   /** What the app reads, made when it first does. Most rows of a large replica are never shown. */
   value: object | undefined = undefined;
@@ -42,7 +43,13 @@ export class Row {
 
   /** A cell as queries compare it. It is made once. */
   at(column: number): Sortable {
-    return ((this.#cells ??= Array(this.#types.length))[column] ??= this.cell(column));
+    return ((this.#cells ??= Array(2 * this.#types.length))[2 * column] ??= this.cell(column));
+  }
+
+  /** A text as `ilike` reads it. It too is made once. */
+  folded(column: number, fold: (text: Bytes) => string): string | null {
+    const text = this.at(column) as Bytes | null;
+    return text === null ? null : ((this.#cells![2 * column + 1] ??= fold(text)) as string);
   }
 
   /** The same, for a pass over all rows that need not leave anything in them. */
@@ -130,22 +137,22 @@ export class Table {
     return (1 << this.layout.columns[column]!.family!) & this.families;
   }
 
-  /** The families that a row has. */
-  held(row: Row | undefined): number {
-    return this.families && this.families & (row?.bytes.charCodeAt(row.bytes.length - 1) as number);
+  /** The families that a row, a piece or a piece's key has. */
+  held(bytes = ""): number {
+    return this.families && this.families & bytes.charCodeAt(bytes.length - 1);
   }
 
   /** Returns the row with the key and some families from `bytes`, and all others from an older row. */
   join(bytes: Bytes, families: number, older?: Row): Bytes {
     const [taken, kept] = [splitCells(bytes).slice(0, -1), splitCells(older?.bytes ?? "")];
     const cells = taken.map((c, i) => (this.familyOf(i) & families || this.layout.key.includes(i) ? c : kept[i]));
-    return [...cells, String.fromCharCode(families | this.held(older))].map((c) => cell(c ?? null)).join("");
+    return [...cells, String.fromCharCode(families | this.held(older?.bytes))].map((c) => cell(c ?? null)).join("");
   }
 
-  /** What a node has sent of a row: the row itself, or its pieces. */
-  pieces(row: Row | undefined): Bytes[] {
-    if (!row || !this.families) return row ? [row.bytes] : [];
-    return [1, 2, 4, 8, 16, 32, 64].flatMap((family) => (this.held(row) & family ? this.join(row.bytes, family) : []));
+  /** What a node has sent of a row: the row itself, or its pieces of some families. */
+  pieces({ bytes }: Row, families = -1): Bytes[] {
+    if (!this.families) return [bytes];
+    return [1, 2, 4, 8, 16, 32, 64].flatMap((one) => (this.held(bytes) & families & one ? this.join(bytes, one) : []));
   }
 
   column(name: string): number {
@@ -197,18 +204,19 @@ export class Table {
     const old = this.rows.get(id);
     if (row) this.rows.set(id, row);
     else this.rows.delete(id);
-    const reorder = (from: object | undefined, to: object | undefined) => {
-      if (old) this.#orders.get(from!)?.forEach((ordered) => ordered?.runOf(old).delete(old));
-      if (row) this.#orders.get(to!)?.forEach((ordered) => ordered?.runOf(row).add(row));
-    };
-    reorder(this.rows, this.rows);
+    this.#reorder(old, this.rows, row, this.rows);
     for (const [column, index] of this.#indexes) {
       const [from, to] = [old?.cell(column) as Sortable, row?.cell(column) as Sortable];
       if (row) addTo(index, to, row);
-      reorder(index.get(from), index.get(to));
+      this.#reorder(old, index.get(from)!, row, index.get(to)!);
       if (old) removeFrom(index, from, old);
     }
     return old;
+  }
+
+  #reorder(old: Row | undefined, from: object, row: Row | undefined, to: object): void {
+    if (old) this.#orders.get(from)?.forEach((ordered) => ordered?.runOf(old).delete(old));
+    if (row) this.#orders.get(to)?.forEach((ordered) => ordered?.runOf(row).add(row));
   }
 
   /** Each is built again when it is wanted. */
@@ -225,7 +233,7 @@ export class Table {
   }
 
   #has(row: Row | undefined, family: number): boolean {
-    return Boolean(row) && !(family & ~this.held(row));
+    return Boolean(row) && !(family & ~this.held(row!.bytes));
   }
 
   /** Notes the JSON that is no longer held, when a confirmed row makes way for another, or for none. */

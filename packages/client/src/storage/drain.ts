@@ -7,6 +7,7 @@
  * The stored state counts all these writes as pending. One that it does not mark as sent carries its name, so that a node
  * applies it once.
  */
+import { attempt } from "../attempt.ts";
 import { cleared, type Device } from "./device.ts";
 import type { StorageTransaction } from "./driver.ts";
 import { dropRows, putState, readQueue, readState } from "./records.ts";
@@ -16,11 +17,7 @@ import { inMemory, type Commit, type GroupState, type News, type Request, type S
 export const superseded = new Error("the queue is left to another tab, or the next load");
 
 function hasName(json: string): boolean {
-  try {
-    return !!JSON.parse(json).name;
-  } catch {
-    return false;
-  }
+  return !!attempt(() => JSON.parse(json).name);
 }
 
 /** `state` is the one that the device has. */

@@ -1,4 +1,5 @@
 /** Storage in a browser: one IndexedDB database for each user, with an object store for each store. */
+import { attempt } from "../attempt.ts";
 import { onSleep } from "../sleep.ts";
 import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
 
@@ -17,15 +18,6 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
-}
-
-/** For what may throw and be done without, such as `localStorage`, which can be missing, full or forbidden. */
-function attempt<T>(action: () => T): T | undefined {
-  try {
-    return action();
-  } catch {
-    return undefined;
-  }
 }
 
 /** The errors with which a database could not be made, as on a full disk. A page that starts with one has no queue before it. */

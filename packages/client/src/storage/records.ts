@@ -2,6 +2,7 @@
  * How a group lies in a driver's three stores. `meta` has its state, `log` the changes to its rows, and `writes` each
  * queued write as a string, which its outcome later replaces. Every function here is the work of one transaction.
  */
+import { attempt } from "../attempt.ts";
 import { withSpan } from "../write/ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
@@ -185,11 +186,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
 }
 
 function isQuery(body: string): boolean {
-  try {
-    return Boolean(JSON.parse(`{${body}}`).query);
-  } catch {
-    return false;
-  }
+  return !!attempt(() => JSON.parse(`{${body}}`).query);
 }
 
 function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: StorageTransaction): void {

@@ -26,6 +26,13 @@ interface Entry {
   print: Fingerprint | undefined;
 }
 
+interface Description {
+  readonly brief: boolean;
+  readonly bytes: Bytes;
+  /** In the order of their places in the bytes. */
+  readonly rows: readonly Entry[];
+}
+
 export class Held {
   readonly layout: string;
   /** Of all rows together. */
@@ -37,6 +44,8 @@ export class Held {
   readonly #rows = new Map<Bytes, Entry>();
   #digest = 0;
   #salt = newSalt();
+  /** The last content, until a row changes. A node's answer names rows by their places in it. */
+  #described: Description | undefined;
   /** The last step at which each key entered or left, for all that did after the step `#since`. */
   readonly #moved = new Map<Bytes, number>();
   #since: number;
@@ -81,6 +90,7 @@ export class Held {
   }
 
   #remove(table: number, key: Bytes): boolean {
+    this.#described = undefined;
     const row = this.#rows.get(key)?.row;
     if (row === undefined) return false;
     this.#digest = (this.#digest - hash(table, row)) | 0;
@@ -130,11 +140,9 @@ export class Held {
     this.#recorded = false;
   }
 
-  /**
-   * Returns the content's bytes, and its rows in the order of their places there. Up to one salt in eight cannot tell two
-   * rows apart, and is replaced if `redraws` allows.
-   */
-  #content(brief: boolean, redraws = 0): { bytes: Bytes; rows: Entry[] } {
+  /** Up to one salt in eight cannot tell two rows apart, and is replaced if `redraws` allows. */
+  #content(brief: boolean, redraws = 0): Description {
+    if (this.#described?.brief === brief && !(brief && redraws)) return this.#described;
     const rows = [...this.#rows.values()];
     const { bytes, order, tied } = encodeContent(
       rows.map((entry) => this.#print(entry)),
@@ -142,10 +150,11 @@ export class Held {
     );
     if (tied && redraws) {
       this.#salt = newSalt();
+      this.#described = undefined;
       for (const entry of rows) entry.print = undefined;
       return this.#content(brief, redraws - 1);
     }
-    return { bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) };
+    return (this.#described = { brief, bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) });
   }
 
   /** In base64. */

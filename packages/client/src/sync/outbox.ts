@@ -2,6 +2,7 @@
  * Sends the group's stored writes and settles them by the ledger. Storage numbers writes from 1, whichever tab makes
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
+import { attempt } from "../attempt.ts";
 import type { Problem } from "../api.ts";
 import type { WriteBody } from "../write/guess.ts";
 import {
@@ -56,11 +57,7 @@ function readResult(text: string, body: WriteBody = {}, note: (table: string, id
 
 /** The origin that a result names, if its write was sent with one. */
 function originOf({ code, message }: Problem): unknown {
-  try {
-    return code === "saved" && JSON.parse(message).origin;
-  } catch {
-    return undefined;
-  }
+  return attempt(() => code === "saved" && JSON.parse(message).origin);
 }
 
 /** The stored writes, as this tab last read them. */

@@ -367,8 +367,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     void inSlices(start.replica.visitingConfirmed((table, row) => loaded.put(table, row))).then(() => {
       held = loaded;
       loading = false;
-      touch();
-      link.dial();
+      touch(); // it dials once that is stored, in a task of its own
     });
   }
   if (!state.client && state.sent > state.settled) {

@@ -1,4 +1,5 @@
 /** Keeps a fresh token at hand. */
+import { attempt } from "../attempt.ts";
 import type { Claims } from "../write/mutators.ts";
 import { toText } from "../replica/bytes.ts";
 import { parseClaims } from "../replica/literal.ts";
@@ -14,11 +15,7 @@ export const claimsText = (token: string): string =>
 
 /** Reads a JWT without checking it, which is the node's job. Queries need the claims to be answered here. */
 export function claimsOf(token: string): Claims | undefined {
-  try {
-    return parseClaims(claimsText(token));
-  } catch {
-    return undefined;
-  }
+  return attempt(() => parseClaims(claimsText(token)));
 }
 
 export type TokenSource = string | (() => string | Promise<string>);

@@ -3,6 +3,7 @@
  * request, and large patches come compressed. Both use the platform's compression streams, and neither is used where
  * there are none.
  */
+import { attempt } from "../attempt.ts";
 import { Reader, fromArray } from "../replica/bytes.ts";
 import { MAX_EARLY_HELLO_BYTES, MAX_OFFER_LENGTH } from "./limits.ts";
 
@@ -18,11 +19,7 @@ export interface WireListener {
 }
 
 export function canDeflate(): boolean {
-  try {
-    return !!new DecompressionStream("deflate-raw");
-  } catch {
-    return false;
-  }
+  return !!attempt(() => new DecompressionStream("deflate-raw"));
 }
 
 function transform(bytes: BufferSource, stream: CompressionStream): Promise<ArrayBuffer> {

@@ -1,8 +1,10 @@
+import { malformed } from "../query/ast.ts";
+
 /** Compiles a pattern. The pieces between its `%` are found one after another, so nothing ever backtracks. */
 export function like(pattern: string): (text: string) => boolean {
   const pieces = [""];
   for (const [token] of pattern.matchAll(/\\?./gsu)) {
-    if (token === "\\") throw new TypeError("a pattern must not end with a backslash");
+    if (token === "\\") throw malformed();
     if (token === "%") pieces.push("");
     else pieces[pieces.length - 1] += token === "_" ? "." : `\\u{${[...token].pop()!.codePointAt(0)!.toString(16)}}`;
   }

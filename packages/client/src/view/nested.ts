@@ -1,5 +1,5 @@
 /** Tests of what is inside an array or a jsonb value. internal/query/nested.go has the same for nodes. */
-import { own } from "../query/ast.ts";
+import { malformed, own } from "../query/ast.ts";
 import { fromText, toText, type Bytes } from "../replica/bytes.ts";
 import { sortable, splitArray, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseTagged } from "../replica/json.ts";
@@ -18,8 +18,7 @@ function tagged(type: string, text: string): string {
 export function scalar(literal: Json): Sortable {
   const digits = longNumber(Object(literal));
   if (digits) return tagged("n", digits);
-  if (literal !== null && typeof literal === "object")
-    throw new TypeError("a JSON test needs a string, a number or a boolean");
+  if (literal !== null && typeof literal === "object") throw malformed();
   return literal === null ? null : tagged((typeof literal)[0]!, String(literal));
 }
 

@@ -1,5 +1,5 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { conjuncts, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
+import { conjuncts, malformed, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
 import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
@@ -62,14 +62,14 @@ export class Plan {
   constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table, place: Place = [query, ""]) {
     const { via, ...target } = query;
     if (via) query = { ...via, one: query.one, related: { target }, select: [] };
-    if (via && !parent) throw new TypeError("only a subquery has a junction");
     this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
     this.#claims = claims;
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
-    if (this.limit < 0 || this.limit !== Math.floor(this.limit)) throw new TypeError("a limit is a whole number");
+    if ((via && !parent) || (query.after && query.start) || this.limit < 0 || this.limit !== Math.floor(this.limit))
+      throw malformed();
     // A node keys an aggregate's row by the join's values, in the order of the child's columns in its table.
     const joins = Object.entries(query.on ?? {}).sort(([a], [b]) => table.column(a) - table.column(b));
     for (const [name, parentName] of joins) {
@@ -86,11 +86,10 @@ export class Plan {
       sign: sort[1] === "desc" ? -1 : 1,
       nullSign: nullsFirst(sort) ? -1 : 1,
     }));
-    if (query.after && query.start) throw new TypeError("give either after or start");
     const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
     for (const isAfter of query.through?.flatMap((end) => this.#cursor(end, 1)) ?? [])
       local.push((row) => !isAfter(row));
-    if (table.families) local.push((row) => !(this.#needs & ~table.held(row)));
+    if (table.families) local.push((row) => !(this.#needs & ~table.held(row.bytes)));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
       const subqueries = this.#exists.length;
@@ -156,7 +155,7 @@ export class Plan {
       return compileTest(this.table, condition, negated, this.#claims);
     }
     const { via, ...target } = condition.exists;
-    if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");
+    if (target.aggregate) throw malformed();
     const child = new Plan(
       this.replica,
       { ...(via ? { ...via, where: { exists: target } } : target), select: [] },
@@ -181,7 +180,7 @@ export class Plan {
     for (let i = 0; i < length; i++) {
       const column = this.#order[i]?.column ?? -1;
       const operand = column < 0 ? undefined : own(after, this.table.layout.columns[column]!.name);
-      if (operand === undefined) throw new TypeError("a cursor must name a leading part of the order");
+      if (operand === undefined) throw malformed();
       cursor[column] = operandValue(this.table.types[column]!, operand, this.#claims);
     }
     return [(row) => this.#compareCells(row, cursor, length) >= least];

@@ -1,6 +1,6 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
-import { reference, type Operand, type Subject, type Test } from "../query/ast.ts";
-import { splitCells, toText } from "../replica/bytes.ts";
+import { malformed, reference, type Operand, type Subject, type Test } from "../query/ast.ts";
+import { splitCells, toText, type Bytes } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkSearch, checkTest, lowerCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
@@ -32,6 +32,17 @@ function listValues(type: ColumnType, operand: Operand, claims: ClaimValues): So
 
 type Present = NonNullable<Sortable>;
 
+/** Returns what makes a cell the text that a pattern is matched with, and the test of that text. */
+function compileLike(test: Test, pattern: Bytes, type: ColumnType) {
+  const way = type.fold ?? (test === "ilike" ? (type.lower ?? "simple") : undefined);
+  const read = (bytes: Bytes) => lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
+  const fold = (cell: Bytes) => {
+    const text = read(cell);
+    return type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text;
+  };
+  return [fold, like(read(pattern))] as const;
+}
+
 function comparison(test: Test, value: Present, type: ColumnType): (cell: Present) => boolean {
   switch (test) {
     case "=":
@@ -48,16 +59,11 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
       return (cell) => compare(type, cell, value) >= 0;
     case "like":
     case "ilike": {
-      const way = type.fold ?? (test === "ilike" ? (type.lower ?? "simple") : undefined);
-      const read = (bytes: string) => lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
-      const matches = like(read(value as string));
-      return (cell) => {
-        const text = read(cell as string);
-        return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
-      };
+      const [fold, matches] = compileLike(test, value as Bytes, type);
+      return (cell) => matches(fold(cell as Bytes));
     }
     default:
-      throw new TypeError(`there is no test ${test}`);
+      throw malformed();
   }
 }
 
@@ -112,6 +118,13 @@ export function compileTest(
   const value = operandValue(type, operand, claims);
   if (test === "is" || test === "is not") return (row) => (read(row) === value) === ((test === "is") !== negated);
   if (value === null) return () => false;
+  if (name === subject && test === "ilike") {
+    const [fold, matches] = compileLike(test, value as Bytes, columnType);
+    return (row) => {
+      const text = row.folded(column, fold);
+      return text !== null && matches(text) !== negated;
+    };
+  }
   if (name === subject || test === "=" || test === "!=") return whenKnown(comparison(test, value, columnType));
   // In a jsonb value, a range or a pattern is unknown unless both sides are numbers, or both are strings.
   const tagged = type.kind === "text" ? `s${value}` : (value as string);

@@ -192,29 +192,27 @@ function answerOf(list: List, gone: Gone): unknown {
 export class View {
   answer: unknown;
   readonly plan: Plan;
-  readonly #root: List;
+  readonly root: List;
 
   constructor(plan: Plan) {
     this.plan = plan;
-    this.#root = listFor(newLevel(plan), undefined);
-    this.answer = answerOf(this.#root, []);
+    this.root = listFor(newLevel(plan), undefined);
+    this.answer = answerOf(this.root, []);
   }
 
   /** The replica must already have all the moves. */
   update(moves: Moves): void {
-    route(this.#root.level, moves);
-    if (!this.#root.stale) return;
+    route(this.root.level, moves);
+    if (!this.root.stale) return;
     const gone: Gone = [];
-    this.answer = answerOf(this.#root, gone);
+    this.answer = answerOf(this.root, gone);
     for (const [list, entry] of gone) release(list, entry);
   }
-
-  /** How many lists it keeps. */
-  get size(): number {
-    const count = (level: Level): number => level.below.reduce((sum, below) => sum + count(below), level.lists.size);
-    return count(this.#root.level);
-  }
 }
+
+/** How many lists a view keeps at a level and below it. */
+export const listsIn = (level: Level): number =>
+  level.below.reduce((sum, below) => sum + listsIn(below), level.lists.size);
 
 /** The answer that has no rows. */
 export const noAnswer = ({ one, aggregate, group }: QueryAst): unknown =>
