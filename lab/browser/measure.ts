@@ -68,7 +68,7 @@ interface Tab {
 }
 
 /** Starts the app in a new browser process. Its IndexedDB is that of the earlier ones with as many rows. */
-async function inBrowser(rows: number, online: boolean, use: (tab: Tab) => Promise<void>) {
+async function inBrowser(rows: number, online: boolean, work: (tab: Tab) => Promise<void>) {
   const context = await chromium.launchPersistentContext(`${profiles}/${rows}`, { executablePath: chromiumPath() });
   try {
     const page = await context.newPage();
@@ -79,7 +79,7 @@ async function inBrowser(rows: number, online: boolean, use: (tab: Tab) => Promi
     const busy = async () =>
       (await cdp.send("Performance.getMetrics")).metrics.find(({ name }) => name === "TaskDuration")!.value;
     const token = online ? tokenFor(1, { rows }) : undefined;
-    await use({
+    await work({
       page,
       started: await page.evaluate((options) => measured.start(options), { url: rig.addresses, rows, token }),
       async heapMB() {
@@ -87,9 +87,9 @@ async function inBrowser(rows: number, online: boolean, use: (tab: Tab) => Promi
         const { usedSize, backingStorageSize } = await cdp.send("Runtime.getHeapUsage");
         return (usedSize + backingStorageSize) / 1e6;
       },
-      async threadMs(work) {
+      async threadMs(part) {
         const before = await busy();
-        await work();
+        await part();
         return 1000 * ((await busy()) - before);
       },
     });

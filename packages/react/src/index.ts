@@ -134,6 +134,7 @@ export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: S
   if (!inBrowser || result.status === "complete" || (until === "data" && !isEmpty(result))) return result;
   const live = client.watch(query);
   // A new snapshot takes no answer off the page, just as a transition would not.
+  // oxlint-disable-next-line react/refs -- it says what was committed, and a change of it needs no render
   if (until !== "data" && shown.current === live && live.current.status === "complete") return live.current;
   // What the client calls complete is partial here, while it is older than the snapshot.
   const answer = until === "data" ? live : querySource(scope, query);

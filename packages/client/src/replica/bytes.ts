@@ -104,9 +104,9 @@ const castagnoli = Int32Array.from({ length: 256 }, (_, crc) => {
 });
 
 /** A row's or a key's term in a digest. Like a digest, it is kept as a signed 32-bit integer. */
-export function hash(table: number, bytes: Bytes, from = 0, to = bytes.length): number {
+export function hash(table: number, bytes: Bytes): number {
   let h = -1;
-  for (let i = from; i < to; i++) h = castagnoli[(h ^ bytes.charCodeAt(i)) & 255]! ^ (h >>> 8);
+  for (let i = 0; i < bytes.length; i++) h = castagnoli[(h ^ bytes.charCodeAt(i)) & 255]! ^ (h >>> 8);
   return mix((~h + Math.imul(table, 0x9e3779b1)) | 0);
 }
 

@@ -114,8 +114,7 @@ export class Replica {
         const id = table.idOf(row);
         const old = this.#release(table, id, bytes);
         this.#confirm(table, id, table.families && old ? table.parse(table.join(bytes, table.held(bytes), old)) : row);
-        // A whole string is read faster than a slice of it.
-        this.digest = (this.digest + hash(table.layout.id, puts, reader.at - bytes.length, reader.at)) | 0;
+        this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
       }
     }
   }
