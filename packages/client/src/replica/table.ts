@@ -23,7 +23,6 @@ export interface Cells {
 export class Row {
   readonly bytes: Bytes;
   readonly #types: readonly ColumnType[];
-  /** For each column, what `at` and `folded` have made. */
   #cells: Sortable[] | undefined;
   /** What the app reads, made when it first does. Most rows of a large replica are never shown. */
   value: object | undefined = undefined;
@@ -43,13 +42,7 @@ export class Row {
 
   /** A cell as queries compare it. It is made once. */
   at(column: number): Sortable {
-    return ((this.#cells ??= Array(2 * this.#types.length))[2 * column] ??= this.cell(column));
-  }
-
-  /** A text as `ilike` reads it. It too is made once. */
-  folded(column: number, fold: (text: Bytes) => string): string | null {
-    const text = this.at(column) as Bytes | null;
-    return text === null ? null : ((this.#cells![2 * column + 1] ??= fold(text)) as string);
+    return ((this.#cells ??= Array(this.#types.length))[column] ??= this.cell(column));
   }
 
   /** The same, for a pass over all rows that need not leave anything in them. */

@@ -32,15 +32,10 @@ function listValues(type: ColumnType, operand: Operand, claims: ClaimValues): So
 
 type Present = NonNullable<Sortable>;
 
-/** Returns what makes a cell the text that a pattern is matched with, and the test of that text. */
-function compileLike(test: Test, pattern: Bytes, type: ColumnType) {
+/** A text as a pattern is matched with it, and the pattern itself. */
+export function likeText(test: Test, type: ColumnType, bytes: Bytes): string {
   const way = type.fold ?? (test === "ilike" ? (type.lower ?? "simple") : undefined);
-  const read = (bytes: Bytes) => lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
-  const fold = (cell: Bytes) => {
-    const text = read(cell);
-    return type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text;
-  };
-  return [fold, like(read(pattern))] as const;
+  return lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
 }
 
 function comparison(test: Test, value: Present, type: ColumnType): (cell: Present) => boolean {
@@ -59,8 +54,11 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
       return (cell) => compare(type, cell, value) >= 0;
     case "like":
     case "ilike": {
-      const [fold, matches] = compileLike(test, value as Bytes, type);
-      return (cell) => matches(fold(cell as Bytes));
+      const matches = like(likeText(test, type, value as Bytes));
+      return (cell) => {
+        const text = likeText(test, type, cell as Bytes);
+        return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
+      };
     }
     default:
       throw malformed();
@@ -118,13 +116,6 @@ export function compileTest(
   const value = operandValue(type, operand, claims);
   if (test === "is" || test === "is not") return (row) => (read(row) === value) === ((test === "is") !== negated);
   if (value === null) return () => false;
-  if (name === subject && test === "ilike") {
-    const [fold, matches] = compileLike(test, value as Bytes, columnType);
-    return (row) => {
-      const text = row.folded(column, fold);
-      return text !== null && matches(text) !== negated;
-    };
-  }
   if (name === subject || test === "=" || test === "!=") return whenKnown(comparison(test, value, columnType));
   // In a jsonb value, a range or a pattern is unknown unless both sides are numbers, or both are strings.
   const tagged = type.kind === "text" ? `s${value}` : (value as string);
