@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -43,13 +42,17 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 }
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row
-// of it keeps the related lists that no change can have reached, so one change in a long list costs little.
+// of it keeps the related lists that no change can have reached, so one change in a long list or a large table costs little.
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
 	reusable := len(before) > 0 && !q.unanswered
 	q.confirmed, q.unanswered = nil, false
-	if !reusable || len(q.root.Related) == 0 || len(r.touched) > mostTouches {
+	if !reusable || q.root.Aggregate != nil {
 		return r.answer(q.root, nil, q)
+	}
+	rows := r.relist(q.root, before)
+	if len(q.root.Related) == 0 {
+		return rows
 	}
 	earlier := make(map[*byte][][]Row, len(before)) // a row that has not changed has the very same bytes
 	for _, shown := range before {
@@ -59,18 +62,49 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 	for _, child := range q.root.Related {
 		reaches = append(reaches, r.changesReach(child.Query))
 	}
-	rows := r.list(q.root, row.Row(nil))
 	for i := range rows {
 		data := rows[i].data
 		kept := earlier[&data[0]]
 		rows[i].related = make([][]Row, len(reaches))
 		for j, child := range q.root.Related {
-			if kept != nil && !reaches[j](data) {
+			if kept != nil && len(r.touched) <= mostTouches && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
 				rows[i].related[j] = r.answer(child.Query, data, q)
 			}
 		}
+	}
+	return rows
+}
+
+// relist returns a root query's own rows, given those at the last Forget. Any row that was neither shown nor touched is still
+// after the last that was shown, so it reads the table only if too few rows are left up to there, or a subquery may have turned.
+func (r *Replica) relist(q *query.Query, before []Row) []Row {
+	if slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
+		return r.list(q, row.Row(nil))
+	}
+	rows, held, key := make([]Row, 0, len(before)+2), r.rowsOf(q.Table), row.Row(nil)
+	consider := func(was row.Row) {
+		key = q.Table.AppendKey(key[:0], was)
+		if now := held[string(key)]; now != nil && r.matches(q, now) {
+			rows = append(rows, Row{query: q, data: now})
+		}
+	}
+	for _, shown := range before {
+		consider(shown.data)
+	}
+	for _, t := range r.touched {
+		if t.table == q.Table.ID {
+			consider(t.row)
+		}
+	}
+	if rows = r.first(q, rows); len(before) != q.Limit {
+		return rows
+	}
+	order := row.Index{Table: q.Table, Order: q.Order}
+	end := func(full []Row) []byte { return order.AppendSortKey(nil, full[q.Limit-1].data) }
+	if len(rows) < q.Limit || bytes.Compare(end(rows), end(before)) > 0 {
+		return r.list(q, row.Row(nil))
 	}
 	return rows
 }
@@ -130,10 +164,13 @@ func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 			}
 		}
 	}
+	return r.first(q, rows)
+}
+
+// first returns those of some matching rows that are within the query's limit, each once and in order.
+func (r *Replica) first(q *query.Query, rows []Row) []Row {
 	if len(rows) > 1 {
 		sortRows(q, rows)
-	}
-	if len(parents) > 1 {
 		rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.data, b.data) })
 	}
 	if q.Limit != query.NoLimit && len(rows) > q.Limit {
@@ -182,12 +219,6 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	return c.Test(t, data)
 }
 
-// index groups a table's rows by their values in some columns. With no columns, it has one group of all rows.
-type index struct {
-	columns []int
-	groups  map[string][]row.Row
-}
-
 // joined returns the rows of q's table that belong to the parent, in no order.
 func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
 	if joinsOnKey(q) {
@@ -214,35 +245,6 @@ func joinsOnKey(q *query.Query) bool {
 		return false
 	}
 	return q.Table.Type(q.On[0].Child).Canonical()
-}
-
-func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
-	t := &r.tables[of.ID]
-	for _, x := range t.indexes {
-		if slices.Equal(x.columns, columns) {
-			return x.groups
-		}
-	}
-	groups, rows := map[string][]row.Row{}, r.rowsOf(of)
-	if len(columns) == 0 {
-		groups[""] = slices.AppendSeq(make([]row.Row, 0, len(rows)), maps.Values(rows))
-	} else {
-		var key []byte
-		for _, data := range rows {
-			key = appendGroupKey(key[:0], of, columns, data)
-			groups[string(key)] = append(groups[string(key)], data)
-		}
-	}
-	t.indexes = append(t.indexes, index{slices.Clone(columns), groups})
-	return groups
-}
-
-// appendGroupKey uses sort keys because they are equal for equal values, such as 1.0 and 1.00, and cells are not.
-func appendGroupKey(dst []byte, t *row.Table, columns []int, data row.Row) []byte {
-	for _, column := range columns {
-		dst = t.Type(column).AppendSortKey(dst, data.Cell(column), false)
-	}
-	return dst
 }
 
 // Affects reports whether the answer to q may have changed since the last Forget.

@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/protocol"
@@ -57,7 +59,12 @@ func TestAnAnswerThatReusesTheLastEqualsAFreshOne(t *testing.T) {
 		if random.IntN(200) == 0 {
 			b.Rewind()
 		}
-		if answer = b.Answer(b.query, answer); !Equal(answer, b.Answer(b.query, nil)) {
+		unindexed := *b.Replica
+		unindexed.tables = slices.Clone(b.tables)
+		for i := range unindexed.tables {
+			unindexed.tables[i].indexes = nil
+		}
+		if answer = b.Answer(b.query, answer); !Equal(answer, unindexed.Answer(b.query, nil)) {
 			t.Fatalf("the answers differ at step %d", step)
 		}
 		b.Forget()
@@ -82,5 +89,33 @@ func TestAChangeInALongListLeavesTheOtherRowsRelationsAlone(t *testing.T) {
 	}
 	if computed != 1 {
 		t.Errorf("the comments of %d posts were computed again", computed)
+	}
+}
+
+func TestAWriteAllocatesNoMoreInALargerTable(t *testing.T) {
+	allocated := func(posts int) uint64 {
+		b := newBoard(t, 5)
+		for i := range posts {
+			b.write(protocol.Op{Insert: "post"}, i, 0, -i)
+			b.write(protocol.Op{Insert: "comment"}, i, i, i)
+		}
+		answer := b.Answer(b.query, nil)
+		b.undo = nil // as if all were confirmed
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for i := range 20 {
+			b.Forget()
+			b.write(protocol.Op{Update: "post"}, 50+i, 0, 1+i)
+			b.write(protocol.Op{Update: "comment"}, i, 50+i, 0)
+			answer = b.Answer(b.query, answer)
+		}
+		runtime.ReadMemStats(&after)
+		if !Equal(answer, b.Answer(b.query, nil)) {
+			t.Error("the answers differ")
+		}
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if small, large := allocated(100), allocated(5000); large > 2*small {
+		t.Errorf("20 writes took %d bytes among 100 rows, and %d among 5,000", small, large)
 	}
 }

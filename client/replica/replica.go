@@ -36,10 +36,7 @@ type table struct {
 	rows map[string]row.Row // by key, as patches have them
 	// joined has, if the table has column families, the pieces of each row put together (pieces.go). Queries read those.
 	joined  map[string]row.Row
-	indexes []index // made when a query needs them, and dropped when any row changes
-	// equalKeys has the rows that queries read by the sort key of their key, if that has several spellings, as 1.0 and
-	// 1.00. It is made when a write first needs it, and then kept current, since each pending write changes a row.
-	equalKeys map[string][]row.Row
+	indexes []index // made when a query or a write first needs them
 }
 
 type edit struct {
@@ -117,13 +114,17 @@ func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool
 	}
 }
 
+// Taking a row out of an index searches its group. So past bulkTouches in one step, an index whose groups have over longGroup
+// rows on average is dropped, and made again when it is wanted.
+const bulkTouches, longGroup = 1024, 64
+
 func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	t := &r.tables[id]
 	r.confirmed, old = nil, t.rows[key]
 	if bytes.Equal(old, to) {
 		return old
 	}
-	if t.indexes = nil; old != nil {
+	if old != nil {
 		r.digest -= protocol.Hash(id, old)
 	}
 	if to != nil {
@@ -134,7 +135,10 @@ func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	if whole := r.whole.Tables[id]; whole.Families() != 0 {
 		was, now = t.join(whole, key[:len(key)-familyCellSize])
 	}
-	t.moveKey(r.whole.Tables[id], was, now)
+	if len(r.touched) > bulkTouches {
+		t.indexes = slices.DeleteFunc(t.indexes, func(x index) bool { return len(x.groups)*longGroup < len(t.rows) })
+	}
+	t.reindex(r.whole.Tables[id], was, now)
 	for _, data := range []row.Row{was, now} {
 		if data != nil {
 			r.touched = append(r.touched, touch{id, data})

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"reflect"
@@ -121,35 +120,10 @@ func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	if !slices.ContainsFunc(t.Key, func(column int) bool { return !t.Type(column).Canonical() }) {
 		return r.rowsOf(t)[string(t.AppendKey(nil, like))]
 	}
-	held := &r.tables[t.ID]
-	if held.equalKeys == nil {
-		held.equalKeys = map[string][]row.Row{}
-		for _, data := range r.rowsOf(t) {
-			held.moveKey(t, nil, data)
-		}
-	}
-	if same := held.equalKeys[string(appendGroupKey(nil, t, t.Key, like))]; len(same) > 0 {
+	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, like))]; len(same) > 0 {
 		return same[0]
 	}
 	return nil
-}
-
-// moveKey keeps equalKeys current, if the table has it. Either row may be nil.
-func (t *table) moveKey(of *row.Table, was, now row.Row) {
-	if t.equalKeys == nil {
-		return
-	}
-	if was != nil {
-		key := string(appendGroupKey(nil, of, of.Key, was))
-		t.equalKeys[key] = slices.DeleteFunc(t.equalKeys[key], func(data row.Row) bool { return bytes.Equal(data, was) })
-		if len(t.equalKeys[key]) == 0 {
-			delete(t.equalKeys, key)
-		}
-	}
-	if now != nil {
-		key := string(appendGroupKey(nil, of, of.Key, now))
-		t.equalKeys[key] = append(t.equalKeys[key], now)
-	}
 }
 
 func parseCells(t *row.Table, literals Values) (map[int]row.Cell, error) {
