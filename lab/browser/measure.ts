@@ -30,6 +30,7 @@ const rig = await startRig({
     INSERT INTO answer VALUES (1, '')`,
   config: {
     tables: { issue: {}, answer: {} },
+    budget: { user_mib: 1024 }, // a million rows are more than a user may have by default
     // The token's claim "rows" decides how many rows a device gets.
     rules: {
       issue: { read: ["id", "<", { auth: "rows" }], update: { before: true, columns: ["title"] } },
