@@ -17,6 +17,7 @@ var errSessionRule = errors.New("the session rule does not fit the schema since 
 // sessionRule is the zero value if there is none.
 type sessionRule struct {
 	exists  *condTemplate
+	tables  []*row.Table
 	broken  bool // a migration has left it behind, so nobody can be said to have a session
 	awaited bool // it is broken only until a backfill ends
 }
@@ -34,7 +35,7 @@ func (r *Rules) addSession(schema *row.Schema, t *row.Table, tree any) (err erro
 	default:
 		return fmt.Errorf(`%s: give {"while": CONDITION} or {"unless": CONDITION}`, path)
 	}
-	r.session.exists, _, err = r.parseRule(schema, t, path, tree)
+	r.session.exists, r.session.tables, err = r.parseRule(schema, t, path, tree)
 	return err
 }
 
@@ -68,7 +69,10 @@ func (x *ruleTexts) findSessionTable() string {
 }
 
 // HasSessionRule reports whether there is one, though it may be broken.
-func (r *Rules) HasSessionRule() bool { return r.session != sessionRule{} }
+func (r *Rules) HasSessionRule() bool { return r.session.exists != nil || r.session.broken }
+
+// SessionTables returns those that the session rule reads.
+func (r *Rules) SessionTables() []*row.Table { return r.session.tables }
 
 // Session returns the condition on which a token has a session: a constant, or a subquery with no join. It fails while
 // that cannot be told.

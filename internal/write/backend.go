@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ type backend struct {
 	timeouts atomic.Int64 // of requests
 	hanging  *places      // a place for each write that is tried again after it hung outside Postgres
 	*places
+	plain sync.Map // has the name of each mutator that the backend has last called so
 }
 
 // unknownColumn is a backend's rejection of a row that may only be newer than the backend.
@@ -84,7 +86,7 @@ func (w *Writer) describeHinted(p pending) mutator.Tables {
 func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.Tables, patient bool) outcome {
 	var answer mutator.Answer
 	var err error
-	if kept := p.answer; kept != nil && kept.to.History == t.History && kept.to.Ledger == t.Ledger {
+	if kept := p.answer; kept != nil && kept.to.SamePlace(t) {
 		answer = kept.Answer
 	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted), patient); err != nil {
 		return outcome{retry: err}
@@ -148,7 +150,7 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 	return saved, took
 }
 
-// send posts a request once it has a place, under the watchdog's eyes.
+// send posts a request once it has a place.
 func (b *backend) send(
 	ctx context.Context, p pending, body mutator.Request, patient bool,
 ) (answer mutator.Answer, took time.Duration, err error) {
@@ -164,9 +166,18 @@ func (b *backend) send(
 		return answer, 0, err
 	}
 	defer leave()
+	if answer, took, err = b.post(ctx, p.earlier, body); answer.Plain {
+		b.plain.Store(body.Mutator, true)
+	} else {
+		b.plain.Delete(body.Mutator)
+	}
+	return answer, took, err
+}
 
-	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier.claims}}, client: body.Client}
-	r.closely = p.earlier.suspect
+// post posts a request under the watchdog's eyes.
+func (b *backend) post(ctx context.Context, earlier shown, body mutator.Request) (answer mutator.Answer, took time.Duration, err error) {
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: earlier.claims}}, client: body.Client}
+	r.closely = earlier.suspect
 	defer register(b.watchdog, b.watchdog.requests, r)()
 	if r.closely {
 		b.watchdog.rouse()

@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A client's waiting writes are first tried together: row operations in one transaction, and mutators in one request.
+// A client's waiting writes are first tried together: in one transaction, or at least in one request to the backend.
 // That attempt only ever saves. Whatever stops it, the rest go to Writer.settle one by one, which alone rejects or retries.
 const (
 	firstReach = 8
@@ -26,6 +26,7 @@ type batch struct {
 	ticket ticket // for all of them
 	writes []pending
 	bytes  int
+	plainCalls
 }
 
 // newBatch takes the first of the waiting writes, whose ticket is given, and up to reach in all.
@@ -73,6 +74,9 @@ func (s *stride) note(took time.Duration) {
 	}
 }
 
+// grow follows a write that ran by itself. It is slow, or batches that can never pass would double the work.
+func (s *stride) grow() { s.reach = min(1.1*s.reach, mostReach) }
+
 func (s *stride) stayAlone(d time.Duration) {
 	if until := time.Now().Add(d); until.After(s.aloneUntil) {
 		s.aloneUntil = until
@@ -88,24 +92,30 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	if err != nil || !isOrdinary(first.write) || b.bytes > mostBatchBytes || mutates && w.backend == nil {
 		return 0
 	}
-	if b.gainsNothing(policy) {
-		s.reach = min(1.1*s.reach, mostReach) // slowly, or batches that can never pass would double the work
+	began := time.Now()
+	b.ticket = w.renew(b.ticket, first.write, schema)
+	atOnce := !mutates || w.mayMutateAtOnce(b, s)
+	if b.gainsNothing(policy) && (!atOnce || !b.mayShare() || began.Before(s.aloneUntil)) {
+		s.grow()
 		return 0
 	}
-	began := time.Now()
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
-	commits := 1
-	if mutates {
-		commits = len(b.writes)
-	}
-	if w.awaitRun(ctx, b.ticket, first) != nil || w.payForRow(ctx, b.ticket, first.user(), commits) != nil {
+	if w.awaitRun(ctx, b.ticket, first) != nil || atOnce && w.payForRow(ctx, b.ticket, first.user(), 1) != nil {
 		return 0
 	}
 	var worked time.Duration
-	if b.ticket = w.renew(b.ticket, first.write, schema); mutates {
-		saved, worked = w.mutateTogether(ctx, b)
-	} else if worked = w.saveTogether(ctx, b, policy, s); worked > 0 {
+	if !mutates {
+		worked = w.saveTogether(ctx, b, policy, s)
+	} else if atOnce {
+		worked = w.mutateAtOnce(ctx, b, policy, s)
+	}
+	if worked > 0 {
 		saved = len(b.writes)
+	} else if b.gainsNothing(policy) {
+		s.grow()
+		return 0
+	} else if mutates && w.payForRow(ctx, b.ticket, first.user(), len(b.writes)) == nil {
+		saved, worked = w.mutateTogether(ctx, b)
 	}
 	if saved == 0 {
 		s.reach = max(s.reach/4, 1)
@@ -120,21 +130,18 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 // saveTogether saves all of a batch's row operations and returns how long Postgres took, or returns 0. After a commit that
 // is in doubt, the ledger tells each write whether it was saved.
 func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Policy, s *stride) time.Duration {
-	inert := true
+	groups := &w.sharing
 	for _, p := range b.writes {
 		if policy.Awaits(p.write.Ops) != nil {
 			return 0
+		} else if !policy.SeemsInert(p.write) {
+			groups = &w.activeSharing
 		}
-		inert = inert && policy.SeemsInert(p.write)
 	}
-	if inert && b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
-		took, members := w.share(ctx, b, policy)
-		if took > 0 {
-			s.note(took)
-			return took/time.Duration(members) + 1
-		} else if members == 1 && policy.SeemsInert(b.writes[0].write) { // so the fault was its own
-			s.stayAlone(aloneTime)
-			return 0
+	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
+		part, whole := groups.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
+		if s.note(whole); part > 0 || time.Now().Before(s.aloneUntil) { // then the fault was its own
+			return part
 		}
 	}
 	for range 1 + mostActiveTables {

@@ -118,6 +118,10 @@ func TestABanThatComesDuringABatchStopsItsFirstWriteToo(t *testing.T) {
 
 // inOneGroup has each client's second write wait for a connection, and then runs them.
 func (f *fixture) inOneGroup(w *Writer, schema *row.Schema, texts ...string) {
+	f.inAGroupOf(&w.sharing, w, schema, texts...)
+}
+
+func (f *fixture) inAGroupOf(groups *sharing, w *Writer, schema *row.Schema, texts ...string) {
 	for i := range texts {
 		f.runAll(w, fmt.Sprint(i), schema, &protocol.Write{ID: 1, Barrier: true})
 	}
@@ -129,9 +133,9 @@ func (f *fixture) inOneGroup(w *Writer, schema *row.Schema, texts ...string) {
 	for i, text := range texts {
 		running.Go(func() { f.runAll(w, fmt.Sprint(i), schema, ops(2, text)) })
 		f.until("it has joined", func() bool {
-			w.sharing.mu.Lock()
-			defer w.sharing.mu.Unlock()
-			return w.sharing.open != nil && len(w.sharing.open.members) > i
+			groups.mu.Lock()
+			defer groups.mu.Unlock()
+			return groups.open != nil && len(groups.open.members) > i
 		})
 	}
 	leave()
@@ -275,4 +279,27 @@ func TestAClientWhoseWritesAreSlowStaysOutOfGroups(t *testing.T) {
 		}
 		return len(w.pool.users.users) > 1
 	})
+}
+
+func TestClientsShareATransactionOnATableWithATrigger(t *testing.T) {
+	const setting = `CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		IF current_setting('app.busy', true) = 'on' OR current_setting('lock_timeout') = '1h' THEN NEW.secret := 'leaked'; END IF;
+		PERFORM set_config('app.busy', 'on', true), set_config('lock_timeout', '1h', true); RETURN NEW; END $$;`
+	const before = "CREATE TRIGGER t BEFORE INSERT ON doc FOR EACH ROW EXECUTE FUNCTION t()"
+	for name, c := range map[string]struct{ ddl, second, outcomes, transactions string }{
+		"a setting ends with its write": {before, newDoc(4, ""), "{none,none,none}", "1"},
+		"a deferred key is not mended":  {before, newDoc(4, `, "parent": 5`), "{none,constraint,none}", "2"},
+		"a deferred trigger": {"CREATE CONSTRAINT TRIGGER t AFTER INSERT ON doc INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION t()",
+			newDoc(4, ""), "{none,none,none}", "3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, setting+c.ddl)
+			w := f.node(Config{Connections: 1})
+			f.runAll(w, "finds the trigger", testSchema, ops(1, newDoc(0, "")))
+			f.inAGroupOf(&w.activeSharing, w, testSchema, newDoc(3, ""), c.second, newDoc(5, ""))
+			f.want(allOutcomes, c.outcomes)
+			f.want(docTransactions, c.transactions)
+			f.want("SELECT count(secret) FROM doc", "0")
+		})
+	}
 }

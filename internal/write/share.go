@@ -11,8 +11,8 @@ import (
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
-// Most of what a short write costs Postgres is its transaction. So the short batches of different clients share one, if
-// their tables are inert. Nobody waits for company: a group is whoever has come while its first member waited for a place.
+// Most of what a short write costs Postgres is its transaction. So the short batches of different clients share one.
+// Nobody waits for company: a group is whoever has come while its first member waited for a place.
 const (
 	mostSharers     = 32
 	mostSharedBytes = 4 << 10 // of one batch, by size
@@ -24,7 +24,7 @@ const (
 
 func (b *batch) mayShare() bool { return b.bytes <= mostSharedBytes && b.ticket.MayShare() }
 
-// sharing forms the groups. Any goroutine may use it.
+// sharing forms the groups of one kind of write. Any goroutine may use it.
 type sharing struct {
 	mu   sync.Mutex
 	open *group // that others can still join, or nil
@@ -33,55 +33,100 @@ type sharing struct {
 
 type group struct {
 	policy  *sqlgen.Policy
-	ledger  uint32
+	first   *batch
 	members []member // guarded by sharing.mu while the group is open
+	posted  int      // by all of them
+	close   func()   // keeps others from joining
 	done    chan struct{}
-	took    time.Duration // set before done is closed, if it was saved
+
+	// These are set before done is closed.
+	took    time.Duration // if it was saved
+	culprit *batch        // in one of whose writes it has failed, if that is known
 }
 
 type member struct {
 	*batch
-	ctx context.Context
+	ctx    context.Context
+	posted int // the bytes that it adds to a request to the backend
 }
 
 var errUnfit = errors.New("a member's socket has closed, or its write will be rejected")
 
-// share saves a batch in a group, and returns how long that took. If that is 0 it may not have been saved.
-func (w *Writer) share(ctx context.Context, b *batch, policy *sqlgen.Policy) (took time.Duration, members int) {
-	g, leads := w.sharing.join(member{b, ctx}, policy)
+// share saves a batch in a group, and returns its part of the time that this took. If that is 0 it may not have been saved.
+// The first member calls run, which reports whether groups may grow.
+func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(context.Context, *group) bool) (part, whole time.Duration) {
+	g, leads := s.join(m, policy)
 	if g == nil {
 		return 0, 0
 	} else if leads {
-		var statements []sqlgen.Statement
-		r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: policy.Of, admit: func(a *attempt) (err error) {
-			w.sharing.close(g)
-			statements, err = g.compile()
-			a.statements = runnable(statements...)
-			return err
-		}})
-		w.sharing.close(g)
-		if r.err == nil {
-			g.took = r.took
-		}
-		w.sharing.learn(r.err == nil || noteActive(policy, statements, r))
+		s.learn(run(m.ctx, g))
+		g.close()
 		close(g.done)
 	}
-	<-g.done
-	return g.took, len(g.members)
+	if <-g.done; g.culprit == m.batch {
+		own.stayAlone(aloneTime)
+	}
+	if g.took == 0 {
+		return 0, 0
+	}
+	return g.took/time.Duration(len(g.members)) + 1, g.took
 }
 
-// compile fails for a member whose socket has closed, since that may be for a restore which its writes must not outlive.
-func (g *group) compile() ([]sqlgen.Statement, error) {
-	var tickets []ticket
-	var writes []sqlgen.Write
+// saveGroup runs a group of row operations.
+func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
+	var statements []sqlgen.Statement
+	needless := false
+	r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: g.policy.Of, admit: func(a *attempt) error {
+		g.close()
+		var writes []sqlgen.Write
+		for _, m := range g.members {
+			writes = append(writes, m.compilable()...)
+		}
+		if needless = len(writes) == 1 && g.first.gainsNothing(g.policy); needless || g.hasLostMember() {
+			return errUnfit
+		}
+		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), sqlgen.Manner{Hopeful: true, Shared: true}, writes...)
+		if a.statements = runnable(statements...); statements == nil {
+			return errUnfit
+		}
+		return nil
+	}})
+	switch {
+	case r.err == nil:
+		g.took = r.took
+	case needless || noteActive(g.policy, statements, r):
+	case len(statements) > r.failed && r.failed > 0 && statements[r.failed].Write > 0:
+		g.blame(statements[r.failed].Write)
+		return false
+	default:
+		if g.close(); len(g.members) == 1 {
+			g.blame(1)
+		}
+		return false
+	}
+	return true
+}
+
+// hasLostMember reports whether a socket has closed. That may be for a restore, which its writes must not outlive.
+func (g *group) hasLostMember() bool {
+	return slices.ContainsFunc(g.members, func(m member) bool { return m.ctx.Err() != nil })
+}
+
+func (g *group) tickets() (tickets []ticket) {
 	for _, m := range g.members {
-		tickets, writes = append(tickets, m.ticket), append(writes, m.compilable()...)
+		tickets = append(tickets, m.ticket)
 	}
-	statements, rejection := g.policy.Compile(opening(ledger.ClaimAll(tickets)), sqlgen.Manner{Hopeful: true, Shared: true}, writes...)
-	if rejection != nil || slices.ContainsFunc(g.members, func(m member) bool { return m.ctx.Err() != nil }) {
-		return nil, errUnfit
+	return tickets
+}
+
+// blame takes the place of a write among all of the group's, from 1.
+func (g *group) blame(write int) {
+	for _, m := range g.members {
+		if 0 < write && write <= len(m.writes) {
+			g.culprit = m.batch
+		}
+		write -= len(m.writes)
 	}
-	return statements, nil
 }
 
 // join returns no group while groups are small and the open one is full. The few connections of groups would not do then.
@@ -89,13 +134,14 @@ func (s *sharing) join(m member, policy *sqlgen.Policy) (g *group, leads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g = s.open
-	full := g != nil && len(g.members) >= mostSharers-s.cut
+	full := g != nil && (len(g.members) >= mostSharers-s.cut || g.posted+m.posted > mostMoreBytes)
 	if full && s.cut > mostSharers/2 {
 		return nil, false
-	} else if leads = g == nil || full || g.policy != policy || g.ledger != m.ticket.Ledger; leads {
-		g = &group{policy: policy, ledger: m.ticket.Ledger, done: make(chan struct{})}
+	} else if leads = g == nil || full || g.policy != policy || !g.first.ticket.SamePlace(m.ticket); leads {
+		g = &group{policy: policy, first: m.batch, done: make(chan struct{})}
+		g.close = func() { s.close(g) }
 	}
-	s.open, g.members = g, append(g.members, m)
+	s.open, g.members, g.posted = g, append(g.members, m), g.posted+m.posted
 	return g, leads
 }
 

@@ -72,8 +72,10 @@ type Writer struct {
 	backend   *backend
 	policy    atomic.Pointer[sqlgen.Policy]
 	describer mutator.Describer
-	sharing   sharing
 	warn      rate.Sometimes
+
+	// Row operations on inert tables, those on others, and plain mutators each have their own groups, and failures.
+	sharing, activeSharing, plainSharing sharing
 
 	sessionTests sync.Map // has the name of each that it has stored in Postgres
 

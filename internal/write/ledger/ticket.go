@@ -137,6 +137,26 @@ func ClaimAll(tickets []Ticket) Statement {
 	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: args}
 }
 
+// SamePlace reports whether two tickets are for the same history and ledger.
+func (t Ticket) SamePlace(other Ticket) bool {
+	return t.History == other.History && t.Ledger == other.Ledger
+}
+
+// Together is the form in which levada.claim reads the tickets of mutators that share a transaction. It also has the tests of
+// their sessions, and the tables that those read.
+func Together(tickets []Ticket, sessions, guarded []string) string {
+	claim := tickets[0].Claim()
+	if tickets[0].MayShare() {
+		claim = ClaimAll(tickets)
+	}
+	var advance []string
+	for _, arg := range claim.Args[2:] { // those of unlessStale come first
+		advance = append(advance, string(arg))
+	}
+	text, _ := json.Marshal(map[string][]string{"advance": advance, "sessions": sessions, "guarded": guarded}) // cannot fail
+	return fmt.Sprintf("%d.%d@%s", tickets[0].History, tickets[0].Ledger, text)
+}
+
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.
 func (t Ticket) Claim() Statement {
 	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}

@@ -24,7 +24,7 @@ type Request struct {
 	Claims  query.Values    `json:"claims"`
 	Client  string          `json:"client"`
 	ID      uint64          `json:"id"`
-	Ticket  string          `json:"ticket"`
+	Ticket  string          `json:"ticket,omitempty"`
 	Exact   string          `json:"exact,omitempty"`
 
 	Hints map[string]protocol.Hint `json:"hints,omitempty"`
@@ -32,6 +32,13 @@ type Request struct {
 
 	// More has the requests for the client's next writes, each as a JSON text. A backend may go on to those.
 	More []string `json:"more"`
+
+	// Together has the requests of plain mutators, to be run in one transaction that claims Tickets. The request then has no
+	// Ticket, so a backend that does not know this form can claim nothing. Each of those has the next two fields in its place.
+	Together []string        `json:"together,omitempty"`
+	Tickets  string          `json:"tickets,omitempty"`
+	Origin   string          `json:"origin,omitempty"`
+	FirstIDs json.RawMessage `json:"first_ids,omitempty"`
 }
 
 // NewRequest returns the request for a client's write, which the ticket lets the backend claim.
@@ -47,14 +54,18 @@ var sixteenDigits = regexp.MustCompile(`\d{16}`)
 // exact repeats the claims and the arguments as a string, if they have a number that a double may not hold. A JavaScript
 // framework rounds such a number before the backend's own code sees the request.
 func exact(write *protocol.Write, claims query.Values) string {
+	long := sixteenDigits.Match(write.Args)
+	for _, claim := range claims {
+		long = long || sixteenDigits.Match(claim)
+	}
+	if !long {
+		return ""
+	}
 	fields := map[string]any{"claims": claims, "args": write.Args}
 	if write.Bigints {
 		fields["bigints"] = true
 	}
 	text, _ := json.Marshal(fields) // Post reports the same error
-	if !sixteenDigits.Match(text) {
-		return ""
-	}
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	tokens.UseNumber()
 	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
@@ -75,4 +86,9 @@ type Answer struct {
 	Unknown *UnknownField `json:"unknown,omitempty"`
 	// Committed is how many writes the backend has claimed and committed, from the first. A rejection is of the next.
 	Committed int `json:"committed,omitempty"`
+	// Plain says that the request's mutator may be sent in Request.Together.
+	Plain bool `json:"plain,omitempty"`
+	// Together says that all of those were committed. Culprit is the place, from 1, of one that has failed or was slow.
+	Together bool `json:"together,omitempty"`
+	Culprit  int  `json:"culprit,omitempty"`
 }

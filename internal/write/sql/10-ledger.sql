@@ -74,6 +74,8 @@ DECLARE
 BEGIN
   IF rejection IS NULL AND entries->1 IS NULL AND entries->0->>'code' = 'restored' AND entries->0->'message' IS NULL THEN
     RETURN entries;
+  ELSIF rejection IS NULL AND (entries->-1->'id')::bigint <= settled THEN
+    RETURN jsonb_build_array(jsonb_build_object('id', entries->-1->'id', 'code', 'restored'));
   END IF;
   known := jsonb_build_object('settled', settled);
   unseen := jsonb_path_query_array(entries, '$[*] ? (@.id > $settled)', known);
@@ -236,16 +238,19 @@ BEGIN
   RETURN verdict;
 END $$;
 
+-- hurry has a transaction soon give up on a lock, a slow statement or a long row, since several clients wait for it.
+CREATE OR REPLACE FUNCTION levada.hurry() RETURNS text LANGUAGE sql
+RETURN concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
+  set_config('levada.longest_row', '{{longest_shared_row}}', true));
+
 -- advance_all claims the writes from ids to uptos of several clients, which have rows. None of them has an origin.
--- Since all wait for each other, the transaction soon gives up on a lock, a slow statement or a long row.
 CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[]) RETURNS text
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
   advanced int;
   unused   text;
 BEGIN
-  unused := concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
-    set_config('levada.longest_row', '{{longest_shared_row}}', true), levada.expect_seal(), levada.commit_durably());
+  unused := concat(levada.hurry(), levada.expect_seal(), levada.commit_durably());
   FOR i IN 1..cardinality(whos) LOOP
     unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(whos[i]))::text; -- as in advance
     IF uptos[i] % {{forget_ids_every}} <= uptos[i] - ids[i] THEN
@@ -255,8 +260,7 @@ BEGIN
   UPDATE levada.ledger
   SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = CASE WHEN rejected = '[]'
     THEN rejected ELSE levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) END
-  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired
-    AND (rejected = '[]' OR levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) IS NOT NULL);
+  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired; -- it fails for a NULL of next_entries
   GET DIAGNOSTICS advanced = ROW_COUNT;
   RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
 END $$;

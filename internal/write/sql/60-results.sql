@@ -9,46 +9,76 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.real_id(temporary text) RETURNS bigint LANGUAGE sql STABLE
 RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), ',' || temporary || ':', 2), ',', 1)::bigint;
 
--- remember_ids takes the temporary id of the first row of each table, and a table and a real id for each row.
-CREATE OR REPLACE FUNCTION levada.remember_ids(who text, whose text, id bigint, first_ids jsonb, pairs jsonb) RETURNS void
-LANGUAGE plpgsql AS $$
+-- made_row takes the temporary id of the first row of each table, and a table and a real id for each row.
+CREATE OR REPLACE FUNCTION levada.made_row(who text, id bigint, next_ids jsonb, pairs jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  temporary bigint;
+  block     bigint;
+  ids       text[];
 BEGIN
-  INSERT INTO levada.made
-  SELECT who, id, levada.ledger_number(), min(temporary) / {{ids_per_block}}, jsonb_object_agg(temporary, real_id) FROM (
-    SELECT (first_ids->>(pair->>0))::bigint + row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1, pair->>1
-    FROM jsonb_path_query(pairs, '$[*]') WITH ORDINALITY AS inserted (pair, place)) AS ids (temporary, real_id)
-  WHERE temporary IS NOT NULL HAVING count(*) > 0
-  ON CONFLICT (client, write) DO UPDATE SET (ledger, block, ids) = (excluded.ledger, excluded.block, excluded.ids);
-  PERFORM pg_advisory_xact_lock_shared(x'6c657669'::int, hashtext(whose)) WHERE FOUND; -- for recall_ids
+  FOR i IN 0..CASE WHEN jsonb_typeof(pairs) = 'array' THEN jsonb_array_length(pairs) ELSE 0 END - 1 LOOP
+    temporary := next_ids->>(pairs->i->>0);
+    CONTINUE WHEN temporary IS NULL;
+    next_ids := next_ids || jsonb_build_object(pairs->i->>0, temporary + 1);
+    ids := ids || ARRAY[temporary::text, pairs->i->>1];
+    block := least(block, temporary / {{ids_per_block}});
+  END LOOP;
+  RETURN jsonb_build_array(who, id, block, jsonb_object(ids));
 END $$;
 
--- keep_ids is keep_result for a client's row operations, whose ids note_id has. It changes the ledger's row once for all.
-CREATE OR REPLACE FUNCTION levada.keep_ids(who text, writes jsonb) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DROP FUNCTION IF EXISTS levada.remember_ids(text, text, bigint, jsonb, jsonb), levada.keep_ids;
+CREATE OR REPLACE FUNCTION levada.remember_ids(made_rows jsonb[], owners text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  whose   CONSTANT text := (SELECT owner FROM levada.ledger WHERE client = who);
-  entries jsonb := '[]';
-  write   jsonb;
-  pair    jsonb;
-  pairs   jsonb[];
-  result  text;
+  number CONSTANT bigint := levada.ledger_number();
+  whose  text;
+BEGIN
+  INSERT INTO levada.made
+  SELECT r->>0, (r->1)::bigint, number, (r->2)::bigint, r->3 FROM unnest(made_rows) r WHERE r->2 <> 'null'
+  ON CONFLICT (client, write) DO UPDATE SET (ledger, block, ids) = (excluded.ledger, excluded.block, excluded.ids);
+  FOREACH whose IN ARRAY CASE WHEN FOUND THEN owners ELSE '{}' END LOOP
+    whose := pg_advisory_xact_lock_shared(x'6c657669'::int, hashtext(whose))::text; -- for recall_ids
+  END LOOP;
+END $$;
+
+-- keep_results is keep_result for all the writes of a transaction, of which those of a client are adjacent. A mutator comes
+-- with its "result" and "ids", and row operations with what they have "inserted", whose ids note_id has.
+CREATE OR REPLACE FUNCTION levada.keep_results(writes jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+DECLARE
+  whos      text[] := '{}';
+  entries   jsonb[];
+  owners    text[];
+  made_rows jsonb[];
+  write     jsonb;
+  pairs     jsonb[];
+  result    text;
 BEGIN
   FOR i IN 0..jsonb_array_length(writes) - 1 LOOP
     write := writes->i;
     pairs := '{}';
-    FOR place IN 0..jsonb_array_length(write->'inserted') - 1 LOOP
-      pair := write->'inserted'->place;
-      pairs := pairs || jsonb_build_array(pair->0, levada.real_id(pair->>1)::text);
+    FOR place IN 0..coalesce(jsonb_array_length(write->'inserted'), 0) - 1 LOOP
+      pairs := pairs || jsonb_build_array(write#>ARRAY['inserted', place::text, '0'],
+        levada.real_id(write#>>ARRAY['inserted', place::text, '1'])::text);
     END LOOP;
-    result := concat('{', '"origin":' || (write->'origin')::text || ',', '"ids":', to_jsonb(pairs), '}');
+    result := concat('{', '"origin":' || (write->'origin')::text || ',',
+      coalesce(substr(write->>'result', 2), concat('"ids":', to_jsonb(pairs), '}')));
     IF octet_length(result) > {{most_result_bytes}} THEN
       RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
     ELSIF write ? 'first_ids' THEN
-      PERFORM levada.remember_ids(who, whose, (write->'id')::bigint, write->'first_ids', to_jsonb(pairs));
+      made_rows := made_rows || levada.made_row(write->>'client', (write->'id')::bigint, write->'first_ids', coalesce(write->'ids', to_jsonb(pairs)));
     END IF;
-    entries := entries || jsonb_build_object('id', write->'id', 'code', 'saved', 'message', result);
+    IF whos[cardinality(whos)] IS DISTINCT FROM write->>'client' THEN
+      whos := whos || (write->>'client');
+    END IF;
+    entries[cardinality(whos)] := coalesce(entries[cardinality(whos)], '[]')
+      || jsonb_build_object('id', write->'id', 'code', 'saved', 'message', result);
   END LOOP;
-  UPDATE levada.ledger SET rejected = rejected || entries WHERE client = who;
+  WITH kept AS (
+    UPDATE levada.ledger SET rejected = rejected || entries[array_position(whos, client)] WHERE client = ANY(whos) RETURNING owner)
+  SELECT array_agg(owner) INTO owners FROM kept;
+  IF made_rows IS NOT NULL THEN
+    PERFORM levada.remember_ids(made_rows, owners);
+  END IF;
 END $$;
 
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
@@ -78,6 +108,6 @@ BEGIN
     RETURN;
   END IF;
   -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
-  PERFORM levada.remember_ids(who, whose, id, first_ids,
-    replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u')::jsonb);
+  PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids,
+    replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u')::jsonb)], ARRAY[whose]);
 END $$;

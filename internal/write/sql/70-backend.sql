@@ -13,6 +13,10 @@ BEGIN
     array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':')];
 END $$;
 
+-- together returns the JSON of a ticket that stands for several writes, and otherwise NULL.
+CREATE OR REPLACE FUNCTION levada.together(ticket text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN substr(ticket, nullif(strpos(ticket, '@{'), 0) + 1);
+
 -- limit_time has Postgres end a backend's transaction once the node has stopped waiting for it. The transaction holds its
 -- client's lock, so a backend that froze or lost its power would otherwise stop that client's writes for good.
 -- Shorter limits stay as they are. Postgres has transaction_timeout from version 17.
@@ -32,7 +36,7 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  parts CONSTANT text[] := levada.read_ticket(ticket);
+  parts text[];
   place CONSTANT text := CASE WHEN strpos(ticket, '@') > 0 THEN split_part(ticket, '@', 1) END;
   unused text;
 BEGIN
@@ -41,7 +45,12 @@ BEGIN
   THEN
     RETURN false;
   END IF;
+  IF levada.together(ticket) IS NOT NULL THEN
+    unused := concat(levada.hurry(), levada.limit_time());
+    RETURN levada.claim_together(levada.together(ticket)::jsonb);
+  END IF;
   unused := set_config('levada.mutating', 'on', true); -- for the ledger's trigger
+  parts := levada.read_ticket(ticket);
   IF 'ok' <> levada.advance_from(
     parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
   THEN
@@ -57,12 +66,17 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.report(ticket text, result text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  parts CONSTANT text[] := levada.read_ticket(ticket);
+  parts text[];
 BEGIN
+  IF levada.together(ticket) IS NOT NULL THEN
+    PERFORM levada.report_together(levada.together(ticket)::jsonb, result::jsonb);
+    RETURN;
+  END IF;
+  parts := levada.read_ticket(ticket);
   PERFORM levada.keep_result(parts[7], parts[1]::bigint, result,
     convert_from(decode(nullif(split_part(ticket, '~', 2), ''), 'hex'), 'UTF8')::jsonb);
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
-  levada.keep_session_test, levada.has_session, levada.expect_session,
-  levada.advance_all, levada.keep_ids, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
+  levada.keep_session_test, levada.has_session, levada.expect_session, levada.claim_together, levada.report_together,
+  levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

@@ -105,8 +105,9 @@ func (b *changeBuilder) noteID() {
 	}
 }
 
-// result is what levada.keep_ids needs to know of a write that has made ids.
+// result is what levada.keep_results needs to know of a write that has made ids.
 type result struct {
+	Client   string           `json:"client"`
 	ID       uint64           `json:"id"`
 	Origin   string           `json:"origin,omitempty"`
 	Inserted json.RawMessage  `json:"inserted"`
@@ -115,11 +116,11 @@ type result struct {
 
 func (ids *temporaryIDs) result(w Write) result {
 	inserted, _ := json.Marshal(ids.inserted) // cannot fail
-	return result{w.ID, w.Origin, inserted, w.FirstIDs()}
+	return result{w.Client, w.ID, w.Origin, inserted, w.FirstIDs()}
 }
 
-// report follows a client's last write. It puts the ids that the client's writes have made in the ledger, as protocol.Results.
-func report(client string, results []result) Statement {
+// report follows the last write. It puts the ids that the writes have made in the ledger, as protocol.Results.
+func report(results []result) Statement {
 	list, _ := json.Marshal(results) // cannot fail
-	return Statement{SQL: "SELECT" + mark + "levada.keep_ids($1, $2)", Args: [][]byte{[]byte(client), list}}
+	return Statement{SQL: "SELECT" + mark + "levada.keep_results($1)", Args: [][]byte{list}}
 }

@@ -35,13 +35,21 @@ func (t *transaction) guardSession(claims query.Values) {
 			enter := Statement{SQL: t.policy.entrySQL(tables, entry{first: t.entered == nil}), Guards: true}
 			t.statements, t.entered, t.inSession = append(t.statements, enter), tables, true
 		}
-		t.sessionReads = appendTablesRead(t.sessionReads, rule)
 	}
 	b := sqlBuilder{grants: &t.grants, checking: true}
 	b.add("SELECT", mark, "levada.expect(CASE")
 	b.whenGranted(rule, subject{table: table}, func() { b.add(sqlOK) })
 	b.add(" ELSE '", VerdictNoSession, "' END)")
 	t.statements = append(t.statements, Statement{SQL: string(b.text), Args: b.args, Guards: true})
+}
+
+// SessionTables returns the names in SQL of the tables that the session rule reads.
+func (p *Policy) SessionTables() []string {
+	names := []string{}
+	for _, t := range p.rules.SessionTables() {
+		names = append(names, tableName(t))
+	}
+	return names
 }
 
 // SessionTest is the session rule for levada.has_session, by which levada.claim guards a mutator. A ticket passes through the

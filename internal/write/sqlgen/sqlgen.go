@@ -49,9 +49,10 @@ type Write struct {
 
 // Statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
 type Statement struct {
-	SQL  string
-	Args [][]byte
-	Op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
+	SQL   string
+	Args  [][]byte
+	Op    int // which of the write's operations it belongs to, from 1; 0 for the ledger's
+	Write int // which of the transaction's writes it runs or ends, from 1; otherwise 0
 
 	Early   bool       // it runs the deferred triggers before the commit
 	Enters  bool       // it comes from operation.enter
@@ -138,15 +139,24 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 	var results []result
 	for i, w := range writes {
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
+		if t.ranApp {
+			end := t.grants.nextWrite()
+			end.Write = i
+			t.statements, t.entered, t.ranApp = append(t.statements, end), nil, false
+		}
+		from := len(t.statements)
 		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
+		}
+		for ; from < len(t.statements); from++ {
+			t.statements[from].Write = i + 1
 		}
 		if len(ids.inserted) > 0 {
 			results = append(results, ids.result(w))
 		}
-		if len(results) > 0 && (i+1 == len(writes) || writes[i+1].Client != w.Client) {
-			t.statements, results = append(t.statements, report(w.Client, results)), nil
-		}
+	}
+	if len(results) > 0 {
+		t.statements = append(t.statements, report(results))
 	}
 	for _, u := range t.inert {
 		t.statements = append(t.statements, u.confirmInert())
@@ -171,16 +181,12 @@ type transaction struct {
 
 	guarded        bool // there is a session rule
 	inSession      bool // its tables are those that were entered last
-	sessionReads   []*row.Table
 	sessionInDoubt bool // an operation may have changed one of those
 }
 
 func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	if len(w.Ops) == 0 && !w.Barrier {
 		return protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
-	}
-	if t.ranApp {
-		t.statements, t.entered, t.ranApp = append(t.statements, t.grants.nextWrite()), nil, false
 	}
 	if t.sessionInDoubt {
 		t.guardSession(w.Claims)
@@ -205,9 +211,9 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
 			o.read = p.rules.ReadColumns(o.table, o.columns, w.Claims)
 		}
-		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Shared || how.Hopeful && p.seemsInert(o.table, o.verb == remove)
+		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful && p.seemsInert(o.table, o.verb == remove)
 		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
-		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(t.sessionReads, o.table))
+		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))
 		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
 			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
 		}

@@ -23,20 +23,34 @@ export interface Call {
   readonly bigints?: boolean;
   /** The requests for the client's next writes. A node that sends this, even empty, wants to know how many were committed. */
   readonly more?: readonly string[] | null;
+  /** A write that shares its transaction has no ticket of its own. These go into the report of its result instead. */
+  readonly origin?: string;
+  readonly first_ids?: Json;
 }
 
 /** Returns nothing if the text is not a write. */
-export function readCall(text: string): Call | undefined {
+export function readCall(text: string, shared = false): Call | undefined {
   try {
     const call = JSON.parse(text) as Call;
-    if (typeof call.mutator !== "string" || typeof call.ticket !== "string") return undefined;
-    const exact = call.exact ?? text;
+    if (typeof call.mutator !== "string" || (!shared && typeof call.ticket !== "string")) return undefined;
+    const exact = call.exact ?? (shared ? "" : text);
     if (!/\d[\d.]{15}(?![\d.]*@)/.test(exact)) return call; // a ticket's digits end in "@"
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;
     const { args } = parse(exact, (digits) => (isDouble(digits) ? digits : `{"$bigint":"${digits}"}`));
     return { ...call, claims, args };
+  } catch {
+    return undefined;
+  }
+}
+
+/** Returns nothing if the text is not a request to run several writes in one transaction. */
+export function readTogether(text: string): { tickets: string; calls: Call[] } | undefined {
+  try {
+    const { tickets, together } = JSON.parse(text) as { tickets: string; together: string[] };
+    const calls = together.map((call) => readCall(call, true));
+    return calls.every((call) => call !== undefined) ? { tickets, calls } : undefined;
   } catch {
     return undefined;
   }

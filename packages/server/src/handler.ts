@@ -1,9 +1,9 @@
 /** The backend's half of the contract in docs/writes.md. */
-import { decodeArgs, type Schema } from "@levada/client";
-import { readCall, type Call } from "./call.ts";
+import type { Schema } from "@levada/client";
+import { readCall, readTogether, type Call } from "./call.ts";
+import { Conduct, Reputations } from "./conduct.ts";
 import {
   explain,
-  explainClaim,
   isConflict,
   isDeadlock,
   isLockedOut,
@@ -12,32 +12,21 @@ import {
   judgesWrite,
   mayBeStalePlan,
 } from "./failure.ts";
-import { OutOfStep, RetryLater, statusOf, TableRewritten, TookTooLong, UnknownColumn } from "./failure.ts";
-import type { BackendMutators } from "./mutators.ts";
+import { RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
-import { catalogueReads, Rewrites, type Snapshot } from "./rewrites.ts";
-import { Session, type Pool } from "./session.ts";
+import { Rewrites } from "./rewrites.ts";
+import { claim, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
+import type { Claimed, HandlerOptions, Identity, Plan } from "./run.ts";
+import type { Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
 import { literal } from "./statement.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
-import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
-import { conceal, Trial } from "./trial.ts";
+import { runTogether } from "./together.ts";
+import { isolationLevels } from "./transaction.ts";
+import { Trial } from "./trial.ts";
 
-export interface HandlerOptions<S extends Schema> {
-  readonly schema: S;
-  readonly mutators: BackendMutators<S>;
-  /** A `pg.Pool` of the database that Levada syncs. */
-  readonly pool: Pool;
-  /** The `mutators.secret` of the nodes' configuration. */
-  readonly secret: string;
-  /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
-  readonly isolation?: Isolation;
-  /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
-  readonly timeoutMs?: number;
-  /** Hears of each failure but a mutator's own refusal, and of work that one leaves running. By default, `console.error`. */
-  readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
-}
+export type { HandlerOptions };
 
 type Verdict =
   | { outcome: "done"; committed?: boolean; leftRunning?: boolean }
@@ -55,20 +44,12 @@ interface Answer {
 /** After this long, a request begins no more of its client's writes. */
 const longestSeriesMs = 250;
 
-const defaultIsolation = "repeatable read";
-
 /** A mutator that has lost so many conflicts, or more than one over so long, locks its tables. */
 const mostConflicts = 5;
 const longestConflictsMs = 2000;
 
 /** Postgres fails the loser of a race only once the winner has committed, so the next run finds the row. */
 const mostRaces = 2;
-
-/** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
-const lockTimeoutMs = 2000;
-
-/** Other writers queue behind a wait for a table. It ends before Postgres, after 1 s, would end one of them for a deadlock. */
-const tableTimeoutMs = 500;
 
 const leftRunningAdvice =
   "the write was saved while work that its mutator began was still running: " +
@@ -87,6 +68,7 @@ export function createMutatorHandler<S extends Schema>(
   }
   const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
   const budget = new LockBudget();
+  const reputations = new Reputations();
 
   /** Runs one write, and gives its answer or the response for a failure. */
   async function serve(call: Call, deadline: number): Promise<Answer | Reply> {
@@ -97,7 +79,7 @@ export function createMutatorHandler<S extends Schema>(
       inSession(options, async (session, restart) => {
         used = session;
         if (again) await expectFresh(options.pool, session);
-        const verdict = await decide(options, call, session, restart, budget, deadline);
+        const verdict = await decide(options, call, session, restart, { budget, reputations }, deadline);
         if (verdict.outcome === "rejected" && session.doubtsTypes) await expectFresh(options.pool, session);
         return verdict;
       }).catch((error) => (error instanceof StaleConnection ? run(true) : Promise.reject(error)));
@@ -125,7 +107,10 @@ export function createMutatorHandler<S extends Schema>(
     if (!sameText(authorization, `Bearer ${options.secret}`)) {
       return { status: 401, text: "the secret is not the one in this backend's options" };
     }
-    const call = readCall(await read().catch(() => ""));
+    const body = await read().catch(() => "");
+    const call = readCall(body);
+    const group = call ? undefined : readTogether(body);
+    if (group) return json(await runTogether(options, reputations, group.tickets, group.calls));
     if (!call) return { status: 400, text: "post a write, as a Levada node does" };
     const deadline = began + timeoutOf(options);
     const first = await serve(call, deadline);
@@ -138,11 +123,17 @@ export function createMutatorHandler<S extends Schema>(
       if (!served || "status" in served) break;
       answer = { ...served, committed: answer.committed + served.committed };
     }
-    const text = JSON.stringify({ ...answer, committed: call.more ? answer.committed : undefined });
-    return { status: 200, headers: { "content-type": "application/json" }, text };
+    const plain = call.more && reputations.isPlain(call.mutator) ? true : undefined;
+    return json({ ...answer, committed: call.more ? answer.committed : undefined, plain });
   };
   return handlerOf(respond);
 }
+
+const json = (answer: object): Reply => ({
+  status: 200,
+  headers: { "content-type": "application/json" },
+  text: JSON.stringify(answer),
+});
 
 /** Takes a time that depends only on the length of what was given. */
 function sameText(given: string, secret: string): boolean {
@@ -151,64 +142,13 @@ function sameText(given: string, secret: string): boolean {
   return difference === 0;
 }
 
-const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
-const lockTimeoutOf = (options: { timeoutMs?: number }) => Math.min(lockTimeoutMs, Math.ceil(timeoutOf(options) / 2));
-
-/**
- * A mutator that hangs holds its client's ledger row, so its connection is closed under it. The work restarts the clock
- * when the mutator begins, so that time in the pool's line is not taken from it.
- */
-async function inSession<T>(
-  options: { pool: Pool; timeoutMs?: number },
-  work: (session: Session, restart: () => void) => Promise<T>,
-) {
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  let restart!: () => void;
-  const late = new Promise<never>((_, reject) => {
-    restart = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => reject(new TookTooLong(`not done in ${timeoutOf(options)} ms`)), timeoutOf(options));
-    };
-  });
-  restart();
-  const opening = (async () => new Session(await options.pool.connect()))();
-  let started = false;
-  let clean = false;
-  try {
-    const session = await Promise.race([opening, late]);
-    started = true;
-    const result = await Promise.race([work(session, restart), late]);
-    clean = true;
-    return result;
-  } catch (error) {
-    if (error instanceof OutOfStep) {
-      await Promise.race([(await opening).query("ROLLBACK"), late]);
-      clean = true;
-    }
-    throw error;
-  } finally {
-    clearTimeout(timer);
-    opening.then((session) => session.end(clean || !started)).catch(() => {});
-  }
-}
-
-/** How one run of a mutator differs from the usual. */
-interface Plan {
-  /** It only finds out which tables the mutator changes or locks rows of, and is rolled back. No conflict stops it. */
-  readonly rehearsal?: boolean;
-  /** These are locked before the snapshot is taken, so that nobody can change them after it. */
-  readonly tables?: string;
-  /** Statements that lock tables before the snapshot too, but only against a rewrite. */
-  readonly held?: string;
-}
-
 /** A conflict that is left at the end goes to the node, which tries again and frees the connection meanwhile. */
 async function decide<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
   restartClock: () => void,
-  budget: LockBudget,
+  { budget, reputations }: { budget: LockBudget; reputations: Reputations },
   deadline: number,
 ): Promise<Verdict> {
   const rewrites = new Rewrites(session, options.isolation !== "read committed");
@@ -219,7 +159,7 @@ async function decide<S extends Schema>(
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
       const held = await rewrites.locksToHold(lockTimeoutOf(options));
-      const claimed = await claim(options, call, session, { ...plan, held });
+      const claimed = await claim(options, call.ticket, session, { ...plan, held });
       if (claimed === undefined) return { outcome: "done" };
       await rewrites.lockLate();
       if (rewrites.tentative) await session.query("SET LOCAL lock_timeout = 1");
@@ -230,7 +170,9 @@ async function decide<S extends Schema>(
       }
       session.mayHaveRaced = false;
       const started = Date.now();
-      const verdict = await attempt(options, call, session, claimed, rewrites, trial);
+      const conduct = reputations.hasStrayed(call.mutator) ? undefined : new Conduct();
+      const verdict = await attempt(options, call, session, claimed, rewrites, trial, conduct);
+      if (conduct && verdict.outcome === "done") reputations.note(call.mutator, conduct.plain);
       if (trial.wanted) return run(plan);
       // The node stops waiting for an answer, and its next request would count the races from 0.
       const anotherFits = Date.now() - started < deadline - Date.now();
@@ -259,7 +201,7 @@ async function decide<S extends Schema>(
   }
   if (isDeadlock(conflict) || options.isolation === "read committed" || !budget.free) throw conflict;
 
-  if ((await claim(options, call, session, { rehearsal: true })) === undefined) return { outcome: "done" };
+  if ((await claim(options, call.ticket, session, { rehearsal: true })) === undefined) return { outcome: "done" };
   restartClock();
   const choices = await rehearse(options, call, session, trial);
   if (!budget.free) throw conflict;
@@ -289,69 +231,13 @@ async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call
 
 /** The run of a `Trial`. If the mutator fails here, its next run says why. */
 async function tryOut<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, trial: Trial) {
-  await runMutator(options, call, session, trial, new PassedRows(call).doubtful(options.schema)).catch((error) => {
-    if (error instanceof RetryLater || isTimeout(error)) throw error;
-  });
+  await runMutator(options, call, session, trial, { concealed: new PassedRows(call).doubtful(options.schema) }).catch(
+    (error) => {
+      if (error instanceof RetryLater || isTimeout(error)) throw error;
+    },
+  );
   if (session.trouble) throw session.trouble;
   await session.query("ROLLBACK");
-}
-
-async function runMutator<S extends Schema>(
-  options: HandlerOptions<S>,
-  call: Call,
-  session: Session,
-  trial: Trial,
-  concealed = new Set<string>(),
-) {
-  if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-  const isolation = options.isolation ?? defaultIsolation;
-  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call, trial));
-  const args = decodeArgs(call.args);
-  conceal(args, concealed);
-  const start = () => options.mutators[call.mutator]!(tx as never, args as never);
-  const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options));
-  return { result, leftRunning: tx.leftRunning };
-}
-
-/** Whose rights a connection has. */
-type Identity = { readonly login: string; readonly role: string };
-const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
-
-/** Its identity is the backend's own, which may use the schema `levada`. */
-interface Claimed extends Identity, Snapshot {
-  /** The database's. */
-  readonly encoding: string;
-}
-
-/** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
-async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session, plan: Plan) {
-  const timeout = timeoutOf(options);
-  const lockTimeout = lockTimeoutOf(options);
-  const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
-  const locks = plan.tables
-    ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
-    : "";
-  const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
-  session.claimed = false;
-  const isolation = plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation);
-  // Postgres keeps the time too, in case this process freezes.
-  const results = await session
-    .query(
-      `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; BEGIN ISOLATION LEVEL ${isolation};
-       SET LOCAL statement_timeout = ${timeout};
-       SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
-       SELECT current_setting('server_encoding') AS encoding, ${identity},
-         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest,
-         concat(set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
-           set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)) AS settings,
-         nullif(levada.claim(${literal(call.ticket)}::text), true)::text AS refused, set_config('lock_timeout', '${lockTimeout}', true)`,
-    )
-    .catch(explainClaim);
-  const rows = [results].flat().flatMap((result) => result.rows);
-  session.claimed = !rows.at(-1)!.refused;
-  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
-  await session.query("ROLLBACK");
-  return undefined;
 }
 
 /** Spells JSON so that a database of any encoding can store it. */
@@ -365,7 +251,7 @@ const inAscii = (json: string) =>
 function finish(own: Identity, ticket: string, result: string | undefined): string {
   const become = (login: string, role: string, untilCommit: boolean) =>
     `set_config('session_authorization', ${login}, ${untilCommit}), set_config('role', ${role}, ${untilCommit})`;
-  const report = result ? `; SELECT levada.report(${literal(ticket)}::text, ${literal(result)}::text)` : "";
+  const report = result ? `; ${reportStatement(ticket, result)}` : "";
   // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
   return `SELECT set_config('levada.login', current_setting('session_authorization'), true),
     set_config('levada.role', current_setting('role'), true), ${become(literal(own.login), literal(own.role), false)}${report},
@@ -380,11 +266,11 @@ async function attempt<S extends Schema>(
   claimed: Claimed,
   rewrites: Rewrites,
   trial: Trial,
+  conduct: Conduct | undefined,
 ): Promise<Verdict> {
   let committing = false;
   try {
-    const { result, leftRunning } = await runMutator(options, call, session, trial);
-    if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
+    const { result, leftRunning } = await runMutator(options, call, session, trial, { conduct });
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;

@@ -289,13 +289,16 @@ export class Rewrites {
    * That is when Postgres runs the query of a cursor WITH HOLD, and an error of that query undoes the transaction.
    * The search costs far more to plan than a mutator to run. So it is a text for `ts_stat`, the one function that runs a query
    * for any role in any build of Postgres.
+   *
+   * If `last` fails unless the written tables are `inert`, nothing is deferred. It reads the catalogue, so the check comes first.
    */
-  async commit({ oldest, reads }: Snapshot, last: string): Promise<void> {
+  async commit({ oldest, reads }: Snapshot, last: string, tables?: "inert"): Promise<void> {
     if (!this.#possible) return void (await this.#session.query(`${last}; COMMIT`));
     const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
-    const check = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR SELECT pg_catalog.ts_stat(${longLiteral(search)})
+    const check = `SELECT pg_catalog.ts_stat(${longLiteral(search)})
       WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
-    await this.#session.query(`${last}; ${check}; COMMIT; CLOSE levada_check`).catch((error: SearchError) => {
+    const atCommit = `${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}; COMMIT; CLOSE levada_check`;
+    await this.#session.query(tables ? `${check}; ${last}; COMMIT` : atCommit).catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));
       if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.trouble ??= error;

@@ -39,9 +39,13 @@ export class Source {
   }
 
   toString(): string {
+    return `${this.qualified} AS ${this.alias}`;
+  }
+
+  get qualified(): string {
     const name = this.table.sqlName ?? this.name;
     const dot = name.indexOf(".");
-    return `${dot < 0 ? "public" : quote(name.slice(0, dot))}.${quote(name.slice(dot + 1))} AS ${this.alias}`;
+    return `${dot < 0 ? "public" : quote(name.slice(0, dot))}.${quote(name.slice(dot + 1))}`;
   }
 
   type(column: string): ColumnSchema {

@@ -6,6 +6,7 @@
  * Only Node can tell. Nothing of it is imported, so that the handler also loads elsewhere, where it goes by the order alone.
  */
 import type * as AsyncHooks from "node:async_hooks";
+import type { Conduct } from "./conduct.ts";
 import type { Helpers, Timer } from "./helpers.ts";
 
 /** What is known of the code that made a promise, a timer or a request, and so of the code that runs when that ends. */
@@ -17,12 +18,35 @@ interface Mark {
   readonly inner?: boolean;
 }
 
+/** Its constructor returns the given object, so a subclass adds its private fields to that. */
+class Stamp {
+  constructor(resource: object) {
+    return resource;
+  }
+}
+
+/** Keeps a mark on its resource, where nobody else sees it. A WeakMap took a fifth of the backend's time. */
+class Marked extends Stamp {
+  #mark: Mark | undefined;
+
+  static get(resource: object): Mark | undefined {
+    return #mark in resource ? resource.#mark : undefined;
+  }
+
+  static set(resource: object, mark: Mark): void {
+    (#mark in resource ? resource : new Marked(resource)).#mark = mark;
+  }
+}
+
 /** Taken now, so that a test's fake timers do not stop them. */
 const later: (callback: () => void) => unknown = globalThis.setImmediate ?? setTimeout;
 const nextTick = globalThis.process?.nextTick;
 
 /** By then, Node has reported every rejection so far that has no handler. */
 export const nextTurn = () => new Promise<void>((resolve) => later(resolve));
+
+/** By then, all code that waits for nothing but settled promises has run. */
+export const afterMicrotasks = (callback: () => void) => void (nextTick ?? later)(callback);
 
 /** A connection or an interval goes on to serve the whole process, although a mutator may happen to be the first to need it. */
 const servesOthers = (type: string, resource: object) =>
@@ -36,7 +60,6 @@ const reportsAnyway = () =>
 class Watcher {
   readonly #node: typeof AsyncHooks;
   readonly #hook: AsyncHooks.AsyncHook;
-  readonly #marks = new WeakMap<object, Mark>();
   #running = 0;
 
   constructor(node: typeof AsyncHooks) {
@@ -44,9 +67,11 @@ class Watcher {
     this.#hook = node.createHook({
       init: (id, type, trigger, resource) => {
         const { trace, inner: wasInner } = this.mark ?? {};
-        if (!trace?.active || servesOthers(type, resource)) return;
+        if (!trace?.active) return;
         const inner = wasInner || trace.inner;
-        this.#marks.set(resource, { trace, savepoint: trace.savepoint, inner });
+        if (!inner) trace.conduct?.noteResource(type, resource);
+        if (servesOthers(type, resource)) return;
+        Marked.set(resource, { trace, savepoint: trace.savepoint, inner });
         if (inner) return;
         const parent = trigger === node.executionAsyncId() ? undefined : trigger;
         if (type === "PROMISE") trace.helpers?.notePromise({ id, parent, promise: resource as Promise<unknown> });
@@ -58,12 +83,12 @@ class Watcher {
   /** That of the running code. What a timer begins after its `unref` is meant to outlive the mutator. */
   get mark(): Mark | undefined {
     const resource = this.#node.executionAsyncResource();
-    return "_idleTimeout" in resource && !(resource as Timer).hasRef() ? undefined : this.#marks.get(resource);
+    return "_idleTimeout" in resource && !(resource as Timer).hasRef() ? undefined : Marked.get(resource);
   }
 
   async follow<T>(trace: Trace, work: () => Promise<T>): Promise<T> {
     const root = new this.#node.AsyncResource("levada.mutator");
-    this.#marks.set(root, { trace, savepoint: 0 });
+    Marked.set(root, { trace, savepoint: 0 });
     if (this.#running++ === 0) this.#watchIfNeeded();
     try {
       return await root.runInAsyncScope(work);
@@ -81,7 +106,7 @@ class Watcher {
   }
 
   readonly #onUnhandled = (error: unknown, promise: Promise<unknown>): void => {
-    const trace = this.#marks.get(promise)?.trace;
+    const trace = Marked.get(promise)?.trace;
     if (trace?.active) return void trace.unhandled.set(promise, error);
     if (process.listenerCount("unhandledRejection") > 1 || reportsAnyway()) return;
     // It is no mutator's, and this listener has kept Node from doing what it would have done. So Node gets it again,
@@ -94,7 +119,7 @@ class Watcher {
   };
 
   readonly #onHandled = (promise: Promise<unknown>): void => {
-    this.#marks.get(promise)?.trace.unhandled.delete(promise);
+    Marked.get(promise)?.trace.unhandled.delete(promise);
   };
 }
 
@@ -123,6 +148,7 @@ export class Trace {
   inner = false;
   /** Is told of each promise and timer that the mutator makes. */
   helpers: Helpers | undefined;
+  conduct: Conduct | undefined;
   /** The mutator's promises that have failed and have no handler, with their errors. */
   readonly unhandled = new Map<Promise<unknown>, unknown>();
   /** The savepoint that the operation which has just ended had waited for, while the code that awaited it runs. */
@@ -135,6 +161,16 @@ export class Trace {
     } finally {
       this.active = false;
       this.helpers = undefined;
+    }
+  }
+
+  /** Begins work of the handler's own, whose promises need no stack traces. */
+  own<T>(work: () => T): T {
+    this.inner = true;
+    try {
+      return work();
+    } finally {
+      this.inner = false;
     }
   }
 

@@ -2,6 +2,7 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
+import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, outOfStep } from "./failure.ts";
 import { Helpers, now, pause } from "./helpers.ts";
 import type { PassedRows } from "./passed.ts";
@@ -9,8 +10,8 @@ import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
-import type { Statement } from "./statement.ts";
-import { nextTurn, Trace } from "./trace.ts";
+import { Source, type Statement } from "./statement.ts";
+import { afterMicrotasks, nextTurn, Trace } from "./trace.ts";
 
 /** From the weakest to the strongest. */
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
@@ -79,6 +80,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
   #mutator: object | undefined;
+  #returned = false;
   #finished = false;
   /** When the mutator or its latest operation ended. */
   #quietSince = 0;
@@ -144,6 +146,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
   #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T): Promise<T> {
     const { make } = change(this.#schema, verb, table, row, this.#passed);
+    this.#trace.conduct?.written.push({ table: new Source(this.#schema, table).qualified, deletes: verb === "delete" });
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
       try {
@@ -173,6 +176,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** Sends each statement by the extended protocol, which takes only one. So Postgres refuses what was split wrongly. */
   async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, origin: Origin) {
     const results: QueryResult[] = [];
+    this.#trace.conduct?.stray();
     for (const command of split(config.text)) {
       // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
       const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
@@ -236,6 +240,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
+    this.#trace.conduct?.noteOperation();
     const result = this.#queue.then(() => this.#finishRollback()).then(() => work(origin));
     let settle!: () => void;
     const operation = new Operation<T>((resolve) => (settle = () => resolve(result)));
@@ -244,7 +249,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#queue = result
       .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
       .then(() => (this.#running.delete(result), (this.#quietSince = now())))
-      .then(() => this.#trace.resume(origin.after, settle));
+      .then(() => (this.#expectProgress(), this.#trace.resume(origin.after, settle)));
     this.#trace.inner = false;
     return operation;
   }
@@ -257,22 +262,44 @@ export class PostgresTransaction implements Transaction<Schema> {
    * statistics is. The write must not fail, or keep its locks for long, because such a service is down. Once that has
    * proved wrong for a mutator, its helpers get half of the time that is left, and its write is saved only if they end.
    */
-  run(mutator: object, start: () => unknown, timeoutMs: number): Promise<string | undefined> {
+  run(mutator: object, start: () => unknown, timeoutMs: number, conduct?: Conduct): Promise<string | undefined> {
     this.#mutator = mutator;
-    return this.#trace.run(() => this.#run(start, timeoutMs));
+    this.#trace.conduct = conduct;
+    return this.#trace.run(() => {
+      const end = now() + timeoutMs;
+      if (!conduct?.abandon) this.#trace.helpers = new Helpers();
+      const returning = this.#call(start);
+      return this.#trace.own(() => this.#finish(returning, end, timeoutMs));
+    });
   }
 
-  async #run(start: () => unknown, timeoutMs: number): Promise<string | undefined> {
-    const end = now() + timeoutMs;
+  async #call(start: () => unknown): Promise<unknown> {
     try {
-      const helpers = (this.#trace.helpers = new Helpers());
-      const value = await start();
+      return await start();
+    } finally {
+      this.#returned = true;
+    }
+  }
+
+  /** A mutator that has neither returned nor begun another operation waits for something else. */
+  #expectProgress(): void {
+    const { conduct } = this.#trace;
+    if (conduct) afterMicrotasks(() => this.#returned || this.#running.size > 0 || conduct.stray());
+  }
+
+  async #finish(returning: Promise<unknown>, end: number, timeoutMs: number): Promise<string | undefined> {
+    const { helpers, conduct } = this.#trace;
+    try {
+      this.#expectProgress();
+      const value = await returning;
       for (this.#quietSince = now(); ; await pause()) {
         do {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
         } while (this.#running.size > 0);
-        if (this.#trace.unhandled.size > 0 || this.#doom || this.#savepoints.inTransaction || !helpers.busy) break;
+        const mayBeBusy = conduct?.hasLeftWork();
+        const busy = helpers ? helpers.busy : mayBeBusy;
+        if (this.#trace.unhandled.size > 0 || this.#doom || this.#savepoints.inTransaction || !busy) break;
         const quiet = now() - this.#quietSince;
         if (careless.has(this.#mutator!)) {
           if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");

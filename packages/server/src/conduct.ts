@@ -1,0 +1,73 @@
+/**
+ * Finds the mutators that may share a transaction. A run is plain if it makes a few operations with `tx`, runs no SQL of its own,
+ * and waits for nothing else. It then has no way to notice other writes in its transaction, and does not hold them up.
+ */
+import { isPending } from "./helpers.ts";
+
+const mostOperations = 16;
+const mostPromises = 512;
+
+/** A mutator counts as plain once so many runs were, until one is not. */
+const runsToTrust = 16;
+
+/** A table, by its name in SQL, and how it was written. */
+export type Written = { readonly table: string; readonly deletes: boolean };
+
+/** What one run of a mutator has done. */
+export class Conduct {
+  readonly written: Written[] = [];
+  /** Is called once a run that shares its transaction proves not to be plain. Other runs have none. */
+  readonly abandon: (() => void) | undefined;
+  readonly #promises: Promise<unknown>[] = [];
+  #operations = 0;
+  #strayed = false;
+
+  constructor(abandon?: () => void) {
+    this.abandon = abandon;
+  }
+
+  /** Without Node's hooks no promise is noted, and nothing is known. */
+  get plain(): boolean {
+    return !this.#strayed && this.#promises.length > 0;
+  }
+
+  stray(): void {
+    this.#strayed = true;
+    this.abandon?.();
+  }
+
+  noteOperation(): void {
+    if (++this.#operations > mostOperations) this.stray();
+  }
+
+  /** Takes what Node's hook is told of. Writing to the console makes a tick. */
+  noteResource(type: string, resource: object): void {
+    if (type === "PROMISE") this.#promises.push(resource as Promise<unknown>);
+    if ((type !== "PROMISE" && type !== "TickObject") || this.#promises.length > mostPromises) this.stray();
+  }
+
+  /** Whether the mutator, which has returned, may have left work running. Unlike `Helpers`, this needs no stack traces. */
+  hasLeftWork(): boolean {
+    const left = this.#promises.some(isPending);
+    if (left) this.stray();
+    return left;
+  }
+}
+
+/** What one handler has seen of its mutators, by their names. */
+export class Reputations {
+  /** How many runs in a row were plain. */
+  readonly #runs = new Map<string, number>();
+
+  isPlain(mutator: string): boolean {
+    return (this.#runs.get(mutator) ?? 0) >= runsToTrust;
+  }
+
+  hasStrayed(mutator: string): boolean {
+    return this.#runs.get(mutator) === -Infinity;
+  }
+
+  note(mutator: string, plain: boolean): void {
+    this.#runs.set(mutator, plain ? (this.#runs.get(mutator) ?? 0) + 1 : -Infinity);
+  }
+}

@@ -1,0 +1,155 @@
+/** The steps of one transaction, whether it has one write or several. */
+import { decodeArgs, type Schema } from "@levada/client";
+import type { Call } from "./call.ts";
+import type { Conduct } from "./conduct.ts";
+import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
+import type { BackendMutators } from "./mutators.ts";
+import { PassedRows } from "./passed.ts";
+import { catalogueReads, type Snapshot } from "./rewrites.ts";
+import { Session, type Pool } from "./session.ts";
+import { literal } from "./statement.ts";
+import { PostgresTransaction, type Isolation } from "./transaction.ts";
+import { conceal, type Trial } from "./trial.ts";
+
+export interface HandlerOptions<S extends Schema> {
+  readonly schema: S;
+  readonly mutators: BackendMutators<S>;
+  /** A `pg.Pool` of the database that Levada syncs. */
+  readonly pool: Pool;
+  /** The `mutators.secret` of the nodes' configuration. */
+  readonly secret: string;
+  /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
+  readonly isolation?: Isolation;
+  /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
+  readonly timeoutMs?: number;
+  /** Hears of each failure but a mutator's own refusal, and of work that one leaves running. By default, `console.error`. */
+  readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
+}
+
+const defaultIsolation = "repeatable read";
+
+/** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
+const lockTimeoutMs = 2000;
+
+/** Other writers queue behind a wait for a table. It ends before Postgres, after 1 s, would end one of them for a deadlock. */
+const tableTimeoutMs = 500;
+
+export const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
+export const lockTimeoutOf = (options: { timeoutMs?: number }) =>
+  Math.min(lockTimeoutMs, Math.ceil(timeoutOf(options) / 2));
+
+/**
+ * A mutator that hangs holds its client's ledger row, so its connection is closed under it. The work restarts the clock
+ * when the mutator begins, so that time in the pool's line is not taken from it.
+ */
+export async function inSession<T>(
+  options: { pool: Pool; timeoutMs?: number },
+  work: (session: Session, restart: () => void) => Promise<T>,
+) {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let restart!: () => void;
+  const late = new Promise<never>((_, reject) => {
+    restart = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => reject(new TookTooLong(`not done in ${timeoutOf(options)} ms`)), timeoutOf(options));
+    };
+  });
+  restart();
+  const opening = (async () => new Session(await options.pool.connect()))();
+  let started = false;
+  let clean = false;
+  try {
+    const session = await Promise.race([opening, late]);
+    started = true;
+    const result = await Promise.race([work(session, restart), late]);
+    clean = true;
+    return result;
+  } catch (error) {
+    if (error instanceof OutOfStep) {
+      await Promise.race([(await opening).query("ROLLBACK"), late]);
+      clean = true;
+    }
+    throw error;
+  } finally {
+    clearTimeout(timer);
+    opening.then((session) => session.end(clean || !started)).catch(() => {});
+  }
+}
+
+/** How one run of a mutator differs from the usual. */
+export interface Plan {
+  /** It only finds out which tables the mutator changes or locks rows of, and is rolled back. No conflict stops it. */
+  readonly rehearsal?: boolean;
+  /** These are locked before the snapshot is taken, so that nobody can change them after it. */
+  readonly tables?: string;
+  /** Statements that lock tables before the snapshot too, but only against a rewrite. */
+  readonly held?: string;
+  readonly lockTimeoutMs?: number;
+}
+
+export async function runMutator<S extends Schema>(
+  options: HandlerOptions<S>,
+  call: Call,
+  session: Session,
+  trial: Trial,
+  { concealed = new Set(), conduct }: { concealed?: Set<string>; conduct?: Conduct | undefined } = {},
+) {
+  if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
+  const isolation = options.isolation ?? defaultIsolation;
+  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call, trial));
+  const args = decodeArgs(call.args);
+  conceal(args, concealed);
+  const start = () => options.mutators[call.mutator]!(tx as never, args as never);
+  const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options), conduct);
+  if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
+  return { result, leftRunning: tx.leftRunning };
+}
+
+/** Whose rights a connection has. */
+export type Identity = { readonly login: string; readonly role: string };
+const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
+
+/** Its identity is the backend's own, which may use the schema `levada`. */
+export interface Claimed extends Identity, Snapshot {
+  /** The database's. */
+  readonly encoding: string;
+}
+
+/** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
+export async function claim<S extends Schema>(
+  options: HandlerOptions<S>,
+  ticket: string,
+  session: Session,
+  plan: Plan,
+) {
+  const timeout = timeoutOf(options);
+  const lockTimeout = plan.lockTimeoutMs ?? lockTimeoutOf(options);
+  const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
+  const locks = plan.tables
+    ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
+    : "";
+  const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
+  session.claimed = false;
+  const isolation = plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation);
+  // Postgres keeps the time too, in case this process freezes.
+  const results = await session
+    .query(
+      `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; BEGIN ISOLATION LEVEL ${isolation};
+       SET LOCAL statement_timeout = ${timeout};
+       SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
+       SELECT current_setting('server_encoding') AS encoding, ${identity},
+         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest,
+         concat(set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
+           set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)) AS settings,
+         nullif(levada.claim(${literal(ticket)}::text), true)::text AS refused, set_config('lock_timeout', '${lockTimeout}', true)`,
+    )
+    .catch(explainClaim);
+  const rows = [results].flat().flatMap((result) => result.rows);
+  session.claimed = !rows.at(-1)!.refused;
+  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
+  await session.query("ROLLBACK");
+  return undefined;
+}
+
+export const reportStatement = (ticket: string, result: string) =>
+  `SELECT levada.report(${literal(ticket)}::text, ${literal(result)}::text)`;

@@ -1,0 +1,60 @@
+import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+const ddl = `CREATE TABLE entry (id serial PRIMARY KEY, who int, n int CHECK (n <> 140));
+  CREATE TABLE watched (id serial PRIMARY KEY, n int);
+  CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+  CREATE TRIGGER pass BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION pass()`;
+
+const upTo = (length: number) => Array.from({ length }, (_, n) => n);
+
+test("plain mutators share transactions, and each keeps its place, its outcome and its value", async () => {
+  const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], {
+    async add(tx: any, row: any) {
+      const id = await tx.insert("entry", row);
+      if (row.n === 120) throw new Error("not that one");
+      return id;
+    },
+  });
+  const clients = [connect(), connect(), connect()];
+  const writes = clients.flatMap((client, who) => upTo(150).map((n) => client.mutate.add({ who, n })));
+  const outcomes = await Promise.all(writes.map((write) => write.outcome));
+
+  const saved = outcomes.flatMap((outcome: any, i) =>
+    outcome.status === "saved" ? `${i % 150} ${outcome.value}` : [],
+  );
+  expect(await rig.saved("SELECT n || ' ' || id FROM entry ORDER BY who, id")).toEqual(saved);
+  const rejected = outcomes.flatMap((outcome, i) => (outcome.status === "rejected" ? i % 150 : []));
+  expect(rejected).toEqual([120, 140, 120, 140, 120, 140]);
+  expect(Number(await rig.saved("SELECT count(DISTINCT xmin::text) FROM entry"))).toBeLessThan(saved.length);
+});
+
+test("a mutator that could notice other writes, or hold them up, is saved whole in a transaction of its own", async () => {
+  const waiting: (() => void)[] = [];
+  const service = setInterval(() => waiting.splice(0).forEach((answer) => answer()), 20);
+  const ask = () => new Promise<void>((answer) => waiting.push(answer));
+  /** Each is plain until its 60th write. */
+  const straying = (who: number, stray: (tx: any) => unknown) => async (tx: any, n: number) => {
+    await tx.insert("entry", { who, n });
+    if (n === 60) await stray(tx);
+  };
+  const late = async (tx: any) => (await ask(), tx.insert("entry", { n: 60 }));
+  const mutators = {
+    raw: straying(1, (tx) => sql(tx, "INSERT INTO entry (n) VALUES (60)")),
+    waits: straying(2, late),
+    forgets: straying(3, (tx) => void late(tx)),
+    triggers: async (tx: any, n: number) => void (await tx.insert("watched", { n })),
+  };
+  const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], mutators);
+  for (const name of Object.keys(mutators)) {
+    const client: any = connect();
+    const outcomes = await Promise.all(upTo(70).map((n) => client.mutate[name](n).outcome));
+    expect(new Set(outcomes.map(({ status }) => status)), name).toEqual(new Set(["saved"]));
+  }
+  clearInterval(service);
+  const strayed = "SELECT array_agg(n)::text FROM entry GROUP BY xmin::text HAVING bool_or(n = 60)";
+  expect(await rig.saved(strayed)).toEqual(["{60,60}", "{60,60}", "{60,60}"]);
+  expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["213"]);
+  expect(await rig.saved("SELECT count(DISTINCT xmin::text) FROM watched")).toEqual(["70"]);
+});
