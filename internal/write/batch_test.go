@@ -286,17 +286,17 @@ func TestClientsShareATransactionOnATableWithATrigger(t *testing.T) {
 		IF current_setting('app.busy', true) = 'on' OR current_setting('lock_timeout') = '1h' THEN NEW.secret := 'leaked'; END IF;
 		PERFORM set_config('app.busy', 'on', true), set_config('lock_timeout', '1h', true); RETURN NEW; END $$;`
 	const before = "CREATE TRIGGER t BEFORE INSERT ON doc FOR EACH ROW EXECUTE FUNCTION t()"
-	for name, c := range map[string]struct{ ddl, second, outcomes, transactions string }{
-		"a setting ends with its write": {before, newDoc(4, ""), "{none,none,none}", "1"},
-		"a deferred key is not mended":  {before, newDoc(4, `, "parent": 5`), "{none,constraint,none}", "2"},
+	for name, c := range map[string]struct{ ddl, second, third, outcomes, transactions string }{
+		"a setting ends with its write": {before, newDoc(4, ""), newDoc(5, ""), "{none,none,none}", "1"},
+		"a deferred key is not mended":  {before, newDoc(4, `, "parent": 5`), newDoc(5, `, "parent": 4`), "{none,constraint,constraint}", "1"},
 		"a deferred trigger": {"CREATE CONSTRAINT TRIGGER t AFTER INSERT ON doc INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION t()",
-			newDoc(4, ""), "{none,none,none}", "3"},
+			newDoc(4, ""), newDoc(5, ""), "{none,none,none}", "3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, setting+c.ddl)
 			w := f.node(Config{Connections: 1})
 			f.runAll(w, "finds the trigger", testSchema, ops(1, newDoc(0, "")))
-			f.inAGroupOf(&w.activeSharing, w, testSchema, newDoc(3, ""), c.second, newDoc(5, ""))
+			f.inAGroupOf(&w.activeSharing, w, testSchema, newDoc(3, ""), c.second, c.third)
 			f.want(allOutcomes, c.outcomes)
 			f.want(docTransactions, c.transactions)
 			f.want("SELECT count(secret) FROM doc", "0")

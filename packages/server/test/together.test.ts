@@ -48,7 +48,7 @@ test("a mutator that could notice other writes, or hold them up, is saved whole 
   };
   const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], mutators);
   for (const name of Object.keys(mutators)) {
-    const client: any = connect();
+    const client: any = connect({ mutators: { [name]() {} } });
     const outcomes = await Promise.all(upTo(70).map((n) => client.mutate[name](n).outcome));
     expect(new Set(outcomes.map(({ status }) => status)), name).toEqual(new Set(["saved"]));
   }
