@@ -22,19 +22,22 @@ export function placeIn<T>(sorted: readonly T[], item: T, compare: Compare<T>): 
   return low;
 }
 
+/** Readers may keep what they have made of an index's run in `notes`, which are forgotten when the run changes. */
+export type Run<T> = Iterable<T> & { notes?: unknown[] };
+
 export interface Ordered<T> {
   /** The run to which an item is added, or from which it is deleted. */
   runOf(item: T): Set<T>;
-  runs(): Iterable<Set<T>>;
+  runs(): Iterable<Run<T>>;
 }
 
 /** No two items may compare as equal. */
 export function newOrdered<T>(items: Iterable<T>, compare: Compare<T>): Ordered<T> {
-  const runs = [new Set(items)];
+  const runs: (Set<T> & Run<T>)[] = [new Set(items)];
   /** A run's items are after the bound before it, and not after its own. The last run has no bound. */
   const bounds: T[] = [];
   return {
-    runOf: (item) => runs[placeIn(bounds, item, compare)]!,
+    runOf: (item) => Object.assign(runs[placeIn(bounds, item, compare)]!, { notes: [] }),
 
     *runs() {
       for (let i = 0, passed = 0; i < runs.length;) {
@@ -51,6 +54,7 @@ export function newOrdered<T>(items: Iterable<T>, compare: Compare<T>): Ordered<
           runs.splice(i, 1);
           bounds.splice(i, 1);
         } else {
+          run.notes ??= [];
           yield run;
           passed += run.size;
           i++;

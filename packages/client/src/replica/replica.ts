@@ -145,7 +145,7 @@ export class Replica {
   #confirm(table: Table, id: Sortable, row: Row | undefined): void {
     const old = this.#edit(table, id, row);
     if (old) table.depart(id, old, row);
-    if (table.reads.some((read) => (old && read(old)) || (row && read(row)))) this.rebase();
+    if (table.reads[0] && table.reads.some((read) => (old && read(old)) || (row && read(row)))) this.rebase();
   }
 
   #edit(table: Table, id: Sortable, row: Row | undefined): Row | undefined {

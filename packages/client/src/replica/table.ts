@@ -181,15 +181,14 @@ export class Table {
   /** Makes a new value with some of a row's columns, or all. It lacks those that are absent, or whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
     row.read = true;
-    return Object.fromEntries(
-      splitCells(row.bytes).flatMap((bytes, i) => {
-        const { name } = this.layout.columns[i]!;
-        const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
-        if (!shown || row.absent?.includes(i)) return [];
-        const type = this.types[i]!;
-        return fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes));
-      }),
-    );
+    const fields: [PropertyKey, unknown][] = [];
+    splitCells(row.bytes).forEach((bytes, i) => {
+      const { name, type } = this.layout.columns[i]!;
+      const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
+      if (shown && !row.absent?.includes(i))
+        fields.push(...fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes)));
+    });
+    return Object.fromEntries(fields);
   }
 
   /** Puts or removes a row, and returns the one that was there. */

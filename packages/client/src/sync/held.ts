@@ -43,6 +43,7 @@ export class Held {
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Entry>();
   #digest = 0;
+  #keyDigest = 0;
   #salt = newSalt();
   /** The last content, until a row changes. A node's answer names rows by their places in it. */
   #described: Description | undefined;
@@ -63,10 +64,18 @@ export class Held {
     const key = detach(this.#keyOf(table, row));
     const entry = { table: this.#tables.get(table)!, key, row, print: undefined };
     if (step === undefined) this.#print(entry); // now, while the work comes in slices, and not for the hello
-    if (!this.#remove(table, key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
+    if (!this.#remove(key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, entry);
-    this.#digest = (this.#digest + hash(table, row)) | 0;
-    this.bytes += row.length;
+    this.#count(entry, 1);
+  }
+
+  /** Adds a row to the sums, or with the sign -1 takes it out. */
+  #count({ key, row }: Entry, sign: number): void {
+    forEachItem(key, (table, cells) => {
+      this.#digest = (this.#digest + sign * hash(table, row)) | 0;
+      this.#keyDigest = (this.#keyDigest + sign * hash(table, cells)) | 0;
+    });
+    this.bytes += sign * row.length;
   }
 
   #keyOf(table: number, row: Bytes): Bytes {
@@ -89,13 +98,12 @@ export class Held {
     return next;
   }
 
-  #remove(table: number, key: Bytes): boolean {
+  #remove(key: Bytes): boolean {
     this.#described = undefined;
-    const row = this.#rows.get(key)?.row;
-    if (row === undefined) return false;
-    this.#digest = (this.#digest - hash(table, row)) | 0;
-    this.bytes -= row.length;
-    this.wasted += row.length;
+    const entry = this.#rows.get(key);
+    if (!entry) return false;
+    this.#count(entry, -1);
+    this.wasted += entry.row.length;
     return this.#rows.delete(key);
   }
 
@@ -120,7 +128,7 @@ export class Held {
   apply({ layout, deletes, puts }: Change, step: number, digest: number): void {
     forEachItem(deletes, (table, bytes) => {
       const key = item(table, bytes);
-      if (this.#remove(table, key)) this.#moved.set(key, step);
+      if (this.#remove(key)) this.#moved.set(key, step);
     });
     forEachItem(puts, (table, row) => this.put(table, layout ? row : detach(row), step));
     if (digest !== this.#digest) throw new Error("its digest is not the replica's");
@@ -207,10 +215,9 @@ export class Held {
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
     const [gained, lost] = [list(true), list(false)];
     if (!this.#recorded || gained.length + lost.length > size) return { content: this.content(brief) };
-    let digest = 0;
-    for (const key of this.#rows.keys())
-      forEachItem(key, (table, cells) => (digest = (digest + hash(table, cells)) >>> 0));
-    return { held: { digest, rows: this.#digest >>> 0, gained: btoa(gained), lost: btoa(lost) } };
+    return {
+      held: { digest: this.#keyDigest >>> 0, rows: this.#digest >>> 0, gained: btoa(gained), lost: btoa(lost) },
+    };
   }
 
   snapshot(): Change {

@@ -2,9 +2,10 @@
 import { conjuncts, malformed, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
 import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
-import { checkJoin, checkUse } from "../replica/equality.ts";
+import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { knownCells, type Cells, type Row, type Table } from "../replica/table.ts";
+import { newSieve, type Sieve } from "./sieve.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
@@ -46,6 +47,8 @@ export class Plan {
   readonly aggregate: Aggregate | undefined;
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
+  /** Leaves out some rows of a run that do not match. */
+  readonly sieve: Sieve = (run) => run;
   /** That part of the condition which reads no other row. */
   readonly #mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
@@ -95,9 +98,12 @@ export class Plan {
       const subqueries = this.#exists.length;
       const predicate = this.#condition(part, false);
       (this.#exists.length === subqueries ? local : joined).push(predicate);
-      if (Array.isArray(part) && part[1] === "=" && typeof part[0] === "string") {
+      if (Array.isArray(part) && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
         const column = table.column(part[0]);
-        this.#equalities.push([column, operandValue(table.types[column]!, part[2], claims)]);
+        const type = table.types[column]!;
+        const value = operandValue(checkTest(part[0], type, part[1], part[2]), part[2], claims);
+        if (part[1] === "=") this.#equalities.push([column, value]);
+        else this.sieve = newSieve(column, type, value as Bytes | null);
       }
     }
     this.#mayMatch = all(local);

@@ -4,8 +4,6 @@ import type { Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
 const LEAST_SPARE = 16;
-/** A new window looks among at most so many rows for spare ones, since most windows never need them. */
-const SPARE_SEARCH = 1024;
 
 export class Window {
   /** Every matching row up to `#edge`, or all of them if there is no edge. */
@@ -19,29 +17,26 @@ export class Window {
     this.#plan = plan;
     this.parent = parent;
     this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
-    this.fill(SPARE_SEARCH);
+    this.fill();
   }
 
   /** Scans runs of candidates until it has enough rows, and sorts only those that beat the edge so far. */
-  fill(spareSearch = Infinity): void {
+  fill(): void {
     const plan = this.#plan;
     const rows: Row[] = (this.rows = []);
     this.#edge = undefined;
     if (plan.aggregate) return;
-    let enough = false;
     for (const run of plan.runs(this.parent)) {
-      for (const row of run) {
-        spareSearch--;
+      for (const row of plan.sieve(run)) {
         if (this.#belongs(row) && rows.push(row) > 2 * this.#capacity) {
           rows.sort(plan.compare);
           this.#trim();
         }
       }
-      if ((enough = rows.length > (spareSearch > 0 ? this.#capacity - 1 : plan.limit))) break;
+      if (this.#edge || rows.length > this.#capacity) break;
     }
     rows.sort(plan.compare);
     this.#trim();
-    if (enough) this.#edge = rows.at(-1);
   }
 
   /** True if it has lost more rows than it had to spare, and must be filled again. */
