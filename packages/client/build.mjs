@@ -13,8 +13,8 @@ const files = readdirSync("src", { recursive: true }).filter((name) => name.ends
 const sources = files.map((file) => read(`src/${file}`)).join();
 
 // The commonest names get the commonest letters. No real property of two letters starts with one of these prefixes.
-const letters = [..."etrnsoialcudpfhmgywbvxkSTEARCMPNIOLDBF"];
-const shortNames = ["", ..."ersncl"].flatMap((prefix) => letters.map((letter) => prefix + letter));
+const letters = [..."etrnsoialcudhpfmgywbvxkSTEARCMPNIOLDBF"];
+const shortNames = [...letters, ...letters.flatMap((letter) => [..."ersnlch"].map((prefix) => prefix + letter))];
 const uses = (name) => sources.split(`.${name}`).length;
 const privateNames = read("private-names.txt")
   .replace(/#.*/g, "")
@@ -36,16 +36,19 @@ function canBeArrow(node) {
   return fits;
 }
 
-/** Functions of the language that need no `this`. Under a name of their own, a minifier can shorten them. */
+/** Values of the language, and functions that need no `this`. Under a name of their own, a minifier can shorten them. */
 const builtins = [
   ...["entries", "fromEntries", "keys", "values", "hasOwn"].map((name) => `Object.${name}`),
   ...["Array.isArray", "Array.from", "JSON.stringify", "JSON.parse", "Math.min", "Math.max", "String.fromCharCode"],
+  ...["globalThis", "undefined", "BigInt", "Number"],
 ];
-const aliasOf = (builtin) => builtin.replace(".", "_");
+const aliasOf = (builtin) => `$${builtin.replace(".", "_")}`;
 
 const visitor = {
-  MemberExpression(path, { file }) {
-    const builtin = builtins.find((name) => path.matchesPattern(name));
+  "MemberExpression|UnaryExpression|Identifier"(path, { file }) {
+    const isVoid = path.isUnaryExpression({ operator: "void" }) && types.isLiteral(path.node.argument);
+    const isNamed = (name) => path.matchesPattern(name) || path.isReferencedIdentifier({ name });
+    const builtin = isVoid ? "undefined" : builtins.find(isNamed);
     if (!builtin) return;
     path.replaceWith(types.identifier(aliasOf(builtin)));
     (file.metadata.aliases ??= new Set()).add(aliasOf(builtin));
@@ -55,10 +58,12 @@ const visitor = {
     if (node.source) node.source = types.stringLiteral(node.source.value.replace(/\.ts$/, ".js"));
   },
 
-  // Bundlers inline a number only from a module that imports nothing.
+  // Bundlers inline a constant only from a module that imports nothing.
   VariableDeclarator(path) {
-    const binding = types.isNumericLiteral(path.node.init) && path.scope.getBinding(path.node.id.name);
-    if (!binding?.constant || path.parentPath.parentPath.isExportDeclaration()) return;
+    const [{ id, init }, isExported] = [path.node, path.parentPath.parentPath.isExportDeclaration()];
+    const binding = path.scope.getBinding(id.name);
+    if (!binding?.constant || isExported) return;
+    if (!types.isNumericLiteral(init) && !(types.isStringLiteral(init) && binding.references === 1)) return;
     for (const use of binding.referencePaths) use.replaceWith(path.node.init);
     path.remove();
   },

@@ -81,6 +81,28 @@ test.each([3000, 30_000])("among %i rows, a query of a shape in use and a patch 
   for (const view of views) expect((view.answer as object[])[0]).toMatchObject({ id: 1n });
 });
 
+test("a search of a shape in use tests only the rows that have a part of its pattern, also after a change", () => {
+  const replica = new Replica(layout);
+  replica.apply({ deletes: "", puts: many(5000, (id) => issue(id, { title: `Größe${id}` })) });
+  const search = (pattern: string) => {
+    const plan = new Plan(replica, q.issue.where("title", "ilike", pattern).limit(5).ast, {});
+    const tests = vi.spyOn(plan, "matches");
+    return [(new View(plan).answer as { id: bigint }[]).map(({ id }) => Number(id)), tests.mock.calls.length];
+  };
+  expect([search("%x%"), search("%y%")]).toEqual([
+    [[], 5000],
+    [[], 0],
+  ]);
+  expect(search("%ÖßE4321")).toEqual([[4321], 1]);
+  replica.apply({ deletes: "", puts: issue(77, { title: "100% öße4321" }) });
+  expect(search("%ÖßE4321")).toEqual([[77, 4321], 2]);
+  expect([search("%\\% %")[0], search("_r%e499_")[0], search("%1gr%")[0]]).toEqual([
+    [77],
+    [4990, 4991, 4992, 4993, 4994],
+    [],
+  ]);
+});
+
 test("two texts compare as their keys do", () => {
   const draw = seeded(1);
   const characters = [..."aAlLŀĿ·éÉe\u0301ßsæ 1-\x01\u00adяЯเแกขເກ中丁ｱア가😀ǆ"];

@@ -63,14 +63,12 @@ export const foldText = ({ fold }: ColumnType, text: string) =>
 export function checkUse(column: string, type: ColumnType, use: Test | "order"): void {
   const { kind, name, collation, compares } = type;
   const comparable = kind !== "other" || compares === "order" || (compares && !/order|<|>/.test(use));
-  if (kind === "json" || kind === "array" || !comparable) {
+  const noText = use.endsWith("like") && (kind !== "text" || (name === "bpchar" && !type.width));
+  if (kind === "json" || kind === "array" || !comparable || noText) {
     throw new TypeError(`${column} is of type ${name}, which cannot be compared by ${use}`);
   }
   if (collation && use !== "order") {
     throw new TypeError(`${column} is compared by the collation ${collation}, whose equality Levada cannot reproduce`);
-  }
-  if (use.endsWith("like") && (kind !== "text" || (name === "bpchar" && !type.width))) {
-    throw new TypeError(`${use} needs a text column, which ${column} is not`);
   }
 }
 

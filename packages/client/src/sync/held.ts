@@ -42,7 +42,7 @@ export class Held {
   readonly #tables: ReadonlyMap<number, TableLayout>;
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Entry>();
-  #digest = 0;
+  #digest: number;
   #keyDigest = 0;
   #salt = newSalt();
   /** The last content, until a row changes. A node's answer names rows by their places in it. */
@@ -53,7 +53,9 @@ export class Held {
   /** The group's record is stored at `#since` or later. */
   #recorded = false;
 
-  constructor(layout: string, step: number) {
+  /** `digest` is that of the rows that the replica had at the step, which have been hashed once already. */
+  constructor(layout: string, step: number, digest = 0) {
+    this.#digest = digest;
     this.layout = layout;
     this.#since = step;
     this.#tables = new Map(parseLayout(layout).map((table) => [table.id, table]));
@@ -66,13 +68,13 @@ export class Held {
     if (step === undefined) this.#print(entry); // now, while the work comes in slices, and not for the hello
     if (!this.#remove(key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, entry);
-    this.#count(entry, 1);
+    this.#count(entry, 1, step === undefined);
   }
 
   /** Adds a row to the sums, or with the sign -1 takes it out. */
-  #count({ key, row }: Entry, sign: number): void {
+  #count({ key, row }: Entry, sign: number, inDigest?: boolean): void {
     forEachItem(key, (table, cells) => {
-      this.#digest = (this.#digest + sign * hash(table, row)) | 0;
+      if (!inDigest) this.#digest = (this.#digest + sign * hash(table, row)) | 0;
       this.#keyDigest = (this.#keyDigest + sign * hash(table, cells)) | 0;
     });
     this.bytes += sign * row.length;

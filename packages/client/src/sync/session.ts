@@ -363,7 +363,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   if (start.replica) {
-    const loaded = new Held(start.replica.layout, start.state.position.step);
+    const loaded = new Held(start.replica.layout, start.state.position.step, start.replica.digest);
     void inSlices(start.replica.visitingConfirmed((table, row) => loaded.put(table, row))).then(() => {
       held = loaded;
       loading = false;

@@ -25,10 +25,12 @@ export function enableAggregates(): void {
 const talliesOf = new WeakMap<Plan, Tallies>();
 
 function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]): void {
-  const all = talliesOf.get(plan)!.follow(affected, lists) || moves.has(plan.replica.table(0));
+  const tallies = talliesOf.get(plan)!;
+  const all = tallies.follow(affected, lists) || moves.has(plan.replica.table(0));
+  const joinOf = (row: Row | undefined) => (row ? combine(knownCells(row), plan.columns) : []);
   const touched = all
     ? lists.keys()
-    : affected.flat().flatMap((row) => (row ? combine(knownCells(row), plan.columns) : []));
+    : affected.flatMap((move) => (tallies.isMovedBy(move) ? move.flatMap(joinOf) : []));
   for (const id of new Set(touched)) {
     const list = lists.get(id);
     const total = list && plan.aggregate!(list.window.parent, list.total);

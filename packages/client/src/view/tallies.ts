@@ -3,7 +3,7 @@ import type { Sortable } from "../replica/decode.ts";
 import type { Move } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
-import { Tally, type Measure } from "./tally.ts";
+import { Tally, knownBytes, type Measure } from "./tally.ts";
 
 /** A plan's own rows for a parent, in no order and beyond any limit. */
 export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
@@ -59,6 +59,14 @@ export class Tallies {
       this.#pending.removed.set(confirmed, Boolean(confirmed && matches(confirmed)));
     }
     return anew;
+  }
+
+  /** False for an update that leaves a row's part in the totals as it was, as most do. */
+  isMovedBy([before, after]: Move): boolean {
+    if (!before || !after || before.absent || after.absent || this.#readsOthers) return true;
+    if (this.#plan.matches(before) !== this.#plan.matches(after)) return true;
+    const [{ column, by, join }, was, now] = [this.#measure, knownBytes(before), knownBytes(after)];
+    return [column, ...by, ...join].some((at) => was[at] !== now[at]);
   }
 
   /** A plan hears of no moves while no parent shows it. */
