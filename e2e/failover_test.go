@@ -70,6 +70,26 @@ func TestAnApplyWaitsForNoStandbyIfAFailoverMayLoseWrites(t *testing.T) {
 	w.apply(tightBank.with("failover_may_lose_writes", "true"))
 }
 
+func TestAFailoverThatLosesCommitsRepairsEveryCopy(t *testing.T) {
+	t.Parallel()
+	w, moveName := startAtMovableName(t, bank)
+	u := w.connect(1, client.Options{})
+	notes, epoch := u.complete(teamNotes, u.team()), w.value(theEpoch)
+	w.until("there is a mark", func() bool { return w.value("SELECT count(*) > 0 FROM levada.mark") == "true" })
+	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
+	w.must(next.Promote(w.ctx()))
+	kept := show(u.Snapshot().Results[notes.ID()])
+	w.exec("UPDATE note SET body = 'lost' WHERE id % 2 = 0; DELETE FROM note WHERE id % 2 = 1")
+	u.agree(notes, notesOfTeam, 1)
+
+	moveName(next)
+	u.await("the lost commit is taken back", func(s *client.Snapshot) bool { return show(s.Results[notes.ID()]) == kept })
+	w.until("both nodes have repaired their copies", func() bool { return w.stat("copy_repairs") == 2 })
+	if copies := w.stat("postgres_copies") + w.stat("checkpoints_taken"); copies != 2 || u.Snapshot().Position.Epoch == epoch {
+		t.Errorf("two nodes have taken %d copies, and the client went from epoch %s to %s", copies, epoch, u.Snapshot().Position.Epoch)
+	}
+}
+
 func TestDoctorAndStatusShowThatAFailoverMayLoseWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("failover_may_lose_writes", "true"), devcluster.Options{})

@@ -215,11 +215,14 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	releaseCopyLock := func() {}
 	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
-		err := f.handDown(ctx, current)
-		if err != nil {
-			return 0, err
+		forked, err := false, f.handDown(ctx, current)
+		if err == nil && f.copy.Err() == nil && !errors.Is(why, store.ErrDamaged) {
+			forked, err = f.fork(ctx, current)
 		}
-		if releaseCopyLock, err = f.replace(ctx, current, why); err != nil {
+		if err == nil && !forked {
+			releaseCopyLock, err = f.replace(ctx, current, why)
+		}
+		if err != nil {
 			return 0, err
 		}
 		*defect = nil

@@ -32,7 +32,7 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 		base, err := t.findBase(ctx)
 		if err == nil {
 			if t.arrival != nil {
-				t.logger.Info("reading what has changed in Postgres during the copy")
+				t.logger.Info("reading what has changed in Postgres since the copy was read")
 			} else {
 				t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
 			}
@@ -61,7 +61,7 @@ var errDraft = fmt.Errorf("%w, whose pieces were read at different times", chang
 // arrival is what is known of a new copy, so that it can be repaired if the log no longer reaches back to it.
 type arrival struct {
 	history, horizon uint64 // in that run of Postgres, the copy has the work of every transaction before the horizon
-	loaded           bool   // from Postgres, and not fetched
+	loaded           bool   // from Postgres, by this node alone
 }
 
 // settleDraft begins the repair that gives a draft a version.
@@ -70,11 +70,36 @@ func (t *ticker) settleDraft(ctx context.Context) error {
 	if !t.copy.Committed().IsZero() {
 		return nil
 	}
-	if t.arrival = (&arrival{origin.History, origin.Horizon, true}); !origin.Draft {
+	if t.arrival = (&arrival{origin.History, origin.Horizon, origin.Forked == ""}); !origin.Draft {
 		return nil
 	}
 	t.readFrom(t.copy.Version())
 	return t.repair(ctx, errDraft)
+}
+
+// fork makes the copy a draft in the current epoch, if a failover that lost commits has led there from the copy's.
+func (f *Follower) fork(ctx context.Context, current *postgresState) (bool, error) {
+	had, version, origin := f.copy.Origin().Epoch, f.copy.Version(), current.origin
+	if f.arrival != nil { // the history is then that of an earlier copy, or the copy has yet to be trusted
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	fork, err := f.config.Upstream.FindFork(ctx, origin.Epoch.ID, had, version, f.History().ID)
+	if err != nil || fork.Horizon == 0 {
+		return false, err
+	}
+	f.logger.Warn("a failover may have lost commits; repairing the copy for the new epoch")
+	origin.Horizon, origin.Forked = fork.Horizon, fmt.Sprint(had.ID, "-", version, "-", f.copy.Committed().UnixMicro())
+	return true, f.copy.Fork(origin, fork.Position)
+}
+
+// forked names the copy that the draft was made of, until it has been repaired.
+func (t *ticker) forked() string {
+	if !t.copy.Committed().IsZero() {
+		return ""
+	}
+	return t.copy.Origin().Forked
 }
 
 func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
@@ -85,7 +110,11 @@ func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
 		if slotLost, err := db.GapAfter(ctx, t.epoch, version); err != nil {
 			return nil, err
 		} else if !slotLost || t.copy.Committed().IsZero() {
-			return db.BaseFrom(ctx, t.epoch, t.arrival.history, t.arrival.horizon, schema)
+			base, err := db.BaseFrom(ctx, t.epoch, t.arrival.history, t.arrival.horizon, schema)
+			if t.forked() != "" {
+				base.Fork = version
+			}
+			return base, err
 		}
 	}
 	return db.FindBase(ctx, t.epoch, version, t.known, schema)
@@ -93,7 +122,7 @@ func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
 
 // beginMending returns once the commit after the difference is at hand too, so that the sink never waits inside the version.
 func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
-	name := fmt.Sprint(t.epoch, "-", base.History, "-", t.copy.Version(), "-", t.copy.Committed().UnixMicro())
+	name := fmt.Sprint(t.epoch, "-", base.History, "-", t.copy.Version(), "-", t.copy.Committed().UnixMicro(), "-", t.forked())
 	difference, err := t.obtainDifference(ctx, base, name)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ type Origin struct {
 	Horizon uint64 // likewise: the first transaction whose work the load may have missed
 	// Draft says that the load's pieces were read at different times. Until its first commit the copy is then of no version.
 	Draft bool
+	// Forked names the copy of another epoch that the draft was made of, if any; see Store.Fork.
+	Forked string
 }
 
 // The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
@@ -35,10 +38,11 @@ type originJSON struct {
 	History  uint64 `json:"history"`
 	Horizon  uint64 `json:"horizon,omitempty"`
 	Draft    bool   `json:"draft,omitempty"`
+	Forked   string `json:"forked,omitempty"`
 }
 
 func (o Origin) encode() []byte {
-	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History, o.Horizon, o.Draft}) // cannot fail
+	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History, o.Horizon, o.Draft, o.Forked}) // cannot fail
 	return text
 }
 
@@ -47,7 +51,7 @@ func decodeOrigin(text []byte) (Origin, error) {
 	if err := json.Unmarshal(text, &o); err != nil {
 		return Origin{}, damaged("origin: %v", err)
 	}
-	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History, o.Horizon, o.Draft}, nil
+	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History, o.Horizon, o.Draft, o.Forked}, nil
 }
 
 func readOrigin(dir string) (Origin, error) {
@@ -67,6 +71,23 @@ func removeOrigin(dir string, durable bool) error {
 		return err
 	}
 	return syncPath(dir)
+}
+
+// Fork makes the copy a draft of another origin, as of an earlier version. Its rows keep their own, which may be later.
+// A failure may leave the store Empty.
+func (s *Store) Fork(origin Origin, version uint64) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	s.set(Origin{}, nil, nil)
+	content, m, err := readManifest(s.dir)
+	if err = cmp.Or(removeOrigin(s.dir, s.durable), err); err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint64(content[len(manifestMagic):], version)
+	binary.LittleEndian.PutUint64(content[len(manifestMagic)+8:], 0) // its time
+	origin.Epoch.Schema, origin.Loaded, origin.Draft = m.schema, version, true
+	return s.adopt(origin, content)
 }
 
 // writeSealed replaces a file, all or nothing, by content and its checksum.

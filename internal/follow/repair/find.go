@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -43,6 +41,7 @@ type finder struct {
 	difference *Difference
 	heirs      []*table // by the ids of the snapshot's schema; nil for a table that the copy lacks
 	workers    []*worker
+	shared     map[uint32]*keySet // as in table, by the ids of the base's schema
 	holes      holes
 }
 
@@ -51,10 +50,11 @@ type table struct {
 	had  *row.Table
 	id   uint32 // in the snapshot's schema
 	keys keySet // of the copy's rows that Postgres still has
+	// shared has the keys of the copy's rows from before its fork. It is nil if there was none.
+	shared *keySet
 
-	mu     sync.Mutex
-	bounds [][]byte // some of their sort keys, which cut the table into ranges
-	found  tally    // the keys of the copy's rows that are in the set
+	mu    sync.Mutex
+	found tally // the keys of the copy's rows that are in the set
 }
 
 // Find scans each table in Postgres once. An upstream.ErrNoRepair is final; after another error it may be called again.
@@ -75,11 +75,14 @@ func Find(ctx context.Context, options Options) (_ *Difference, err error) {
 }
 
 func (f *finder) run(ctx context.Context) error {
+	if err := f.dropForked(ctx); err != nil {
+		return err
+	}
 	_, err := f.Upstream.Copy(ctx, f.Epoch, upstream.CopyOptions{
 		Workers: f.Workers, Base: f.Base, Begin: f.begin, Progress: f.Progress,
 		Vanished:  func(v upstream.Vanished) { f.holes.open = append(f.holes.open, v) },
 		Sink:      func(w int, t *row.Table, r row.Row) error { return f.workers[w].changed(t, r) },
-		Unchanged: func(w int, t *row.Table, key row.Row) error { f.workers[w].keep(f.heirs[t.ID], key); return nil },
+		Unchanged: func(w int, t *row.Table, key row.Row) error { return f.workers[w].unchanged(f.heirs[t.ID], key) },
 	})
 	for _, w := range f.workers {
 		w.flushKeys()
@@ -97,18 +100,35 @@ func (f *finder) run(ctx context.Context) error {
 	return f.difference.add(nil, false)
 }
 
-// findDeleted reads the copy. The tallies then show that its keys will be exactly Postgres's.
-func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(f.Workers)
-	for _, t := range tables {
-		slices.SortFunc(t.bounds, bytes.Compare)
-		bounds := slices.Concat([][]byte{nil}, t.bounds, [][]byte{{0xff}})
-		for i := range len(bounds) - 1 {
-			group.Go(func() error { return (&worker{finder: f, table: t}).scan(ctx, bounds[i], bounds[i+1]) })
+func (f *finder) isForked(r store.Stored) bool { return f.Base.Fork != 0 && r.Version > f.Base.Fork }
+
+// dropForked starts the difference of a forked copy by deleting the rows that lost commits may have written. It notes the
+// keys of the others, so that Postgres can be asked for each row that is not among them.
+func (f *finder) dropForked(ctx context.Context) error {
+	if f.Base.Fork == 0 {
+		return nil
+	}
+	var tables []*table
+	reader := f.Copy.Reader()
+	f.shared = map[uint32]*keySet{}
+	for _, t := range f.Base.Schema.Tables {
+		if !t.Hidden {
+			f.shared[t.ID] = &keySet{expected: reader.Rows(t)}
+			tables = append(tables, &table{had: t, id: t.ID, shared: f.shared[t.ID]})
 		}
 	}
-	err := group.Wait()
+	return cmp.Or(reader.Close(), f.scanCopy(ctx, tables, func(w *worker, _, forked []row.Row) (err error) {
+		w.table.shared.add(w.hashes)
+		for _, r := range forked {
+			err = cmp.Or(err, w.delete(r))
+		}
+		return err
+	}))
+}
+
+// findDeleted reads the copy. The tallies then show that its keys will be exactly Postgres's.
+func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
+	err := f.scanCopy(ctx, tables, (*worker).deleteUnaccounted)
 	for _, t := range tables {
 		if err == nil && t.found != t.keys.tally {
 			err = fmt.Errorf("%w: it lacks a row of %s that Postgres has not changed", upstream.ErrNoRepair, t.had.Name)
@@ -134,7 +154,7 @@ func (f *finder) begin(version uint64, schema *row.Schema) error {
 	tables, reader := slices.Clone(schema.Tables), f.Copy.Reader()
 	for id, t := range tables {
 		if ancestor := f.Base.Ancestor(t); ancestor != nil {
-			f.heirs[id] = &table{had: ancestor, id: t.ID, keys: keySet{expected: reader.Rows(ancestor)}}
+			f.heirs[id] = &table{had: ancestor, id: t.ID, keys: keySet{expected: reader.Rows(ancestor)}, shared: f.shared[ancestor.ID]}
 		} else if t.Name != "" {
 			ops = append(ops, row.Op{Kind: row.Truncate, Table: t.ID})
 		}
@@ -155,7 +175,6 @@ type worker struct {
 	bytes   int // of ops
 	table   *table
 	hashes  []uint64 // of keys in that table
-	kept    int      // how many keys it has added to sets
 	key     row.Row
 	sortKey []byte
 }
@@ -167,7 +186,7 @@ func (w *worker) changed(t *row.Table, r row.Row) error {
 		w.key = t.AppendKey(w.key[:0], r)
 		w.sortKey = heir.had.AppendKeySortKey(w.sortKey[:0], w.key)
 		reader := w.Copy.Reader()
-		if old, found := reader.Get(heir.had, w.sortKey); found {
+		if old, found := reader.Get(heir.had, w.sortKey); found && !w.isForked(old) {
 			op.Kind, op.Key = row.Update, heir.had.AppendKey(nil, old.Row)
 		}
 		if err := reader.Close(); err != nil {
@@ -182,17 +201,20 @@ func (w *worker) changed(t *row.Table, r row.Row) error {
 	return w.add(op)
 }
 
+func (w *worker) unchanged(t *table, key row.Row) error {
+	if t.shared != nil && !t.shared.has(maphash.Bytes(w.seed, key)) {
+		return upstream.ErrRowWanted
+	}
+	w.keep(t, key)
+	return nil
+}
+
 // keep accounts for a key that is not to be deleted.
 func (w *worker) keep(t *table, key row.Row) {
 	if t != w.table || len(w.hashes) == keysAtOnce {
 		w.flushKeys()
 	}
 	w.table, w.hashes = t, append(w.hashes, maphash.Bytes(w.seed, key))
-	if w.kept++; w.kept%w.rangeKeys == 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.bounds = append(t.bounds, t.had.AppendKeySortKey(nil, key))
-	}
 }
 
 func (w *worker) flushKeys() {
@@ -202,31 +224,23 @@ func (w *worker) flushKeys() {
 	}
 }
 
-// scan deletes the rows in a range of the worker's table that nothing has accounted for.
-func (w *worker) scan(ctx context.Context, low, high []byte) (err error) {
-	t, reader := w.table, w.Copy.Reader()
-	cursor := reader.Scan(t.had.Indexes[0], low, high, false)
+// deleteUnaccounted is a visit of scanCopy.
+func (w *worker) deleteUnaccounted(rows, _ []row.Row) (err error) {
 	var all, deleted tally
-	var rows []row.Row
-	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
-		for rows, w.hashes = rows[:0], w.hashes[:0]; more && len(rows) < keysAtOnce; {
-			var r store.Stored
-			if r, more = cursor.Next(); more {
-				w.key = t.had.AppendKey(w.key[:0], r.Row)
-				rows, w.hashes = append(rows, r.Row), append(w.hashes, maphash.Bytes(w.seed, w.key))
-			}
-		}
-		all.add(w.hashes...)
-		t.keys.lacking(w.hashes, func(i int) {
-			deleted.add(w.hashes[i])
-			err = cmp.Or(err, w.add(row.Op{Kind: row.Delete, Table: t.id, Key: t.had.AppendKey(nil, rows[i])}))
-		})
-	}
-	cursor.Close()
+	all.add(w.hashes...)
+	w.table.keys.lacking(w.hashes, func(i int) {
+		deleted.add(w.hashes[i])
+		err = cmp.Or(err, w.delete(rows[i]))
+	})
+	t := w.table
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.found = tally{t.found.count + all.count - deleted.count, t.found.sum + all.sum - deleted.sum}
-	t.mu.Unlock()
-	return cmp.Or(reader.Close(), err, w.flushOps())
+	return err
+}
+
+func (w *worker) delete(r row.Row) error {
+	return w.add(row.Op{Kind: row.Delete, Table: w.table.id, Key: w.table.had.AppendKey(nil, r)})
 }
 
 func (w *worker) add(op row.Op) error {

@@ -52,7 +52,11 @@ type rig struct {
 }
 
 func newRig(t testing.TB, ddl string, names ...string) *rig {
-	r := &rig{TB: t, url: pgtest.Server(t, localpg.Options{}).URL("postgres")} // the horizon is the whole server's
+	return newRigAt(t, pgtest.Server(t, localpg.Options{}).URL("postgres"), ddl, names...) // the horizon is the whole server's
+}
+
+func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
+	r := &rig{TB: t, url: url}
 	r.conn = pgtest.Connect(t, r.url)
 	r.exec(ddl)
 	var tables []upstream.Table
@@ -62,6 +66,7 @@ func newRig(t testing.TB, ddl string, names ...string) *rig {
 	var err error
 	r.db, err = upstream.New(r.url, tables, slog.New(slog.DiscardHandler))
 	r.must(err)
+	r.db.FailoverMayLoseWrites = true
 	_, err = r.db.Install(t.Context())
 	r.must(err)
 	r.retail()
@@ -174,6 +179,10 @@ func (r *rig) find() (*Difference, error) {
 	epoch, snapshot := r.copy.Origin().Epoch, r.copy.Snapshot()
 	defer snapshot.Release()
 	base, err := r.db.FindBase(r.Context(), epoch.ID, r.copy.Version(), r.tail.History(), epoch.Schema)
+	if origin := r.copy.Origin(); origin.Draft {
+		base, err = r.db.BaseFrom(r.Context(), epoch.ID, r.tail.History(), origin.Horizon, epoch.Schema)
+		base.Fork = r.copy.Version()
+	}
 	r.must(err)
 	return Find(r.Context(), Options{Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: snapshot, Dir: r.TempDir(), Workers: 4, rangeKeys: r.rangeKeys})
 }
@@ -279,21 +288,30 @@ var upheavals = []string{
 	"alter table b alter n type int using n + 1", "create index on b (n)",
 }
 
+// withoutMigrations is how many of the first upheavals keep the schema.
+const withoutMigrations = 5
+
+type randomSQL struct {
+	*rand.Rand
+	statements int
+}
+
+func (s *randomSQL) run(r *rig, from []string, times int) {
+	for range times {
+		s.statements++
+		numbers := strings.NewReplacer("N", fmt.Sprint(1+s.IntN(220)), "R", fmt.Sprint(s.statements))
+		r.exec(numbers.Replace(from[s.IntN(len(from))]))
+	}
+}
+
 func TestRandomGapsAreRepairedExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r, random := newRig(t, tablesSQL, "a", "b", "p"), rand.New(rand.NewPCG(seed, 0))
+			r, random := newRig(t, tablesSQL, "a", "b", "p"), &randomSQL{Rand: rand.New(rand.NewPCG(seed, 0))}
 			r.rangeKeys = int(seed%6) * 20
-			statements := 0
-			do := func(from []string, times int) {
-				for range times {
-					statements++
-					numbers := strings.NewReplacer("N", fmt.Sprint(1+random.IntN(220)), "R", fmt.Sprint(statements))
-					r.exec(numbers.Replace(from[random.IntN(len(from))]))
-				}
-			}
+			do := func(from []string, times int) { random.run(r, from, times) }
 			slow := pgtest.Connect(t, r.url)
 			for round := range 4 {
 				do(changes, 10)

@@ -20,7 +20,7 @@ type keySet struct {
 
 func (s *keySet) add(hashes []uint64) {
 	s.mu.Lock()
-	if s.room < len(hashes) {
+	if s.room < len(hashes) || s.tables == nil {
 		s.room = s.expected + s.expected/8 + int(s.tally.count) + len(hashes)
 		s.tables = append(s.tables, make(fingerprints, s.room+s.room*2/5+1))
 	}
@@ -40,10 +40,14 @@ func (s *keySet) lacking(hashes []uint64, visit func(i int)) {
 		t.prefetch(hashes)
 	}
 	for i, hash := range hashes {
-		if !slices.ContainsFunc(s.tables, func(t fingerprints) bool { return t.has(hash) }) {
+		if !s.has(hash) {
 			visit(i)
 		}
 	}
+}
+
+func (s *keySet) has(hash uint64) bool {
+	return slices.ContainsFunc(s.tables, func(t fingerprints) bool { return t.has(hash) })
 }
 
 // fingerprints is an open hash table, which must never be full. A free place has 0.

@@ -29,7 +29,8 @@ type CopyOptions struct {
 	Begin func(version uint64, schema *row.Schema) error
 	// Sink takes each row, in no order, on the goroutine of the worker with that number. It must copy what it keeps.
 	Sink func(worker int, t *row.Table, r row.Row) error
-	// Base, if set, spares Sink the rows that it has as they are. Unchanged takes just their keys, in the same way.
+	// Base, if set, spares Sink the rows that it has as they are. Unchanged takes just their keys, in the same way. If the
+	// base is forked, Unchanged may return ErrRowWanted, and Sink then gets that row after all.
 	Base      *Base
 	Unchanged func(worker int, t *row.Table, key row.Row) error
 	// Draft, if set, lets the copy leave its snapshot.
@@ -39,6 +40,9 @@ type CopyOptions struct {
 	Vanished func(Vanished)
 	Progress func(Progress)
 }
+
+// ErrRowWanted asks for the row of a key; see CopyOptions.Base.
+var ErrRowWanted = errors.New("the copy lacks a row")
 
 // Draft lets a Copy read each piece of a table under a snapshot of its own. It does so once it has skipped a piece, or met a
 // table that has been truncated or rewritten, or kept its first snapshot for long.

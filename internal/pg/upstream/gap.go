@@ -34,6 +34,22 @@ func (c *slotClaim) replaceSlot(ctx context.Context, e *epochRow, loss string) (
 	}
 	c.db.log.Warn("making another slot, once the transactions now open have ended; nodes will then repair their copies",
 		"reason", loss, "open", openTransactions(ctx, c.conn))
+	return c.renewSlot(ctx, e, e.ID, branch)
+}
+
+// fork begins an epoch after a failover that may have lost commits. The new one keeps the publication, the marks and the
+// line of schemas, so that copies of the last can be repaired. It reports false if that cannot be done.
+func (c *slotClaim) fork(ctx context.Context, e *epochRow, id string) (bool, error) {
+	// Should this tailer die, the next must not find that the epoch can go on.
+	if _, err := c.conn.Exec(ctx, "update levada.epoch set synchronous = false; delete from levada.fill; delete from levada.missed"); err != nil {
+		return false, err
+	}
+	whyNot, err := c.renewSlot(ctx, e, id, 0)
+	return whyNot == "", err
+}
+
+// renewSlot makes another slot for an epoch, which from then on has an id that may be another.
+func (c *slotClaim) renewSlot(ctx context.Context, e *epochRow, id string, branch uint64) (whyNot string, err error) {
 	_, err = c.conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"'; "+
 		"select pg_logical_emit_message(true, '"+fencePrefix+"', '')")
 	if err == nil {
@@ -43,7 +59,11 @@ func (c *slotClaim) replaceSlot(ctx context.Context, e *epochRow, loss string) (
 		return "", err
 	}
 	// As in a mint, the state is settled before the slot is made, and checked afterwards.
-	next, err := c.stateAfterGap(ctx, e.ID)
+	var next *state
+	was, err := latestState(ctx, c.conn, e.ID)
+	if err == nil {
+		next, err = c.stateAfterGap(ctx, was)
+	}
 	if err == nil {
 		err = createSlot(ctx, c.conn)
 	}
@@ -63,7 +83,9 @@ func (c *slotClaim) replaceSlot(ctx context.Context, e *epochRow, loss string) (
 		branch as (
 			insert into levada.mark select -1, $2, horizon, history from levada.mark where $2 > 0::int8
 			order by position desc limit 1 `+replaceMarkSQL+`)
-		update levada.epoch set began = '0/0'::pg_lsn + start, timeline = $3 from slot`, next.text(), branch, e.nowTimeline)
+		update levada.epoch set began = '0/0'::pg_lsn + start, timeline = $3, id = $4,
+			parent = case id when $4 then parent else id end, parent_schema = case id when $4 then parent_schema else $5 end
+		from slot`, next.text(), branch, e.nowTimeline, id, was.Number)
 	return "", err
 }
 
@@ -87,11 +109,8 @@ func (c *slotClaim) commonPast(ctx context.Context, e *epochRow) (branch uint64,
 
 // stateAfterGap takes the latest notes in one step. As in firstState, every table is served at once: a repair brings all
 // the rows of one that would need a backfill.
-func (c *slotClaim) stateAfterGap(ctx context.Context, epoch string) (*state, error) {
-	was, err := latestState(ctx, c.conn, epoch)
-	if err == nil {
-		_, err = c.conn.Exec(ctx, "select levada.note()")
-	}
+func (c *slotClaim) stateAfterGap(ctx context.Context, was *state) (*state, error) {
+	_, err := c.conn.Exec(ctx, "select levada.note()")
 	var notes map[string]note
 	var unnoted bool
 	if err == nil {
@@ -157,8 +176,12 @@ func (db *DB) GapAfter(ctx context.Context, epoch string, version uint64) (bool,
 // ErrNoRepair says that a copy cannot be repaired, and must be replaced.
 var ErrNoRepair = errors.New("the copy cannot be repaired")
 
-// Base is a copy from before a gap, all of whose commits Postgres is known to have.
+// Base is a copy from before a gap. Postgres is known to have all its commits, unless it is forked.
 type Base struct {
+	// Fork, unless it is 0, is the last position that the copy is known to share with Postgres. The copy's rows of later
+	// versions mean nothing, and it may lack any.
+	Fork uint64
+
 	Schema  *row.Schema
 	History uint64 // the run of Postgres in which that was found
 
@@ -205,6 +228,20 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 		return nil, err
 	}
 	return b, nil
+}
+
+// Fork is the last mark that a copy of one epoch shares with the next.
+type Fork struct{ Position, Horizon uint64 }
+
+// FindFork takes a copy of another epoch, with its version and a run of Postgres that had that. It returns the zero Fork
+// unless a failover has led from that epoch to this one, and lost none of the copy's migrations.
+func (db *DB) FindFork(ctx context.Context, epoch string, had row.Epoch, version, history uint64) (fork Fork, err error) {
+	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `select coalesce(max(position), 0), coalesce(max(horizon::text::int8), 0) from levada.mark, levada.epoch
+			where id = $1 and parent = $2 and parent_schema >= $3 and number > 0 and position <= $4 and history = $5`,
+			epoch, had.ID, had.Schema.Number, version, history).Scan(&fork.Position, &fork.Horizon)
+	})
+	return fork, err
 }
 
 // HorizonAt returns a transaction before which a copy at a version has all work, or 0. The marks go back an hour.

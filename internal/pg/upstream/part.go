@@ -33,6 +33,7 @@ type source struct {
 	needsPath, planless bool
 	// horizon, unless it is 0, is that of a Base which has the table.
 	horizon uint64
+	forked  bool // as that base is
 
 	replaced atomic.Bool // a worker has found that it has another file
 }
@@ -96,7 +97,7 @@ func (c *copier) plan(ctx context.Context, outside *pgx.Conn) error {
 		for _, leaf := range c.state.leaves(t) {
 			s := &source{table: t, leaf: leaf, awaited: t.Hidden && slices.Contains(awaited, int64(t.Birth))}
 			if base := c.options.Base; base != nil && base.Ancestor(t) != nil {
-				s.horizon = base.horizon
+				s.horizon, s.forked = base.horizon, base.Fork != 0
 			}
 			if i := slices.IndexFunc(unplanned, func(r planless.Relation) bool { return r.OID == leaf.OID }); i >= 0 {
 				s.needsPath, s.planless = unplanned[i].HasPath, !unplanned[i].HasPath
@@ -145,11 +146,15 @@ func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink)
 	if p.planless {
 		return p.copyPlanless(ctx, conn, sink)
 	}
-	w, sql := &rowWriter{table: p.table, sink: sink}, p.copySQL()
+	rows := p.rows()
 	if p.horizon != 0 {
-		w.unchanged, sql = unchanged, p.changesSQL()
+		w := &rowWriter{table: p.table, sink: sink, unchanged: unchanged, withPlaces: p.forked}
+		if _, err := conn.PgConn().CopyTo(ctx, w, p.changesSQL()); err != nil || w.wanted == nil {
+			return err
+		}
+		rows = fmt.Sprintf("only %s t where ctid = any ('{%s}')", p.leaf.Name, w.wanted[1:])
 	}
-	_, err := conn.PgConn().CopyTo(ctx, w, sql)
+	_, err := conn.PgConn().CopyTo(ctx, &rowWriter{table: p.table, sink: sink}, p.copySQL(rows))
 	return err
 }
 
@@ -160,16 +165,20 @@ func (p part) changesSQL() string {
 	for _, column := range p.table.Key {
 		key.Columns = append(key.Columns, p.table.Columns[column])
 	}
+	list := selectList(key)
+	if p.forked {
+		list += ", t.ctid"
+	}
 	return fmt.Sprintf(`copy (select case when age(t.xmin) <= (select age('%d'::xid)) and age(t.xmin) >= 0
 		then record_send(row(%s)) end, %s from %s) to stdout (format binary)`,
-		uint32(p.horizon), selectList(p.table), selectList(key), p.rows())
+		uint32(p.horizon), selectList(p.table), list, p.rows())
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
 // the backfill will bring them once they are mended. A row can grow too long as a whole behind a backfill's back, a value
 // at a time, so such rows are left out only if the backfill is sure to begin again.
-func (p part) copySQL() string {
-	t, rows := p.table, p.rows()
+func (p part) copySQL(rows string) string {
+	t := p.table
 	if p.awaited {
 		rows += " and " + oversizeSQL(t) + " is null"
 	} else if t.Hidden {
@@ -180,11 +189,13 @@ func (p part) copySQL() string {
 
 // rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.
 type rowWriter struct {
-	table     *row.Table
-	sink      rowSink
-	unchanged rowSink // nil unless the output is that of changesSQL
-	inBody    bool
-	row       row.Row
+	table      *row.Table
+	sink       rowSink
+	unchanged  rowSink // nil unless the output is that of changesSQL
+	withPlaces bool    // each key there is followed by its row's ctid
+	wanted     []byte  // the ctids that ErrRowWanted has asked for, each after a comma
+	inBody     bool
+	row        row.Row
 }
 
 func (r *rowWriter) Write(message []byte) (int, error) {
@@ -232,8 +243,15 @@ func (r *rowWriter) takeChange(w *stream.Reader) (err error) {
 			return err
 		}
 	}
+	var place stream.Reader
+	if r.withPlaces {
+		place.Rest = w.Value()
+	}
 	if w.Short || len(w.Rest) > 0 {
 		return errMalformed
 	}
-	return r.unchanged(r.table, r.row)
+	if err = r.unchanged(r.table, r.row); err == ErrRowWanted && r.withPlaces {
+		r.wanted, err = fmt.Appendf(r.wanted, `,"(%d,%d)"`, place.Uint32(), place.Int16()), nil
+	}
+	return err
 }

@@ -143,7 +143,14 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	id := newID()
 	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason,
 		"open", openTransactions(ctx, c.conn))
-	if err := c.mint(ctx, id); err != nil {
+	forked := justPromoted && e.ended == "" && (reason == reasonUnawaited || reason == reasonForked)
+	if forked {
+		forked, err = c.fork(ctx, e, id)
+	}
+	if err == nil && !forked {
+		err = c.mint(ctx, id)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := failover.Record(ctx, c.conn, justPromoted); err != nil { // a mint can take long

@@ -21,7 +21,10 @@ create table levada.epoch (
   slot        text not null,
   began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its present slot starts here, or later
   synchronous boolean not null default false, -- commits are held back until a standby has them
-  footing     jsonb not null -- levada.footing()
+  footing     jsonb not null, -- levada.footing()
+  -- If a failover that may have lost commits began it: the epoch before, and the last of that one's schemas which it has.
+  parent      text,
+  parent_schema bigint
 );
 
 -- For each table, what the configuration wants of it and what the catalog says. It is published, so every tailer
