@@ -63,6 +63,9 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 		return nil, err
 	}
 	defer r.inbox.Unsubscribe()
+	if f.config.Upstream.MintedWithin(ctx, current.origin.Epoch.ID, copyLockLinger/2) {
+		r.pollsLeft = 0 // whoever has copied so young an epoch still has the copy lock
+	}
 	for logged := time.Now(); ; {
 		releaseCopyLock, obstacle, err := r.step(ctx)
 		if releaseCopyLock != nil || err != nil {
@@ -110,11 +113,8 @@ func (f *Follower) newReplacement(current *postgresState, why error) (_ *replace
 		Follower: f, current: current, failures: map[string]int{}, pollsLeft: pollsWithoutOffer, checked: time.Now(),
 		answers: make(chan *nats.Msg, maxOffers),
 	}
-	switch sameEpoch := f.copy.Origin().Epoch.ID == current.origin.Epoch.ID; {
-	case sameEpoch && errors.Is(why, changelog.ErrGap):
+	if f.copy.Origin().Epoch.ID == current.origin.Epoch.ID && errors.Is(why, changelog.ErrGap) {
 		r.gapAfter = f.copy.Version()
-	case !sameEpoch && f.version.Load() != 0 && f.Behind() < copyLockLinger/2:
-		r.pollsLeft = 0 // the epoch is so young that whoever has copied it still has the copy lock
 	}
 	r.inbox, err = f.config.Log.Bus().ChanSubscribe(nats.NewInbox(), r.answers)
 	return r, err

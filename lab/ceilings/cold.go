@@ -33,8 +33,10 @@ func cold(s *stack) {
 	}
 	if *profiles != "" {
 		go func() {
-			until(func() bool { return strings.Contains(s.logOf("first"), "building the copy's indexes") })
-			(&process{name: "first", port: 10}).profile("build", 5)
+			for _, phase := range []string{"copying", "building"} {
+				until(func() bool { return strings.Contains(s.logOf("first"), `msg="`+phase) })
+				(&process{name: "first", port: 10}).profile(phase, 2)
+			}
 		}()
 	}
 	first, took := serve("first start", "first", 10)

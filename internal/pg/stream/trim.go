@@ -234,7 +234,9 @@ var stringTypes = []uint32{
 }
 
 // TrimCopy returns the messages of a connection that runs COPY, without the values that are too long to sync.
-func TrimCopy(from io.Reader) io.Reader { return newTrimmer(from, trimCopiedRow) }
+func TrimCopy(from io.Reader) io.Reader {
+	return newTrimmer(bufio.NewReaderSize(from, 128<<10), trimCopiedRow)
+}
 
 // trimCopiedRow rewrites a message of a binary COPY. The first starts with a header, whose signature no width can equal.
 func trimCopiedRow(t *trimmer) {

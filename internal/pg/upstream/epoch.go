@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -98,6 +99,11 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 		return row.Epoch{}, err
 	}
 	return row.Epoch{ID: e.ID, Schema: s.schema}, nil
+}
+
+// MintedWithin reports whether an epoch is known to have begun from nothing within some time.
+func (db *DB) MintedWithin(ctx context.Context, epoch string, d time.Duration) bool {
+	return db.says(ctx, "select minted > now() - $2::interval from levada.epoch where id = $1", epoch, d)
 }
 
 const (

@@ -287,7 +287,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1 where setval('levada.confirmed', "+slotPositionSQL+") > 0", id)
+	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1, minted = now() where setval('levada.confirmed', "+slotPositionSQL+") > 0", id)
 	return err
 }
 
