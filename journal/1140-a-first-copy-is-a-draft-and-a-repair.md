@@ -43,7 +43,8 @@ A table that Postgres refuses to read is left to a backfill, which reports the c
 | before | 2.7 | 5.1 | 20.5 | 28.5 |
 | a radix sort and a tournament; three ranges built at once | 2.3 | 3.6 | 5.9 | 11.9 |
 
-The sort alone explains the faster reading. Building took 20.5 core-seconds before and about 16.5 after, so the sort gave a fifth and the cores the rest. Its profile is now flat.
+The sort alone explains the faster reading. Building took 20.5 core-seconds before and about 16.5 after, so the sort gave a fifth and the cores the rest. Its profile is now flat. To leave narrow rows uncompressed in the spills gained nothing that we could measure.
+Two later runs took 11.5 s against a `COPY` of 2.2, and 13.6 against 3.4, so the ratio lies between 4.0 and 5.3. In the last, the node no longer polled for peers in an epoch that was just minted, which saves 0.6 s.
 Each range is a run with indexes of its own, and costs every scan a seek until the compactor has merged them. So a table is cut only if it is more than one core's share of the whole.
 
 ## Indexes that need the app's path

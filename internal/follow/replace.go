@@ -77,7 +77,7 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 			f.logger.Info("waiting for a copy", "reason", obstacle)
 			logged = time.Now()
 		}
-		if !sleep(ctx, pollPause) {
+		if obstacle != errNoTailer && !sleep(ctx, pollPause) { // a tailer that is starting is heard at any moment
 			return nil, ctx.Err()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -86,7 +87,7 @@ func (t *transfer) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := t.requests.Read(p)
-	if t.returned = time.Now(); errors.Is(err, io.ErrUnexpectedEOF) { // it has hung up, wanting no more
+	if t.returned = time.Now(); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) { // it has hung up, wanting no more
 		err = io.EOF
 	}
 	return n, err

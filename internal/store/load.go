@@ -33,7 +33,7 @@ type Loader struct {
 	tasks  []*buildTask // nil until all rows are in
 	failed atomic.Bool  // the disk has refused something
 
-	builtBytes, totalBytes atomic.Int64 // of the tasks
+	builtRows, totalRows atomic.Int64 // roughly
 }
 
 // loadedTable is the rows so far of one revision of a table.
@@ -181,7 +181,7 @@ func (l *Loader) Suspend() {
 
 // Built returns the share of its work that Commit has done. Any goroutine may call it.
 func (l *Loader) Built() float64 {
-	return float64(l.builtBytes.Load()) / float64(max(l.totalBytes.Load(), 1))
+	return min(float64(l.builtRows.Load())/float64(max(l.totalRows.Load(), 1)), 1)
 }
 
 // Commit builds every index, and leaves the store Whole; or, if it fails, Empty. If the context ends, it is suspended.
@@ -235,7 +235,9 @@ func (l *Loader) plan() error {
 func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 	for _, task := range l.tasks {
 		l.tables[task.Table].unbuilt.Add(1)
-		l.totalBytes.Add(int64(task.Bytes))
+		if l.totalRows.Add(int64(task.Pairs)); task.built != nil {
+			l.builtRows.Add(int64(task.Pairs))
+		}
 	}
 	runs := make([]*runFile, len(l.tasks))
 	group, ctx := errgroup.WithContext(ctx)
@@ -247,7 +249,6 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 				rows.Close()
 				_ = os.Remove(l.path(rows.name)) // or else it goes with its folder
 			}
-			l.builtBytes.Add(int64(task.Bytes))
 			return err
 		})
 	}
@@ -277,8 +278,13 @@ func (l *Loader) runOf(ctx context.Context, number int) (*runFile, error) {
 		Rows: task.Pairs, Largest: task.Whole,
 	}
 	r, err := l.build(l.store.dir, spec, func(add addRow) error {
+		const countEvery = 1 << 10
 		var previous []byte
+		rows := 0
 		return l.tables[task.Table].MergeRange(task.Range, func(primary, cells []byte) error {
+			if rows++; rows%countEvery == 0 {
+				l.builtRows.Add(countEvery)
+			}
 			if l.origin.Draft {
 				if bytes.Equal(primary, previous) {
 					return nil

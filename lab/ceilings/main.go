@@ -49,17 +49,12 @@ func main() {
 	signal.Notify(interrupted, syscall.SIGINT, syscall.SIGTERM)
 	go func() { <-interrupted; s.close(); os.Exit(1) }()
 	check(os.Chmod(s.dir, 0o755))
-	s.startPostgres()
-	measures[os.Args[1]](s)
-}
-
-func (s *stack) startPostgres(more ...string) {
-	before := len(s.logOf("postgres"))
-	s.start("postgres", *pgCPUs, append([]string{"bin/levada-lab", "postgres", "--dir", s.dir + "/pg", "--port", strconv.Itoa(*basePort),
+	s.start("postgres", *pgCPUs, "bin/levada-lab", "postgres", "--dir", s.dir+"/pg", "--port", strconv.Itoa(*basePort),
 		"--set", "shared_buffers=4GB", "--set", "wal_level=logical", "--set", "max_wal_size=3GB",
-		"--set", "shared_preload_libraries=pg_stat_statements"}, more...)...)
-	until(func() bool { return strings.Contains(s.logOf("postgres")[before:], "ready") })
+		"--set", "shared_preload_libraries=pg_stat_statements")
+	until(func() bool { return strings.Contains(string(must(os.ReadFile(s.dir+"/postgres.log"))), "ready") })
 	s.db = connect()
+	measures[os.Args[1]](s)
 }
 
 func check(err error) {

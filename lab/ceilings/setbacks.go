@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
 // setbacks times a first copy that is killed twice, a join from two nodes, and a failover that loses commits.
@@ -44,7 +47,7 @@ func setbacks(s *stack) {
 	stop()
 	s.sql("delete from item where tenant = 1")
 	s.checkAnswers(second, clients)
-	failOver()
+	defer failOver().Remove()
 	took = timed(func() { s.awaitAnswer(open(clients[0], "item", 1), "item", 1, listLimit); first.awaitReady() })
 	s.checkAnswers(second, clients)
 	s.checkAnswers(first, nil)
@@ -62,18 +65,23 @@ func changeItems() (stop func()) {
 }
 
 // backUp returns a function that puts Postgres back to now, on a new timeline, as the promotion of a standby would.
-func (s *stack) backUp() (failOver func()) {
-	data, backup := scalar[string](s, "show data_directory"), s.dir+"/backup"
+func (s *stack) backUp() (failOver func() *localpg.Server) {
+	data, backup := scalar[string](s, "show data_directory"), s.dir+"/backup/data"
+	check(os.Mkdir(filepath.Dir(backup), 0o755))
 	s.sql("select pg_backup_start('', true)")
 	_ = exec.Command("cp", "-a", data+"/.", backup).Run() // files may go meanwhile
 	label := scalar[string](s, "select labelfile from pg_backup_stop(false)")
 	check(exec.Command("sh", "-c", `cd "$1" && rm -rf postmaster.pid pg_replslot/* && cp -a "$0/pg_wal" . &&
 		printf %s "$2" > backup_label && touch recovery.signal && chown -R --reference . .`, data, backup, label).Run())
-	return func() {
+	return func() *localpg.Server {
 		s.processes[0].stop()
-		check(os.RemoveAll(data))
-		check(os.Rename(backup, data))
-		s.startPostgres("--set", "restore_command=false")
-		until(func() bool { return !scalar[bool](s, "select pg_is_in_recovery()") })
+		server := must(localpg.Start(ctx, localpg.Options{Dir: filepath.Dir(backup), Port: *basePort,
+			Settings: map[string]string{"restore_command": "false", "hot_standby": "off", "shared_buffers": "4GB"}}))
+		if *pgCPUs != "" {
+			pid, _, _ := strings.Cut(string(must(os.ReadFile(backup+"/postmaster.pid"))), "\n")
+			check(exec.Command("taskset", "-pc", *pgCPUs, pid).Run())
+		}
+		s.db = connect()
+		return server
 	}
 }
