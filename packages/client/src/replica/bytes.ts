@@ -58,6 +58,8 @@ export class Reader {
   }
 
   varint(): number {
+    // Most have one byte, and the loop's numbers are doubles.
+    if (this.bytes.charCodeAt(this.at) < 128) return this.bytes.charCodeAt(this.at++);
     for (let n = 0, scale = 1; !this.done && scale < 2 ** 56; scale *= 128) {
       const byte = this.bytes.charCodeAt(this.at++);
       n += (byte & 127) * scale;
