@@ -37,12 +37,15 @@ const mostFrozen = 4096
 type freezer struct {
 	out    []byte
 	sets   []rows.Set
-	sent   []rows.Row // the result's
-	unsent int        // how many of the view's holds have been named
+	sent   rows.Directory // of the result
+	holds  *holds
+	unsent int        // how many other rows have been named
+	thawed []rows.Row // room for a thawer
 }
 
 type thawer struct {
 	in   []byte
+	at   int
 	rows []rows.Row // the result's, and then the bundle's
 	unserialized
 }
@@ -62,14 +65,13 @@ func (v *View) Freeze() (Frozen, bool) {
 	} else if !v.MayFreeze() {
 		return Frozen{}, false
 	}
-	if !v.holds.exact {
-		v.shedNow()
-	}
 	f := freezers.Get().(*freezer)
 	defer freezers.Put(f)
-	f.out, f.sent, f.unsent = f.out[:0], v.result.Rows.AppendRows(f.sent[:0]), 0
+	held := len(v.holds.rows)
+	f.out, f.holds, f.unsent = f.out[:0], &v.holds, 0
+	f.sent.Reset(v.result.Rows)
 	f.sets = append(append(append(f.sets[:0], v.result.Rows, v.result.Mentions), v.result.Exports...), v.feeds...)
-	f.word(uint64(v.holds.bytes))
+	f.word(0) // the bytes that it holds
 	f.routes(&v.routes)
 	rest := unserialized{own: v.own, driven: v.routes.driven}
 	for i := range v.lists {
@@ -78,6 +80,12 @@ func (v *View) Freeze() (Frozen, bool) {
 			rest.totals = append(rest.totals, v.lists[i].totals)
 		}
 	}
+	for _, t := range rest.totals {
+		t.eachRow(func(r *rows.Row) { f.name(r) })
+	}
+	v.holds.keepNoted(held)
+	binary.LittleEndian.PutUint64(f.out, uint64(v.holds.bytes))
+	f.holds = nil
 	frozen := Frozen{bundle: v.holds.table.NewBundle(f.sets, v.holds.rows, f.out)}
 	if len(rest.driven)+len(rest.totals) > 0 || v.own != nil {
 		frozen.rest = new(rest)
@@ -97,6 +105,8 @@ func (f *Frozen) Release() {
 
 // Thaw returns the View that was frozen, given the plan, the args and the last Result that it had. It leaves the Frozen zero.
 func (f *Frozen) Thaw(plan *Plan, args row.Row, last Result) *View {
+	f.bundle.Prefetch()
+	last.Rows.Prefetch()
 	v := plan.Open(args)
 	if f.bundle == (rows.Bundle{}) {
 		v.GiveUp()
@@ -127,21 +137,21 @@ func (f *Frozen) read(v *View, last Result) {
 	}
 	scratch := freezers.Get().(*freezer)
 	defer freezers.Put(scratch)
-	scratch.sent = append(last.Rows.AppendRows(scratch.sent[:0]), unsent...)
-	t := thawer{in: data, rows: scratch.sent}
+	scratch.thawed = append(last.Rows.AppendRows(scratch.thawed[:0]), unsent...)
+	t := thawer{in: data, rows: scratch.thawed}
 	if f.rest != nil {
 		t.unserialized = *f.rest
 	}
 	bytes := int(t.word())
 	t.routes(&v.routes)
 	v.feeds, v.own = slices.Concat(feeds), t.own
-	v.holds = holds{f.bundle.Table(), append(v.holds.rows, unsent...), bytes, bytes, true}
 	v.lists = slices.Grow(v.lists, len(v.plan.Lists))[:len(v.plan.Lists)]
 	for i := range v.lists {
 		if t.list(&v.lists[i], v.plan.Lists[i]); i < len(t.totals) {
 			v.lists[i].totals = t.totals[i]
 		}
 	}
+	v.holds = holds{f.bundle.Table(), append(v.holds.rows, unsent...), bytes, bytes}
 }
 
 func (f *freezer) numbers(numbers ...int) {
@@ -150,18 +160,20 @@ func (f *freezer) numbers(numbers ...int) {
 	}
 }
 
-func (t *thawer) number() int {
-	n, size := binary.Uvarint(t.in)
-	t.in = t.in[size:]
-	return int(n)
+func (t *thawer) number() (n int) {
+	for shift := 0; ; shift += 7 {
+		b := t.in[t.at]
+		if n, t.at = n|int(b&0x7f)<<(shift%64), t.at+1; b < 0x80 {
+			return n
+		}
+	}
 }
 
 func (f *freezer) word(w uint64) { f.out = binary.LittleEndian.AppendUint64(f.out, w) }
 
 func (t *thawer) word() uint64 {
-	w := binary.LittleEndian.Uint64(t.in)
-	t.in = t.in[8:]
-	return w
+	t.at += 8
+	return binary.LittleEndian.Uint64(t.in[t.at-8:])
 }
 
 // withFlag appends one bit to a number, and flagOf takes it off again.
@@ -174,15 +186,14 @@ func withFlag(n int, set bool) int {
 
 func flagOf(n int) (int, bool) { return n >> 1, n&1 != 0 }
 
-// name returns a number for a row, which is 0 for none. It must be given the rows in the order of eachRow.
-func (f *freezer) name(r rows.Row) int {
-	if r.IsZero() {
-		return 0
-	} else if i := rows.Search(f.sent, r.Key); i < len(f.sent) && f.sent[i] == r {
-		return 1 + i
+// name returns a number for a row of an operator, which is 0 for none.
+func (f *freezer) name(r *rows.Row) int {
+	number, sent := f.sent.Find(r.Key)
+	if sent == *r || !f.holds.note(r, sent) {
+		return number
 	}
 	f.unsent++
-	return len(f.sent) + f.unsent
+	return f.sent.Len() + f.unsent
 }
 
 func (t *thawer) named(name int) rows.Row {
@@ -216,9 +227,10 @@ func (t *thawer) routes(s *routeState) {
 
 func (f *freezer) list(l *list, n *Node) {
 	f.numbers(int(l.nextID), int(l.fillWork), len(l.windows), len(l.entries))
-	for _, w := range l.windows {
+	for i := range l.windows {
+		w := &l.windows[i]
 		f.out = binary.LittleEndian.AppendUint32(f.out, w.hash)
-		f.numbers(f.name(w.parent), int(w.id), withFlag(int(w.parents), w.complete))
+		f.numbers(f.name(&w.parent), int(w.id), withFlag(int(w.parents), w.complete))
 	}
 	if n.hasEvidence {
 		count := 0
@@ -228,12 +240,13 @@ func (f *freezer) list(l *list, n *Node) {
 		f.numbers(count)
 	}
 	window := uint32(0)
-	for i, e := range l.entries {
-		f.numbers(withFlag(withFlag(f.name(e.row), e.passes), e.shown), int(e.window-window))
+	for i := range l.entries {
+		e := &l.entries[i]
+		f.numbers(withFlag(withFlag(f.name(&e.row), e.passes), e.shown), int(e.window-window))
 		if window = e.window; n.hasEvidence {
 			f.numbers(len(l.evidence[i]))
-			for _, r := range l.evidence[i] {
-				f.numbers(f.name(r))
+			for j := range l.evidence[i] {
+				f.numbers(f.name(&l.evidence[i][j]))
 			}
 		}
 	}
@@ -246,7 +259,7 @@ func (t *thawer) list(l *list, n *Node) {
 	for i := range l.windows {
 		w := &l.windows[i]
 		w.dirty = false
-		w.hash, t.in = binary.LittleEndian.Uint32(t.in), t.in[4:]
+		w.hash, t.at = binary.LittleEndian.Uint32(t.in[t.at:]), t.at+4
 		w.parent, w.id = t.named(t.number()), uint32(t.number())
 		parents, complete := flagOf(t.number())
 		w.parents, w.complete = int32(parents), complete

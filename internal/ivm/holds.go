@@ -17,7 +17,6 @@ type holds struct {
 	rows  []rows.Row
 	// The sizes of those rows: of all, and of those that were needed when the view last looked.
 	bytes, needed int
-	exact         bool // there has been no run since, so it has each row that is not in the result, in the order of eachRow
 }
 
 // rowOverhead is about what a row takes besides its cells.
@@ -138,17 +137,37 @@ func (r *run) shed() {
 }
 
 func (v *View) shedNow() {
-	h, before := &v.holds, len(v.holds.rows)
-	h.bytes = 0
+	before := len(v.holds.rows)
 	v.eachRow(func(r *rows.Row) {
-		switch sent, ok := v.result.Rows.Has(r.Key); {
-		case sent == *r: // also if there is no row
-		case ok && sent.SameCells(*r) && sent.Version() == r.Version():
-			*r = sent // so the view's size does not tell whether others had the row
-		default:
-			h.take(r.Hold())
+		if sent, _ := v.result.Rows.Has(r.Key); sent != *r { // they are also equal if there is no row
+			v.holds.note(r, sent)
 		}
 	})
+	v.holds.keepNoted(before)
+}
+
+// note takes a row of an operator, and the other version that the result has, if any. It lists the row for keepNoted and
+// reports true, unless the result's can take its place. So the view's size does not tell whether others had the row.
+func (h *holds) note(r *rows.Row, sent rows.Row) bool {
+	if !sent.IsZero() && sent.Version() == r.Version() && sent.SameCells(*r) {
+		*r = sent
+		return false
+	}
+	h.rows = append(h.rows, *r)
+	return true
+}
+
+// keepNoted holds the rows that have been noted, in place of the so many that were held before.
+func (h *holds) keepNoted(before int) {
+	h.bytes = 0
+	for some := range slices.Chunk(h.rows[before:], rows.FetchedAtOnce) {
+		for _, r := range some {
+			r.Prefetch()
+		}
+		for _, r := range some {
+			h.bytes += len(r.Hold().Cells()) + rowOverhead
+		}
+	}
 	h.table.Release(h.rows[:before]...)
-	h.rows, h.needed, h.exact = slices.Delete(h.rows, 0, before), h.bytes, true
+	h.rows, h.needed = slices.Delete(h.rows, 0, before), h.bytes
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // refill reads the rows after a window's last entry, until it has its limit and its spare rows. It returns how many
@@ -59,17 +60,24 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 // addRead takes a row that refill has found, and returns the size of its entry. Small rows are copied a few at a time, so
 // that the waits for memory overlap.
 func (s *stage) addRead(found store.Stored, v verdict) (size int) {
-	const atOnce = 16
 	s.read, s.unkept = append(s.read, candidate{verdict: v}), append(s.unkept, found)
-	if q := s.node.Query; q.Families == 0 && len(found.Row) < bytesPerWork && len(s.unkept) < atOnce {
-		s.env.Rows.Expect(q.Table, found.Row)
+	if q := s.node.Query; q.Families == 0 && len(found.Row) < bytesPerWork && len(s.unkept) < keptAtOnce {
 		return len(found.Row)
 	}
 	s.keepRead()
 	return len(s.read[len(s.read)-1].row.Cells())
 }
 
+const keptAtOnce = 16
+
 func (s *stage) keepRead() {
+	if len(s.unkept) > 1 {
+		var slots [keptAtOnce]mapped.Span
+		for i, found := range s.unkept {
+			slots[i] = s.env.Rows.Expect(s.node.Query.Table, found.Row)
+		}
+		mapped.Fetch(slots[:len(s.unkept)]...)
+	}
 	for i, found := range s.unkept {
 		s.read[len(s.read)-len(s.unkept)+i].row = s.entryOf(found)
 	}

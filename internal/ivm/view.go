@@ -224,7 +224,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
-	v.active, v.holds.table, v.holds.exact, r.remembered = r, env.Rows, false, 0
+	v.active, v.holds.table, r.remembered = r, env.Rows, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {

@@ -96,12 +96,19 @@ type position struct {
 func (l *list) locate(n *Node, w *window, cells row.Row) position {
 	from, to := l.span(w)
 	compare := func(i int) int { return n.Query.Table.Compare(n.order, cells, l.entries[from+i].row.Cells()) }
+	if from < to {
+		l.entries[from].row.Prefetch()
+		l.entries[to-1].row.Prefetch()
+	}
 	// Most changes either leave a row far below a list or move it to the top, so both ends are tried first.
 	switch {
 	case from == to || compare(to-from-1) > 0:
 		return position{index: to, inside: w.complete}
 	case compare(0) < 0:
 		return position{index: from, inside: true}
+	}
+	for i := from; i < to && to-from <= rows.FetchedAtOnce; i++ {
+		l.entries[i].row.Prefetch()
 	}
 	i, found := sort.Find(to-from, compare)
 	return position{index: from + i, found: found, inside: true}

@@ -25,11 +25,9 @@ type Maker struct {
 	// Edits lets the next patch give a changed row as an edit of the one that the client holds.
 	Edits bool
 
-	changes       table
-	unsure        []int32    // the changes whose row may also be in a set that has not been compared
-	mayBe         [64]uint64 // a Bloom filter of their keys
-	places        []int      // of the sets that have their tables
-	searched      []rows.Row
+	changes table
+	search
+	differing     []change // that have yet to be noted
 	puts, deletes protocol.Items
 	edits         protocol.Items
 	edit          []byte // the one that is being made
@@ -43,88 +41,35 @@ type Maker struct {
 func (m *Maker) Diff(p *protocol.Patch, sets *Sets) (moved int) {
 	m.changes.reset()
 	for _, r := range sets.Replaced {
-		rows.Diff(r.Old, sets.After[r.Place], m.note)
+		r.Old.Prefetch()
+		sets.After[r.Place].Prefetch()
 	}
+	m.differing = m.differing[:0]
+	for _, r := range sets.Replaced {
+		rows.Diff(r.Old, sets.After[r.Place], m.differ)
+	}
+	m.note()
 	m.lookInOthers(sets)
 	return m.fill(p)
 }
 
-func (m *Maker) note(old, new rows.Row) {
-	if m.count(1, 0); !old.IsZero() && !new.IsZero() && old.SameCells(new) {
-		return
-	}
-	either := cmp.Or(old, new)
-	either.Prefetch()
-	c := m.changes.entry(either)
-	c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new)
-}
-
-// lookInOthers completes each change that has only one side, if some set has its row both before and after the patch.
-// It goes over the sets three times. A node has far more of them than its caches hold, and so the waits for memory overlap.
-func (m *Maker) lookInOthers(sets *Sets) {
-	m.unsure = m.unsure[:0]
-	for i, c := range m.changes.list {
-		if c.isOneSided() {
-			m.unsure = append(m.unsure, int32(i))
-		}
-	}
-	if len(m.unsure) == 0 {
-		return
-	}
-	var tables Tables
-	clear(m.mayBe[:])
-	for _, i := range m.unsure {
-		c := &m.changes.list[i]
-		tables |= TablesOf(rows.TableBit(c.row().Table()))
-		m.mayBe[c.key/64%64] |= 1 << (c.key % 64)
-	}
-	m.places = m.places[:0]
-	for place, set := range sets.After {
-		if sets.Tables[place]&tables != 0 {
-			set.Prefetch()
-			m.places = append(m.places, place)
-		}
-	}
-	for _, place := range m.places {
-		sets.After[place].PrefetchRows()
-	}
-	for _, place := range m.places {
-		m.lookIn(sets.before(place), sets.After[place])
+func (m *Maker) differ(old, new rows.Row) {
+	if m.differing = append(m.differing, change{old: old, new: new}); len(m.differing) == rows.FetchedAtOnce {
+		m.note()
 	}
 }
 
-// lookIn looks for the unsure changes in the sets of one place, or for the rows among the changes if those are fewer.
-func (m *Maker) lookIn(before, after rows.Set) {
-	stays := func(c *change, r rows.Row) {
-		if !c.isOneSided() {
-			return
-		}
-		if old, ok := before.Has(r.Key); ok {
-			c.old, c.new = old, r
+// note adds the differing rows to the changes.
+func (m *Maker) note() {
+	prefetch(m.differing)
+	for _, d := range m.differing {
+		if d.isOneSided() || !d.old.SameCells(d.new) {
+			c := m.changes.entry(d.row())
+			c.old, c.new = cmp.Or(d.old, c.old), cmp.Or(d.new, c.new)
 		}
 	}
-	switch {
-	case before.Len() == 0:
-	case after.Len() < 2*len(m.unsure):
-		m.searched = after.AppendRows(m.searched[:0])
-		for _, r := range m.searched {
-			if m.mayBe[r.Key/64%64]&(1<<(r.Key%64)) == 0 {
-				continue
-			}
-			if c := m.changes.find(r); c != nil {
-				stays(c, r)
-			}
-		}
-		m.count(after.Len(), 0)
-	default:
-		for _, i := range m.unsure {
-			c := &m.changes.list[i]
-			if r, ok := after.Has(c.key); ok {
-				stays(c, r)
-			}
-		}
-		m.count(len(m.unsure), 0)
-	}
+	m.count(len(m.differing), 0)
+	m.differing = m.differing[:0]
 }
 
 // fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
@@ -179,7 +124,7 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []rows.Set) (moved int) {
 	m.gather(sets)
 	m.puts, p.Digest = m.puts[:0], 0
-	for _, c := range m.changes.list {
+	for c := range m.changes.fetched() {
 		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
 			m.put(p, c.new)
 		}
@@ -193,7 +138,7 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)
 	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
-	for _, c := range m.changes.list {
+	for c := range m.changes.fetched() {
 		m.puts, r.Counts = c.new.AppendDelete(m.puts), append(r.Counts, c.count)
 	}
 	r.Keys = slices.Clone(m.puts)

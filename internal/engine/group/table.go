@@ -1,6 +1,11 @@
 package group
 
-import "github.com/levada-sync/levada/internal/ivm/rows"
+import (
+	"iter"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+)
 
 // change is one row as the client has it, and as it should have it. Either may be zero, but not both.
 type change struct {
@@ -16,6 +21,13 @@ func (c *change) row() rows.Row {
 		return c.new
 	}
 	return c.old
+}
+
+func prefetch(changes []change) {
+	for i := range changes {
+		changes[i].old.Prefetch()
+		changes[i].new.Prefetch()
+	}
 }
 
 // table finds the change of a row by its key. It is an open-addressing hash table on the keys, which are evenly
@@ -40,7 +52,7 @@ func (t *table) resize(slots int) {
 	t.slots = t.slots[:slots]
 	clear(t.slots)
 	for i := range t.list {
-		at := int(t.list[i].key) & (slots - 1)
+		at := t.home(t.list[i].key)
 		for t.slots[at] != 0 {
 			at = (at + 1) & (slots - 1)
 		}
@@ -48,9 +60,30 @@ func (t *table) resize(slots int) {
 	}
 }
 
+// home goes by a key's high bits, since its lowest are nearly always the same. They are mixed first, or the sorted rows of
+// a large set would all begin in the same few slots.
+func (t *table) home(key rows.Key) int {
+	const odd = 0x9e3779b1
+	return int(uint64(key*odd) * uint64(len(t.slots)) >> 32)
+}
+
+// fetched yields the changes, with their rows in the processor's cache.
+func (t *table) fetched() iter.Seq[*change] {
+	return func(yield func(*change) bool) {
+		for some := range slices.Chunk(t.list, rows.FetchedAtOnce) {
+			prefetch(some)
+			for i := range some {
+				if !yield(&some[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // probe returns the slot that has a row's change, or else the empty slot for it.
 func (t *table) probe(r rows.Row) *int32 {
-	for at := int(r.Key); ; at++ {
+	for at := t.home(r.Key); ; at++ {
 		slot := &t.slots[at&(len(t.slots)-1)]
 		if *slot == 0 || t.list[*slot-1].key == r.Key {
 			return slot

@@ -3,8 +3,8 @@ package route
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
@@ -30,11 +30,13 @@ type registration struct {
 
 // bucket is a list of registrations outside Go's heap.
 type bucket struct {
-	block  slab.Block
+	block  atomic.Uint32 // a slab.Block; it is also read without the lock, to be fetched ahead
 	length uint32
 }
 
-func (b *bucket) all() []registration { return slab.Slice[registration](b.block)[:b.length] }
+func (b *bucket) all() []registration {
+	return slab.Slice[registration](slab.Block(b.block.Load()))[:b.length]
+}
 
 // NewIndex returns an empty index with the given number of buckets, which must be a power of two. It is to be closed.
 func NewIndex[V any](buckets int) *Index[V] {
@@ -51,11 +53,10 @@ func (x *Index[V]) bucketOf(key Key) (*bucket, *stripe) {
 
 // Add registers keys. A key that is registered twice only takes more room.
 func (x *Index[V]) Add(o Owner, keys []Key) {
-	for _, key := range keys {
-		bucket, _ := x.bucketOf(key)
-		mapped.Prefetch(bucket, 1)
-	}
-	for _, key := range keys {
+	for i, key := range keys {
+		if i%keysAtOnce == 0 {
+			x.fetchBuckets(keys[i:])
+		}
 		bucket, guard := x.bucketOf(key)
 		if guard.Lock(); len(bucket.all()) == cap(bucket.all()) {
 			x.makeRoom(bucket, guard)
@@ -72,10 +73,9 @@ func (x *Index[V]) makeRoom(b *bucket, s *stripe) {
 	live := slices.DeleteFunc(b.all(), func(r registration) bool { return !x.isLive(r.owner) })
 	b.length = uint32(len(live))
 	if want := len(live) + len(live)/4 + 4; cap(live) < want-len(live)/8 || cap(live) > 3*want {
-		old := b.block
-		b.block = x.heap.Alloc(slab.SizeOf[registration](want))
+		old := b.block.Swap(uint32(x.heap.Alloc(slab.SizeOf[registration](want))))
 		copy(b.all(), live)
-		x.heap.Free(old)
+		x.heap.Free(slab.Block(old))
 	}
 }
 

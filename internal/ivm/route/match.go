@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Watcher receives what an Index finds.
@@ -96,12 +95,11 @@ func (c *Cursor[V]) nextRun() (run Run) {
 // Match tells the watcher of every view that has one of a cursor's keys. It stops after about so much work, of which a lookup
 // is one unit, and returns how much it has done.
 func (x *Index[V]) Match(c *Cursor[V], w Watcher[V], most int) (work int) {
-	const ahead = 8 // The index is far larger than the processor's cache, so later buckets are fetched meanwhile.
-	for !c.Done() && work < most {
+	for unfetched := len(c.keys); !c.Done() && work < most; {
 		if len(c.found) == 0 {
-			if ahead < len(c.keys) {
-				later, _ := x.bucketOf(c.keys[ahead].key)
-				mapped.Prefetch(later, 1)
+			if len(c.keys) <= unfetched {
+				x.fetchOwners(c.keys)
+				unfetched = len(c.keys) - keysAtOnce
 			}
 			work += 1 + x.lookUp(c, c.nextRun())/16
 		}

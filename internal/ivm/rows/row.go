@@ -171,6 +171,3 @@ func (r Row) Hold() Row {
 	r.holds().Add(1)
 	return r
 }
-
-// Prefetch starts to fetch the row's memory.
-func (r Row) Prefetch() { r.block.Prefetch(1) }

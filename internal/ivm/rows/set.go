@@ -5,7 +5,6 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
@@ -120,10 +119,18 @@ func (s Set) All() iter.Seq[Member] {
 	}
 }
 
+// Pages yields the rows in the order of their keys, some at a time.
+func (s Set) Pages() iter.Seq[[]Row] {
+	return func(yield func([]Row) bool) {
+		for i := 0; i < s.pages() && yield(s.page(i).rows()); i++ {
+		}
+	}
+}
+
 // AppendRows adds the rows to a list, in the order of their keys.
 func (s Set) AppendRows(to []Row) []Row {
-	for i := range s.pages() {
-		to = append(to, s.page(i).rows()...)
+	for page := range s.Pages() {
+		to = append(to, page...)
 	}
 	return to
 }
@@ -134,9 +141,6 @@ func (s Set) from(key Key) []Row {
 	rows := s.page(pageNumber(key, width)).rows()
 	return rows[search(rows, key, width):]
 }
-
-// Search returns the place that a key has, or would have, among the rows that AppendRows gives.
-func Search(rows []Row, key Key) int { return search(rows, key, 0) }
 
 // search takes rows whose keys have so many top bits in common. Keys are spread evenly, so the rest tells about where one is.
 func search(rows []Row, key Key, width uint8) int {
@@ -179,15 +183,6 @@ func (s Set) Find(table uint32, key []byte) Row {
 		}
 	}
 	return Row{}
-}
-
-// Prefetch starts to fetch the start of the set's memory.
-func (s Set) Prefetch() { s.block.Prefetch(1) }
-
-// PrefetchRows follows Prefetch, for a set that is about to be searched.
-func (s Set) PrefetchRows() {
-	const mostLines = 16
-	s.block.Prefetch(min(1+(headerSize+slab.SizeOf[Row](s.Len()))/mapped.Line, mostLines))
 }
 
 // Hold keeps the set and its rows until a Release, and returns it. The caller must know of another hold.

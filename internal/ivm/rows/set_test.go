@@ -190,7 +190,11 @@ func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
 		t.Errorf("%d members were copied", copied)
 	}
 	for m := range next.All() {
-		if holds := m.holds().Load(); holds != 1 {
+		want := int32(1)
+		if large.Version(m.Row) != m.Row {
+			want++ // that of its older version
+		}
+		if holds := m.holds().Load(); holds != want {
 			t.Fatalf("a row has %d holds", holds)
 		}
 	}

@@ -14,7 +14,7 @@ const shardBits = 8
 // the keys, so a search for a row that is absent stops early. Each shard grows by itself, which takes little time.
 //
 // Invariant: each live Key has one slot, at its home or after it with no gap between. The last slot is empty. A slot has
-// the newest version of its row. That stays, even without a hold, while older versions live, since it reserves their Key.
+// the newest version of its row. While older versions live they have one hold on it between them, since it reserves their Key.
 type shard struct {
 	sync.Mutex
 	block        slab.Block
@@ -44,10 +44,10 @@ func (s *shard) home(key Key) int {
 	return int(uint64(key&^s.ownBits<<shardBits) * uint64(s.homes) >> 32)
 }
 
-// prefetch starts to fetch the slots in which a key is sought. A node has far more than its caches hold.
-func (s *shard) prefetch(key Key) {
+// span returns the slots in which a key is sought, to be fetched ahead. A node has far more than its caches hold.
+func (s *shard) span(key Key) mapped.Span {
 	offset := slab.SizeOf[Row](int(uint64(key<<shardBits) * uint64(s.width.Load()) >> 32))
-	mapped.Fetch(mapped.Span(s.start.Load()) + mapped.Span(offset&^(mapped.Line-1)))
+	return mapped.Span(s.start.Load()) + mapped.Span(offset&^(mapped.Line-1))
 }
 
 // seek returns the place that a key has, or would have.
@@ -101,18 +101,20 @@ func (s *shard) layOut() []Row {
 
 // addVersion takes another version of a slot's row.
 func (s *shard) addVersion(slot *Row, b slab.Block, newest bool) Row {
-	added := Row{slot.Key, b}
-	if slot.holds().Load() == 0 {
-		s.heap.Free(slot.block)
-		*slot = added
-		return added
+	added, older := Row{slot.Key, b}, s.older[slot.Key]
+	if older == 0 {
+		slot.Hold()
+	}
+	if replaced := *slot; newest {
+		if *slot = added.Hold(); replaced.holds().Add(-1) == 0 {
+			s.heap.Free(replaced.block)
+			return added
+		}
 	}
 	if s.older == nil {
 		s.older = map[Key]int32{}
 	}
-	if s.older[slot.Key]++; newest {
-		*slot = added
-	}
+	s.older[slot.Key] = older + 1
 	return added
 }
 
@@ -125,17 +127,16 @@ func (s *shard) release(r Row) {
 		panic("rows: a row is released more often than it was held")
 	}
 	slots := s.slots()
-	i, older := s.seek(slots, r.Key), s.older[r.Key]
+	i := s.seek(slots, r.Key)
 	if slots[i] != r {
 		s.heap.Free(r.block)
-		if older--; older > 0 {
+		if older := s.older[r.Key] - 1; older > 0 {
 			s.older[r.Key] = older
-		} else {
-			delete(s.older, r.Key)
+			return
 		}
-	}
-	if older > 0 || slots[i].holds().Load() > 0 {
-		return
+		if delete(s.older, r.Key); slots[i].holds().Add(-1) > 0 {
+			return
+		}
 	}
 	s.heap.Free(slots[i].block)
 	for ; slots[i+1].block != 0 && s.home(slots[i+1].Key) <= i; i++ {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
@@ -61,11 +62,11 @@ func (t *Table) Intern(of *row.Table, cells row.Row, version uint64) Row {
 	return t.intern(&content{of.ID, cells, of.AppendKey(room[:0], cells), version})
 }
 
-// Expect starts to fetch the memory that Intern will read for a row.
-func (t *Table) Expect(of *row.Table, cells row.Row) {
+// Expect returns the memory that Intern will read first for a row, to be fetched with that of other rows.
+func (t *Table) Expect(of *row.Table, cells row.Row) mapped.Span {
 	var room [64]byte
 	class := t.class(of.ID, of.AppendKey(room[:0], cells))
-	t.shardOf(class).prefetch(class)
+	return t.shardOf(class).span(class)
 }
 
 // Tuple is Intern for a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
@@ -116,7 +117,8 @@ func (t *Table) intern(c *content) Row {
 // Release ends a hold on each of some rows, and frees those that had no other. It may wait for another goroutine.
 func (t *Table) Release(rows ...Row) {
 	// Rows and slots lie far apart, so they are taken a few at a time, and the waits for memory overlap.
-	var room [16]Row
+	var room [32]Row
+	var slots [len(room)]mapped.Span
 	for some := range slices.Chunk(rows, len(room)) {
 		for _, r := range some {
 			r.block.Prefetch(1)
@@ -125,10 +127,11 @@ func (t *Table) Release(rows ...Row) {
 		for _, r := range some {
 			holds := r.holds()
 			if n := holds.Load(); n <= 1 || !holds.CompareAndSwap(n, n-1) {
+				slots[len(last)] = t.shardOf(r.Key).span(r.Key)
 				last = append(last, r)
-				t.shardOf(r.Key).prefetch(r.Key)
 			}
 		}
+		mapped.Fetch(slots[:len(last)]...)
 		for _, r := range last {
 			t.shardOf(r.Key).release(r)
 		}

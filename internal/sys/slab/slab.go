@@ -43,6 +43,9 @@ func (b Block) Bytes() []byte {
 
 func (b Block) memory() []byte { return unsafe.Slice((*byte)(b.address()), places[b.slab()].size) }
 
+// Size returns the length of Bytes, and does not read the block.
+func (b Block) Size() int { return int(places[b.slab()].size) }
+
 // Prefetch starts to bring the first cache lines of a block in. It does no harm if the block is free, or zero.
 func (b Block) Prefetch(lines int) { mapped.Prefetch((*byte)(b.address()), lines) }
 
