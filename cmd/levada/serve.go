@@ -19,6 +19,7 @@ import (
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // sharedFlags are those of a node and of a tailer.
@@ -103,6 +104,8 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	f.sharedFlags.add(cmd)
 	flags, options := cmd.Flags(), &f.options
 	flags.StringVar(&options.Data, "data", defaultData, "the node's own `folder`; losing it costs only time")
+	flags.Int64Var(&options.CopyMiB, "copy-mib", 0,
+		"how much of the copy is kept in memory (default: what the machine or container has to spare)")
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
 	flags.StringVar(&options.Advertise, "advertise", "",
 		"this node's `host:port` as clients list it, for other nodes to send them here (default: --listen, if it has a host)")
@@ -172,6 +175,9 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			options := f.options
+			if least := int64(pager.LeastBudget >> 20); options.CopyMiB != 0 && options.CopyMiB < least {
+				return fmt.Errorf("--copy-mib is too small: give it at least %d, or leave it out (docs/sizing.md)", least)
+			}
 			if options.Shared, err = f.load(); err != nil {
 				return err
 			}

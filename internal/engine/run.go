@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,9 +185,7 @@ func (r *run) runWorker() {
 		r.unsure += count(unsure)
 		r.dispatch()
 		r.mu.Unlock()
-		for _, run := range batch {
-			run.Slice()
-		}
+		batch = slices.DeleteFunc(batch, r.stepsAside)
 		r.env.Rows.Sweep()
 		if now := r.now(); now-since > workerTurn(time.Duration(r.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
@@ -203,6 +202,26 @@ func (r *run) runWorker() {
 			batch[i] = nil
 		}
 	}
+}
+
+// stepsAside runs a slice, and reports whether that has to wait for the disk. It then goes on in a goroutine of its own, so
+// the miss delays no other task.
+func (r *run) stepsAside(run *sched.Run) bool {
+	if run.TrySlice() {
+		return false
+	}
+	r.running.Go(func() {
+		run.Slice()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.guard(func() {
+			r.hub.SetTime(r.now())
+			r.hub.End(run)
+			r.poll()
+			r.dispatch()
+		})
+	})
+	return true
 }
 
 // workerTurn returns how long a worker keeps its core before it lets the other goroutines run. Go gives each of those one

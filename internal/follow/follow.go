@@ -39,6 +39,7 @@ type Config struct {
 	Dir      string
 	Upstream *upstream.DB
 	Log      *changelog.Log
+	Memory   int64 // as for store.OpenWithin
 
 	PeerListen    string                  // where other nodes fetch checkpoints; none if empty
 	PeerAdvertise string                  // how they reach that, if not by this machine's own address
@@ -94,7 +95,7 @@ func Open(config Config) (*Follower, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	f := &Follower{config: config, logger: config.Logger, clock: clock{start: time.Now()}}
 	var err error
-	if f.copy, err = store.Open(config.Dir); err != nil {
+	if f.copy, err = store.OpenWithin(config.Dir, config.Memory); err != nil {
 		return nil, err
 	}
 	if f.marks, err = sequences.Open(filepath.Clean(config.Dir) + ".ids"); err != nil { // beside the copy, which they outlive

@@ -71,6 +71,7 @@ type Options struct {
 	AnyQuery bool // serve queries that are not declared
 
 	WriteConnections int
+	CopyMiB          int64         // how much of the copy may be in memory; zero for what the machine has to spare
 	Hold, Beat       time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
@@ -179,7 +180,7 @@ func (n *Node) openCopy() (err error) {
 	}
 	n.onClose(n.log.Close)
 	n.follower, err = follow.Open(follow.Config{
-		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, Logger: o.Logger,
+		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(secret []byte) { n.secret.Store(&secret) },

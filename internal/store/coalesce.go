@@ -64,7 +64,7 @@ taking:
 			}
 			prefetched--
 			if prefetched <= 0 {
-				prefetched = c.prefetcher.prefetch(mostly.layout, all[number:], i)
+				prefetched = c.prefetcher.prefetch(before.turn, mostly, all[number:], i)
 			}
 			if err := c.add(&t.Ops[i], stamp); err != nil {
 				return Tick{}, nil, fmt.Errorf("at version %d: %w", t.Version, err)

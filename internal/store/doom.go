@@ -93,7 +93,7 @@ func (d *doom) add(l layer, key []byte, hash filter.Hash) (ref uint64, found, ad
 		refs[ref] = struct{}{}
 		return ref, true, !had
 	}
-	position, ref, found := r.Locate(key, hash, d.base.tick)
+	position, ref, found := r.Locate(d.searches.Turn, key, hash, d.base.tick)
 	if !found {
 		return 0, false, false
 	}
@@ -132,6 +132,7 @@ var errRowChanged = errors.New("another transaction has changed one of its rows"
 // follow moves on to a later snapshot, in whose schema the doomed rows' tables must be unchanged.
 func (d *doom) follow(now *snapshot) error {
 	was := d.base
+	d.searches.Turn = now.engine.pager.Turn()
 	if d.base = now.another(); was == nil {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // tuning is the store's settings. They change what the work costs, and never which rows a read returns.
@@ -22,6 +23,7 @@ type tuning struct {
 	poison  bool // a reader returns copies of rows, and overwrites them when it is closed; see reader.lend
 	// deterministic says that nothing a reader sees may depend on the timing of the background work.
 	deterministic bool
+	pager         *pager.Pager // has the budget of memory for all the store's files
 
 	spillBytes       int           // how much a load or a rewrite sorts in memory before it spills to the disk
 	flushEvery       time.Duration // the longest time between flushes, which bounds the log that a restart must replay
@@ -60,7 +62,6 @@ type engine struct {
 	folder    *folder
 	compactor *compactor
 	indexer   *indexer
-	pageCache *pageCache
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
 
@@ -134,11 +135,14 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
-	e.compactor, e.pageCache = &compactor{engine: e}, &pageCache{snapshot: e.snapshot, leastSize: e.smallRun}
+	e.compactor = &compactor{engine: e}
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flushLoop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
-	e.workers.Go(func() { every(ctx, adaptEvery, func() { e.pageCache.check(ctx) }) })
+	if !e.folder.staged {
+		e.workers.Go(func() { (&warmer{engine: e}).loop(ctx) })
+		e.workers.Go(func() { reviewBudget(ctx, e.pager) })
+	}
 	e.compactor.start(ctx, &e.workers)
 }
 
@@ -252,8 +256,8 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		e.fail(err)
 		return Tick{}, err
 	}
-	before := &reader{snapshot: e.current, smallestFirst: true}
-	e.coalescer.schema = e.current.layout.schema
+	before := &reader{snapshot: e.current, turn: e.pager.Turn(), smallestFirst: true}
+	e.coalescer.schema, e.deletes.Turn = e.current.layout.schema, before.turn
 	var tick Tick
 	err = run.Guard(func() (err error) {
 		tick, transactions, err = e.coalescer.coalesce(before, e.version.Load(), transactions)

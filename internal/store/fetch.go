@@ -142,7 +142,7 @@ func (s *Store) receiveRun(peer Peer, named manifestRun) error {
 	if err := binary.Write(peer, binary.LittleEndian, named.ID); err != nil {
 		return err
 	}
-	f, err := run.CreateFile(named.ID.path(s.dir), s.durable)
+	f, err := run.CreateFile(named.ID.path(s.dir), s.durable, s.pager)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // folder is the files of an open copy: its manifest, its runs and their side files. It knows nothing of ticks or layouts.
@@ -22,6 +23,7 @@ type folder struct {
 	path    string
 	origin  Origin
 	durable bool // files are synced to the disk
+	pager   *pager.Pager
 	staged  bool // it is a stage's share of the files
 	// flushRoom is the most that flushes may need of the disk while a merge is running.
 	flushRoom int64
@@ -34,7 +36,8 @@ type folder struct {
 
 func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
 	f := &folder{
-		path: path, origin: origin, durable: tune.durable, flushRoom: 2 * int64(tune.memtableLimit), named: map[runID]bool{},
+		path: path, origin: origin, durable: tune.durable, pager: tune.pager,
+		flushRoom: 2 * int64(tune.memtableLimit), named: map[runID]bool{},
 	}
 	for _, r := range m.runs {
 		f.named[r.ID] = true
@@ -50,7 +53,7 @@ func (f *folder) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
 		f.made = append(f.made, id)
 		f.mu.Unlock()
 	}
-	return run.Spec{Path: id.path(f.path), Table: t, Durable: f.durable, Pace: pace}, id
+	return run.Spec{Path: id.path(f.path), Table: t, Durable: f.durable, Pager: f.pager, Pace: pace}, id
 }
 
 // checkRoom keeps background work, which can wait, from filling the disk under a flush, which cannot. The work makes a

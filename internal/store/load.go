@@ -266,7 +266,7 @@ func (l *Loader) runOf(ctx context.Context, number int) (*runFile, error) {
 	if built := task.built; built != nil && built.Seal.Size == 0 {
 		return nil, nil
 	} else if built != nil {
-		r, err := run.Open(built.ID.path(l.store.dir), t, built.Seal)
+		r, err := run.Open(built.ID.path(l.store.dir), t, built.Seal, l.pager)
 		if err != nil {
 			return nil, err
 		}
@@ -275,7 +275,7 @@ func (l *Loader) runOf(ctx context.Context, number int) (*runFile, error) {
 	built := &builtRun{Task: number, ID: newRunID()}
 	spec := run.Spec{
 		Path: built.ID.path(l.store.dir), Table: t, Durable: l.durable, Floor: l.origin.Loaded, Pace: ctx.Err,
-		Rows: task.Pairs, Largest: task.Whole,
+		Rows: task.Pairs, Largest: task.Whole, Pager: l.pager,
 	}
 	r, err := l.build(l.store.dir, spec, func(add addRow) error {
 		const countEvery = 1 << 10

@@ -23,7 +23,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 8\n"
+	manifestMagic = "levada copy 9\n"
 	runSuffix     = ".run"
 )
 
@@ -125,7 +125,7 @@ func readManifest(dir string) (content []byte, m manifest, err error) {
 	return content, m, err
 }
 
-// openEngine checks every byte of the copy in a folder, and starts it.
+// openEngine starts the copy in a folder. Of a large run it reads only the end.
 func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest]) (*engine, error) {
 	content, m, err := readManifest(dir)
 	if given := origin.Epoch.Schema; err == nil && given != nil && bytes.Equal(given.Text(), m.schema.Text()) {
@@ -139,7 +139,7 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[i
 	group.SetLimit(cores.Most())
 	for i, named := range m.runs {
 		group.Go(func() error {
-			r, err := run.Open(named.ID.path(dir), named.table, named.Seal)
+			r, err := run.Open(named.ID.path(dir), named.table, named.Seal, tune.pager)
 			if err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // SchemaAdapter reads the copy under older schemas. After a migration, some clients still have views of the tables as they were. SchemaAdapter
@@ -248,6 +249,8 @@ type oldSchemaReader struct {
 	Reader
 	restorers map[*row.Table]*cellRestorer
 }
+
+func (r *oldSchemaReader) ReadFor(class pager.Class, w pager.Worker) { ReadFor(r.Reader, class, w) }
 
 func (r *oldSchemaReader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	found, ok := r.Reader.Get(t, sortKey)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 var (
@@ -58,7 +59,14 @@ type Store struct {
 }
 
 // Open locks a folder, making it if need be. It deletes no copy: one that cannot be used is reported by State.
-func Open(dir string) (*Store, error) { return open(dir, defaultTuning) }
+func Open(dir string) (*Store, error) { return OpenWithin(dir, 0) }
+
+// OpenWithin is Open with a bound on the bytes of the copy that are in memory. With 0, that is what the machine has to spare.
+func OpenWithin(dir string, memory int64) (*Store, error) {
+	tune := defaultTuning
+	tune.pager = pager.New(memory)
+	return open(dir, tune)
+}
 
 // OpenVolatile is Open for a copy that need not outlive a power cut, as in a test. It never waits for the disk,
 // and its readers spoil their rows when they are closed, which shows up whoever keeps one. Its counts are exact up
@@ -83,6 +91,9 @@ func open(dir string, tune tuning) (*Store, error) {
 			err = ErrLocked
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	if tune.pager == nil {
+		tune.pager = pager.New(0)
 	}
 	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, tuning: tune}
 	s.request.Store(&indexRequest{share: 1})
@@ -213,10 +224,13 @@ func (s *Store) Stats() map[string]int64 {
 	if e == nil {
 		return map[string]int64{}
 	}
+	memory := s.pager.Stats()
 	stats := map[string]int64{
 		"copy_flushes": e.flushes.Load(), "copy_merges": e.compactor.merges.Load(), "copy_waits": e.waits.Load(),
-		"copy_uncached_bytes": e.pageCache.missing.Load(), "copy_outdated_bytes": 0,
-		"copy_index_bytes": 0, "copy_unindexed_scans": e.unindexedScans.Load(),
+		"copy_budget_bytes": memory.Budget, "copy_cached_bytes": memory.Resident, "copy_uncached_bytes": memory.Missing,
+		"copy_reads": memory.Reads, "copy_read_bytes": memory.ReadBytes, "copy_read_wait_ms": memory.LogWaited.Milliseconds(),
+		"copy_outdated_bytes": 0,
+		"copy_index_bytes":    0, "copy_unindexed_scans": e.unindexedScans.Load(),
 	}
 	now := e.snapshot()
 	defer now.Release()

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // indexParts says where the entries of one index lie: each layer of the table has a part of them.
@@ -123,6 +124,19 @@ func (p *indexParts) prefetchFilters(hash filter.Hash) {
 		spans = append(spans, part.rows.FilterSpan(part.number, hash))
 	}
 	mapped.Fetch(spans...)
+}
+
+// readLeaves brings in the leaf that each run has at some of a range's bounds, so that many runs cost one wait.
+func (p *indexParts) readLeaves(t *pager.Turn, low, high []byte, hash filter.Hash, bounds ...[]byte) {
+	if t == nil {
+		return
+	}
+	for _, part := range p.runs {
+		for _, bound := range bounds {
+			part.entries.Want(t, low, high, hash, bound)
+		}
+	}
+	t.Read()
 }
 
 // scannable returns the indexes that a plan for some revision of the table may use: those that every layer has.

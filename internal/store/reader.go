@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // pastAll is greater than every sort key.
@@ -19,10 +20,26 @@ var pastAll = []byte{0xff}
 
 type reader struct {
 	snapshot      *snapshot
-	smallestFirst bool    // the rows that it gets have mostly changed lately, so it tries the largest run last
-	spare         *cursor // closed ones, chained
+	turn          *pager.Turn // nil if all of the copy was in memory when the reader was made
+	smallestFirst bool        // the rows that it gets have mostly changed lately, so it tries the largest run last
+	spare         *cursor     // closed ones, chained
 	lent          []row.Row
 	err           error
+}
+
+// ReadFor says whose a reader's waits for the disk are. By default they count as a tick's, and keep the caller's goroutine.
+func ReadFor(r Reader, class pager.Class, worker pager.Worker) {
+	if r, ok := r.(interface {
+		ReadFor(pager.Class, pager.Worker)
+	}); ok {
+		r.ReadFor(class, worker)
+	}
+}
+
+func (r *reader) ReadFor(class pager.Class, worker pager.Worker) {
+	if r.turn != nil {
+		r.turn.Class, r.turn.Worker = class, worker
+	}
 }
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
@@ -34,8 +51,7 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 		if r.smallestFirst {
 			l = layers.all[len(layers.all)-1-i]
 		}
-		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
-			found := r.lend(l.Row(ref))
+		if found, ok := r.find(l, sortKey, hash); ok {
 			if layers.direct != t {
 				found.Row = t.From(tableOf(l)).Row(found.Row)
 			}
@@ -45,13 +61,25 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	return Stored{}, false
 }
 
+func (r *reader) find(l layer, key []byte, hash filter.Hash) (Stored, bool) {
+	if file, isRun := l.(*run.Run); isRun {
+		if _, ref, ok := file.Locate(r.turn, key, hash, r.snapshot.tick); ok {
+			return r.lend(file.RowIn(r.turn, ref)), true
+		}
+	} else if ref, ok := l.Find(key, hash, r.snapshot.tick); ok {
+		return r.lend(l.Row(ref)), true
+	}
+	return Stored{}, false
+}
+
 func (r *reader) Count(x *row.Index, low, high []byte) (rows int) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	s := r.snapshot
 	parts, hash, samples := s.layout.tables[x.Table.ID].parts(x), filter.OfRange(x, low, high), s.engine.countSamples
 	parts.prefetchFilters(hash)
+	parts.readLeaves(r.turn, low, high, hash, low, high)
 	for _, part := range parts.runs {
-		rows += part.entries.Count(low, high, hash, s.tick, samples)
+		rows += part.entries.Count(r.turn, low, high, hash, s.tick, samples)
 	}
 	for _, part := range parts.lists {
 		rows += part.rows.Count(part.number, low, high, hash, s.tick, samples)
@@ -151,12 +179,17 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	parts, tick := c.reader.snapshot.layout.tables[x.Table.ID].parts(x), c.reader.snapshot.tick
 	if parts.lacking != nil {
 		c.reader.snapshot.engine.unindexedScans.Add(1)
-		if rows := scanUnindexed(parts.lacking, x, low, high, reverse, tick); rows.Next() {
+		if rows := scanUnindexed(c.reader.turn, parts.lacking, x, low, high, reverse, tick); rows.Next() {
 			c.sources = append(c.sources, rows)
 		}
 	}
 	hash := filter.OfRange(x, low, high)
 	parts.prefetchFilters(hash)
+	if reverse {
+		parts.readLeaves(c.reader.turn, low, high, hash, high)
+	} else {
+		parts.readLeaves(c.reader.turn, low, high, hash, low)
+	}
 	if len(c.runs) < len(parts.runs) {
 		c.runs = make([]run.Scan, 2*len(parts.runs))
 	}
@@ -164,7 +197,7 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 		c.lists = make([]memtable.Scan, 2*len(parts.lists))
 	}
 	for i, part := range parts.runs {
-		if c.runs[i].Start(part.entries, low, high, hash, reverse, tick) {
+		if c.runs[i].Turn = c.reader.turn; c.runs[i].Start(part.entries, low, high, hash, reverse, tick) {
 			c.sources = append(c.sources, withCast(&c.runs[i], part.cast))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // replacement is a new run with the rows that some layers, its sources, had alive at a tick. A flush, a merge and a
@@ -55,7 +56,7 @@ func (e *engine) install(r *replacement, pace func() error) error {
 		if !last {
 			e.mu.Unlock()
 		}
-		err := run.Guard(func() error { r.catchUp(died); return nil })
+		err := run.Guard(func() error { r.catchUp(e.pager.Turn(), died); return nil })
 		if !last {
 			e.mu.Lock()
 		}
@@ -97,16 +98,24 @@ func (e *engine) addSides(r *replacement, pace func() error) error {
 }
 
 // catchUp marks as dead in the new run the rows that have died in each source.
-func (r *replacement) catchUp(died [][]uint64) {
-	var key []byte
+func (r *replacement) catchUp(turn *pager.Turn, died [][]uint64) {
+	var ahead prefetcher
 	var deletes run.DeleteBatch
+	deletes.Turn = turn
 	for i, refs := range died {
-		for _, ref := range refs {
-			cells, _ := r.sources[i].Row(ref)
-			key = tableOf(r.sources[i]).Indexes[0].AppendSortKey(key[:0], cells)
-			// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
-			if _, ok := deletes.MarkDead(r.run.Run, key, filter.Of(key), r.tick+1); !ok {
-				panic("a new run lacks a row")
+		for batch := range slices.Chunk(refs, run.BatchSize(turn)) {
+			keys := make([]wantedKey, len(batch))
+			for j, ref := range batch {
+				cells, _ := r.sources[i].Row(ref)
+				key := tableOf(r.sources[i]).Indexes[0].AppendSortKey(nil, cells)
+				keys[j] = wantedKey{[]*runFile{r.run}, key, filter.Of(key)}
+			}
+			ahead.fetch(turn, slices.Clone(keys))
+			for _, one := range keys {
+				// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
+				if _, ok := deletes.MarkDead(r.run.Run, one.key, one.hash, r.tick+1); !ok {
+					panic("a new run lacks a row")
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 var errOvertaken = errors.New("the table has changed again")
@@ -52,7 +53,7 @@ func (c *compactor) rewrite(ctx context.Context, input *runFile, t *row.Table, t
 	})
 	spec.Floor, spec.Rows, spec.Largest = input.Floor(), input.Rows(), largest
 	made, err := e.build(e.folder.path, spec, func(add addRow) (err error) {
-		var scan run.Scan
+		scan := run.Scan{Turn: pager.NewTurn(pager.Background)}
 		cast := t.From(input.Table)
 		more := scan.Start(input.Index(0), nil, []byte{0xff}, filter.Any, false, tick)
 		for ; more && err == nil; more = scan.Next() {

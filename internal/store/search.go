@@ -82,7 +82,7 @@ func (c *searchCursor) start(t *layers, table *row.Table, index uint64, hashes [
 		} else {
 			search := spareSearches.Get().(*run.Search)
 			c.borrowed = append(c.borrowed, search)
-			found.search, rows = search, rows+search.Start(t.side(l, index).Side, hashes, tick)
+			found.search, rows = search, rows+search.Start(c.reader.turn, t.side(l, index).Side, hashes, tick)
 		}
 		c.layers = append(c.layers, found)
 	}

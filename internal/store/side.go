@@ -69,7 +69,7 @@ var errNoSide = errors.New("the index has yet to be built")
 // openSide opens the side file that an earlier process has left. It removes one that is damaged or half written.
 func (f *folder) openSide(r *runFile, local localIndex) (*run.Side, error) {
 	path := r.id.sidePath(f.path, local.ID)
-	side, err := r.OpenSide(path, local.Local)
+	side, err := r.OpenSide(path, local.Local, f.pager)
 	if errors.Is(err, ErrDamaged) {
 		_ = os.Remove(path) // if it stays, building it anew fails and says so
 		return nil, errNoSide
@@ -84,7 +84,8 @@ func (f *folder) buildSide(r *runFile, local localIndex, workers int, pace func(
 		return nil, err
 	}
 	return r.BuildSide(run.SideSpec{
-		Local: local.Local, Path: r.id.sidePath(f.path, local.ID), Durable: f.durable, Workers: workers, Pace: pace,
+		Local: local.Local, Path: r.id.sidePath(f.path, local.ID), Durable: f.durable, Pager: f.pager,
+		Workers: workers, Pace: pace,
 	})
 }
 
@@ -94,7 +95,7 @@ func removeSides(dir string, unwanted func(id runID, index uint64) bool) {
 	for _, entry := range entries {
 		var id runID
 		var index uint64
-		if name, ok := strings.CutSuffix(entry.Name(), sideSuffix); ok {
+		if name, ok := strings.CutSuffix(strings.TrimSuffix(entry.Name(), run.UnfinishedSuffix), sideSuffix); ok {
 			if _, err := fmt.Sscanf(name, "%x-%x", &id, &index); err == nil && unwanted(id, index) {
 				_ = os.Remove(filepath.Join(dir, entry.Name()))
 			}

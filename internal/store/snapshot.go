@@ -211,7 +211,7 @@ func (s *snapshot) another() *snapshot {
 	return other
 }
 
-func (s *snapshot) Reader() Reader { return &reader{snapshot: s} }
+func (s *snapshot) Reader() Reader { return &reader{snapshot: s, turn: s.engine.pager.Turn()} }
 func (s *snapshot) Retain()        { s.holders.Add(1) }
 
 func (s *snapshot) Release() {

@@ -47,7 +47,7 @@ func (s *Store) Stage() (*Stage, error) {
 	g.listing = listing{mostChanges: e.mostListed, mostBytes: e.mostListedBytes}
 	g.own = &engine{tuning: e.tuning, midTransaction: true, coalescer: coalescer{under: &g.doom}}
 	g.own.memtableLimit = min(e.memtableLimit, 2*e.flushBytes)
-	g.own.folder = &folder{path: e.folder.path, durable: e.durable, flushRoom: e.folder.flushRoom, staged: true}
+	g.own.folder = &folder{path: e.folder.path, durable: e.durable, pager: e.pager, flushRoom: e.folder.flushRoom, staged: true}
 	l, err := g.own.emptyLayout(now.layout.schema, now.layout.locals())
 	if err != nil {
 		return nil, err

@@ -15,7 +15,7 @@
 //     a run with the columns and indexes of a new schema. Until then, its rows are cast as they are read (migrate.go,
 //     rewrite.go).
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
-//   - A watcher reads the runs back into memory when the kernel has dropped them (pagecache.go).
+//   - The warmer reads the runs into memory, as far as the budget has room (memory.go). Package pager keeps that budget.
 //
 // A large transaction is made ready while it is still open, in layers that no snapshot has (stage.go). Its commit adds
 // those layers to the copy, and marks the rows that they replace (doom.go).

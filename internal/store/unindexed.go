@@ -8,17 +8,18 @@ import (
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // scanUnindexed scans an index in layers that do not have it, by reading all their rows and sorting those in range.
 //
 // A plan can outlive a local index that it uses: the node may have stopped wanting the index, or a flush may have found
 // no room for a side file. Such a plan becomes slow, but it stays right.
-func scanUnindexed(lacking []layer, x *row.Index, low, high []byte, reverse bool, tick uint64) *sortedRows {
+func scanUnindexed(t *pager.Turn, lacking []layer, x *row.Index, low, high []byte, reverse bool, tick uint64) *sortedRows {
 	sorted := new(sortedRows)
 	var key []byte
 	for _, l := range lacking {
-		scan, more := scanPrimary(l, tick)
+		scan, more := scanPrimary(t, l, tick)
 		for scan = withCast(scan, castOf(l, x.Table)); more; more = scan.Next() {
 			cells, version := scan.Row()
 			key = x.AppendSortKey(key[:0], cells)
@@ -32,9 +33,9 @@ func scanUnindexed(lacking []layer, x *row.Index, low, high []byte, reverse bool
 }
 
 // scanPrimary starts a scan of all the live rows of a layer, and reports whether there is one.
-func scanPrimary(l layer, tick uint64) (layerScan, bool) {
+func scanPrimary(t *pager.Turn, l layer, tick uint64) (layerScan, bool) {
 	if r, ok := l.(*run.Run); ok {
-		scan := new(run.Scan)
+		scan := &run.Scan{Turn: t}
 		return scan, scan.Start(r.Index(0), nil, pastAll, filter.Any, false, tick)
 	}
 	scan := new(memtable.Scan)

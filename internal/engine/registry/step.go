@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // step is one hydration or one repair of a view.
@@ -125,6 +126,11 @@ func (s *step) Run(run *sched.Run) {
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
 	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
 	before := v.body
+	if s.first {
+		store.ReadFor(s.in.Snapshot, pager.Query, run)
+	} else {
+		store.ReadFor(s.in.Snapshot, pager.Repair, run)
+	}
 	switch args := v.Key().ArgsRow(); {
 	case s.givesUp:
 		s.out = v.body.reset(plan, args).GiveUp()

@@ -274,6 +274,9 @@ func (q *Queue) End(r *Run) {
 		r.resumedFor, c.resumed = nil, c.resumed-1
 		q.reorder(c)
 	}
+	if r.waited {
+		r.taken, r.waited = q.Now, false
+	}
 	r.ran += max(q.Now-r.taken, r.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += r.cost
 	q.Charge(t.payer, t.class, r.cost)

@@ -47,6 +47,8 @@ type Run struct {
 	class     Class // in which the task began
 	finished  bool  // the step's Run has returned
 	cancelled bool  // guarded by the owner's lock
+	mayWait   bool  // the goroutine that runs the present slice is no worker
+	waited    bool  // the present slice has waited for the disk, so how long it took says nothing of its work
 	abandoned bool  // the step is to unwind; only set while it is paused
 
 	resume func() (struct{}, bool)
@@ -64,7 +66,26 @@ func (r *Run) Class() Class { return r.task.class }
 func (r *Run) Job() Job { return r.task.Job }
 
 // Slice runs the step until it ends or has used up a slice. It needs no lock.
-func (r *Run) Slice() { r.resume() }
+func (r *Run) Slice() {
+	r.mayWait = true
+	r.resume()
+}
+
+// TrySlice is Slice for a worker that others are waiting for. It returns false if the step is about to wait for the disk.
+// Another goroutine must then call Slice, which does the waiting and the rest of this slice.
+func (r *Run) TrySlice() (ended bool) {
+	r.mayWait = false
+	r.resume()
+	return !r.mayWait
+}
+
+// StepAside returns once the step has a goroutine that may wait.
+func (r *Run) StepAside() {
+	if !r.mayWait {
+		r.mayWait, r.waited = true, true
+		r.yield(struct{}{})
+	}
+}
 
 // Spend counts work that the step has done, and pauses it if its slice is used up. If Spend returns false, the step must
 // return without delay.

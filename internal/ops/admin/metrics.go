@@ -121,7 +121,12 @@ var metrics = []metric{
 
 	one("copy_bytes", "copy_bytes", "Size of the copy's files."),
 	one("copy_outdated_bytes", "copy_outdated_bytes", "Of those, the ones to be rewritten after a migration."),
-	one("copy_uncached_bytes", "copy_uncached_bytes", "Size of those that are not wholly in memory."),
+	one("copy_budget_bytes", "copy_budget_bytes", "How much of the copy and its indexes may be in memory."),
+	one("copy_cached_bytes", "copy_cached_bytes", "How much is."),
+	one("copy_uncached_bytes", "copy_uncached_bytes", "How much is only on the disk."),
+	one("copy_reads_total", "copy_reads", "Reads of parts of the copy that were not in memory."),
+	one("copy_read_bytes_total", "copy_read_bytes", "Their size."),
+	one("copy_read_wait_seconds_total", "copy_read_wait_ms", "Time for which ticks have waited for such reads."),
 	one("copy_index_bytes", "copy_index_bytes", "Size of the indexes that the node has built for itself, beside the copy."),
 	one("copy_unindexed_scans_total", "copy_unindexed_scans", "Scans that read a whole table because their index was gone."),
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),

@@ -20,10 +20,10 @@ type Stored []Line
 // Lines returns how many lines the stored form of a filter has.
 func (f Filter) Lines() int { return (len(f) + wordsInLine - 1) / wordsInLine }
 
-// Line returns one of them.
-func (f Filter) Line(number int) (l Line) {
+// Line returns one of them. The salt tells it from the lines of other files.
+func (f Filter) Line(number int, salt uint32) (l Line) {
 	copy(l.words[:], f[number*wordsInLine:])
-	l.sum = l.checksum(uint(number))
+	l.sum = l.checksum(uint(number) + uint(salt))
 	return l
 }
 
@@ -52,7 +52,7 @@ func (s Stored) Span(h Hash) mapped.Span {
 }
 
 // MayHave is false only if the hash was never added. It panics rather than say so from a damaged line.
-func (s Stored) MayHave(h Hash) bool {
+func (s Stored) MayHave(h Hash, salt uint32) bool {
 	if h == Any || len(s) == 0 {
 		return true
 	}
@@ -61,7 +61,7 @@ func (s Stored) MayHave(h Hash) bool {
 	if mask := h.mask(); line.words[word]&mask == mask {
 		return true
 	}
-	if line.sum != line.checksum(number) {
+	if line.sum != line.checksum(number+uint(salt)) {
 		panic("a filter fails its checksum")
 	}
 	return false

@@ -2,21 +2,29 @@ package run
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
-// batchSize is how many searches go through each step together, so that their cache misses overlap.
-const batchSize = 32
+// BatchSize returns how many searches should go through each step together, so that their misses overlap: in the
+// processor's cache, or with a turn also on the disk.
+func BatchSize(t *pager.Turn) int {
+	if t != nil {
+		return 256
+	}
+	return 32
+}
 
 // searches is a batch of index searches that have each found their node, and have yet to find their leaf.
 type searches struct {
+	Turn *pager.Turn // may be changed between batches
+
 	all   []search
 	keys  []byte
 	spans []mapped.Span // to be fetched before the next step
-
-	uncached bool // some of their runs are not in memory
 }
 
 type search struct {
@@ -31,26 +39,27 @@ type search struct {
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
 func (s *searches) add(r *Run, number, start int, row Ref, doomed *Doomed) bool {
 	x := &r.indexes[number]
-	at := x.nodeOf(s.keys[start:])
-	s.uncached = s.uncached || x.run.Uncached()
+	at := x.nodeOf(s.Turn, s.keys[start:])
 	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row, number, doomed}), append(s.spans, x.nodeSpan(at))
-	return len(s.all) >= batchSize
+	return len(s.all) >= BatchSize(s.Turn)
 }
 
 func (s *searches) fetch() {
-	if s.uncached {
-		mapped.FetchFromDisk(s.spans...)
-	}
+	s.Turn.Read()
 	mapped.Fetch(s.spans...)
 	s.spans = s.spans[:0]
 }
 
 func (s *searches) findLeaves() {
+	for i := 0; s.Turn != nil && i < len(s.all); i++ {
+		s.all[i].x.file.WantNear(s.Turn, s.spans[i])
+	}
 	s.fetch()
 	for i := range s.all {
 		one := &s.all[i]
 		x, key := one.x, s.keys[one.start:one.end]
-		one.at = x.leafOf(one.at, key)
+		one.at = x.leafOf(s.Turn, one.at, key)
+		x.wantLeaf(s.Turn, one.at)
 		s.spans = append(s.spans, x.leafSpan(one.at), x.rowSpan(one.at, key), x.marks.span(one.at))
 	}
 	s.fetch()
@@ -58,16 +67,23 @@ func (s *searches) findLeaves() {
 
 func (s *searches) reset() {
 	clear(s.all)
-	s.all, s.keys, s.uncached = s.all[:0], s.keys[:0], false
+	s.all, s.keys, s.spans = s.all[:0], s.keys[:0], s.spans[:0]
 }
 
-// Prefetcher brings into the processor's cache what some calls of Find are about to read.
+// Prefetcher brings what some calls of Find are about to read into memory, and into the processor's cache.
 type Prefetcher struct{ searches }
+
+// WantFilter has the turn's next Read bring in what Add reads of a run.
+func (s *Prefetcher) WantFilter(r *Run, key []byte, hash filter.Hash) {
+	if x := &r.indexes[0]; x.spans(key) {
+		r.WantNear(s.Turn, x.filter.Span(hash))
+	}
+}
 
 // Add notes a primary sort key whose filter has been fetched, and reports whether the run may have it.
 func (s *Prefetcher) Add(r *Run, key []byte, hash filter.Hash) bool {
 	x, start := &r.indexes[0], len(s.keys)
-	if !x.filter.MayHave(hash) {
+	if !x.mayHaveKey(s.Turn, key, hash) {
 		return false
 	}
 	s.keys = append(s.keys, key...)
@@ -75,10 +91,22 @@ func (s *Prefetcher) Add(r *Run, key []byte, hash filter.Hash) bool {
 	return true
 }
 
-// Fetch starts to fetch the leaves and rows of the keys so far.
-func (s *Prefetcher) Fetch() {
+// Fetch starts to fetch the leaves and rows of the keys so far. With a turn it waits for them, and calls absent with the
+// number of each key that its run did not have alive after all.
+func (s *Prefetcher) Fetch(absent func(number int)) {
 	defer s.reset()
-	s.findLeaves()
+	if s.findLeaves(); s.Turn == nil {
+		return
+	}
+	for number, one := range s.all {
+		position, at, ok := one.x.find(s.Turn, one.at, s.keys[one.start:one.end])
+		if r := one.x.run; ok && !one.x.marks.isDead(position, math.MaxUint64) {
+			r.Want(s.Turn, at, r.rowEnd(at))
+		} else {
+			absent(number)
+		}
+	}
+	s.Turn.Read()
 }
 
 // DeleteBatch marks rows dead. It marks the primary index at once, and collects the other indexes' entries so that it
@@ -92,10 +120,10 @@ type DeleteBatch struct {
 // and before a later tick is given.
 func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	x := &r.indexes[0]
-	if !x.filter.MayHave(hash) {
+	if !x.mayHaveKey(p.Turn, key, hash) {
 		return 0, false
 	}
-	position, at, ok := x.find(x.locate(key), key)
+	position, at, ok := x.find(p.Turn, x.locate(p.Turn, key), key)
 	if !ok || r.prunedAt(at, tick) || !x.marks.markDead(position, tick) {
 		return 0, false
 	}
@@ -117,7 +145,7 @@ func (p *DeleteBatch) seekEntries(r *Run, at Ref, doomed *Doomed) {
 	if len(r.indexes) == 1 {
 		return
 	}
-	cells, _ := r.Row(at)
+	cells, _ := r.RowIn(p.Turn, at)
 	for _, order := range r.Table.Indexes[1:] {
 		if start := len(p.keys); order.Has(cells) {
 			p.keys = order.AppendSortKey(p.keys, cells)
@@ -133,7 +161,7 @@ func (p *DeleteBatch) Finish() {
 	defer p.reset()
 	p.findLeaves()
 	for _, s := range p.all {
-		position, row, ok := s.x.find(s.at, p.keys[s.start:s.end])
+		position, row, ok := s.x.find(p.Turn, s.at, p.keys[s.start:s.end])
 		if ok = ok && row == s.row; ok && s.doomed != nil {
 			ok = s.doomed.add(s.number, position)
 		} else if ok {

@@ -3,6 +3,7 @@ package run
 import (
 	"fmt"
 	"math"
+	"sync"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -10,11 +11,15 @@ import (
 )
 
 // Each index's leaves are followed by its directory, which starts at a cache line and is read in place: its filter, its
-// nodes, the ends of its fences after a leading 0, and its fences. The contents are, in 8-byte words, the bytes of all
-// rows, 1 if the filters know only whole keys, and then a summary of each index.
+// levels, its nodes, the ends of its fences after a leading 0, and its fences. The contents are, in 8-byte words, the bytes
+// of all rows, 1 if the filters know only whole keys, and then a summary of each index.
 
 // summary says where an index's directory is.
-type summary struct{ start, entries, filterLines, fenceBytes uint64 }
+type summary struct {
+	start, entries, filterLines, fenceBytes uint64
+	lowest, highest                         uint64 // the heads of the first key and the last
+	nodesSum                                uint64
+}
 
 // directoryBuilder collects the directory of one index.
 type directoryBuilder struct {
@@ -22,6 +27,7 @@ type directoryBuilder struct {
 	nodes           []node
 	fenceEnds       []uint64
 	fences          []byte
+	lowest          uint64
 	lastKey         []byte
 }
 
@@ -29,6 +35,8 @@ func (b *directoryBuilder) addLeaf(place uint64, first, last []byte) {
 	var fence []byte
 	if b.leaves > 0 {
 		fence = first[:sharedLen(b.lastKey, first)+1]
+	} else {
+		b.lowest = headOf(first)
 	}
 	if b.leaves%fanOut == 0 {
 		b.nodes = append(b.nodes, node{heads: padding()})
@@ -49,11 +57,22 @@ func padding() (heads [fanOut]uint64) {
 // writeTo leaves errors for the file to report.
 func (b *directoryBuilder) writeTo(f *File, hashes filter.Filter) summary {
 	f.pad(mapped.Line)
-	s := summary{f.offset(), uint64(b.entries), uint64(hashes.Lines()), uint64(len(b.fences))}
+	s := summary{
+		start: f.offset(), entries: uint64(b.entries), filterLines: uint64(hashes.Lines()), fenceBytes: uint64(len(b.fences)),
+		lowest: b.lowest, highest: headOf(b.lastKey), nodesSum: uint64(Checksum(0, bytesOf(b.nodes))),
+	}
 	line := make([]filter.Line, 1)
 	for number := range hashes.Lines() {
-		line[0] = hashes.Line(number)
+		line[0] = hashes.Line(number, f.salt)
 		_, _ = f.Write(bytesOf(line))
+	}
+	for n, stride := len(b.nodes), 1; n > 1; n, stride = groups(n, fanOut), stride*fanOut {
+		level := make([][fanOut]uint64, groups(n, fanOut))
+		level[len(level)-1] = padding()
+		for i := range n {
+			level[i/fanOut][i%fanOut] = b.nodes[i*stride].heads[0]
+		}
+		_, _ = f.Write(bytesOf(level))
 	}
 	for _, part := range [][]byte{bytesOf(b.nodes), make([]byte, 8), bytesOf(b.fenceEnds), b.fences} {
 		_, _ = f.Write(part)
@@ -86,10 +105,8 @@ func (r *Run) loadContents(contents []byte) (err error) {
 		if rows == 0 || rows > min(mostRows, size) || s.entries > rows || s.filterLines > size || s.start%mapped.Line != 0 {
 			return fmt.Errorf("%w: the file's contents are malformed", ErrDamaged)
 		}
-		leaves := groups(int(s.entries), leafEntries)
-		room += groups(leaves, leavesInLine)*mapped.Line + levelsRoom(leaves)
+		room += groups(groups(int(s.entries), leafEntries), leavesInLine) * mapped.Line
 	}
-	room += groups(int(rows), leafEntries) * int(unsafe.Sizeof(Ref(0)))
 	r.rowBytes = max(int(rowBytes/rows), 1)
 	r.rowLines = min(r.rowBytes/mapped.Line+2, 8)
 	if r.memory, err = mapped.Zeroes(room); err != nil {
@@ -99,37 +116,45 @@ func (r *Run) loadContents(contents []byte) (err error) {
 		return err
 	}
 	mapped.AdviseHuge(r.memory, true)
-	clear(r.memory) // faults it in now, and not during a tick
+	if r.Missing() == 0 {
+		clear(r.memory) // faults it in now, and not during a tick
+	}
 	memory, deaths := r.memory, r.deaths
 	r.indexes = make([]Index, len(summaries))
 	for i, s := range summaries {
 		x := &r.indexes[i]
 		x.run, x.file, x.primary, x.marks.deaths = r, &r.Mapping, i == 0, cut[death](&deaths, int(rows+1))
-		x.load(s, &memory)
+		x.load(s)
 		x.marks.lines = cut[markLine](&memory, groups(x.leaves, leavesInLine))
 	}
-	r.rowEnds = cut[Ref](&memory, r.indexes[0].leaves)
-	for number := range r.rowEnds {
-		r.rowEnds[number] = r.indexes[0].place(number) >> 16
-	}
+	nodesSum := uint32(summaries[0].nodesSum)
+	r.rowEnds = sync.OnceValue(func() []Ref { return r.indexes[0].leafStarts(nodesSum) })
 	return nil
 }
 
-// levelsRoom returns enough bytes for the levels of an index, which take a little over half a byte for each leaf.
-func levelsRoom(leaves int) int { return leaves + 2<<10 }
+// leafStarts checks the nodes and copies the offsets from them, since no leaf confirms what a Sieve concludes from those.
+func (x *Index) leafStarts(nodesSum uint32) []Ref {
+	starts, sum := make([]Ref, 0, len(x.nodes)*fanOut), uint32(0)
+	one := make([]node, 1)
+	for i := range x.nodes {
+		x.needNode(nil, i)
+		one[0] = x.nodes[i]
+		sum = Checksum(sum, bytesOf(one))
+		for _, place := range &one[0].places {
+			starts = append(starts, place>>16)
+		}
+	}
+	x.checkLeaf(sum == nodesSum)
+	return starts[:x.leaves]
+}
 
-func (x *Index) load(s summary, memory *[]byte) {
-	x.entries, x.leaves = int(s.entries), groups(int(s.entries), leafEntries)
+func (x *Index) load(s summary) {
+	x.entries, x.leaves, x.lowest, x.highest = int(s.entries), groups(int(s.entries), leafEntries), s.lowest, s.highest
 	file := x.file.data[s.start:]
 	x.filter = cut[filter.Line](&file, int(s.filterLines))
+	for n := groups(x.leaves, fanOut); n > 1; n = groups(n, fanOut) {
+		x.levels = append(x.levels, cut[[fanOut]uint64](&file, groups(n, fanOut)))
+	}
 	x.nodes, x.fenceEnds = cut[node](&file, groups(x.leaves, fanOut)), cut[uint64](&file, x.leaves+1)
 	x.fences = file[:s.fenceBytes]
-	for n, stride := len(x.nodes), 1; n > 1; n, stride = groups(n, fanOut), stride*fanOut {
-		level := cut[[fanOut]uint64](memory, groups(n, fanOut))
-		level[len(level)-1] = padding()
-		for i := range n {
-			level[i/fanOut][i%fanOut] = x.nodes[i*stride].heads[0]
-		}
-		x.levels = append(x.levels, level)
-	}
 }

@@ -49,7 +49,7 @@ func (d *Doomed) add(index, position int) (added bool) {
 func (d *Doomed) Rows(yield func(Ref) bool) {
 	var l leaf
 	for _, number := range d.leaves[0] {
-		d.run.indexes[0].read(&l, int(number))
+		d.run.indexes[0].read(nil, &l, int(number))
 		for entries := d.entries[0][number]; entries != 0; entries &= entries - 1 {
 			if !yield(l.ref(bits.TrailingZeros32(entries))) {
 				return

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"sync"
 
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // syncEvery bounds the dirty pages of a large file, which would hold up everybody's fsync on that disk.
@@ -18,6 +20,8 @@ var buffers = sync.Pool{New: func() any { return new([mapped.HugePage]byte) }}
 // File is a new file that is written from start to end. Its first error sticks.
 type File struct {
 	file    *os.File
+	output  pager.Output
+	salt    uint32
 	durable bool
 	buffer  *[mapped.HugePage]byte
 	held    int
@@ -26,13 +30,15 @@ type File struct {
 	err     error
 }
 
-// CreateFile starts a file, which must end with Finish or Abort. A durable one is on the disk when Finish returns.
-func CreateFile(path string, durable bool) (*File, error) {
+// CreateFile starts a file, which must end with Finish or Abort. A durable one is on the disk when Finish returns. The
+// pager may be nil.
+func CreateFile(path string, durable bool, p *pager.Pager) (*File, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &File{file: file, durable: durable, buffer: buffers.Get().(*[mapped.HugePage]byte)}, nil
+	buffer := buffers.Get().(*[mapped.HugePage]byte)
+	return &File{file: file, output: p.Output(file), salt: rand.Uint32(), durable: durable, buffer: buffer}, nil
 }
 
 func (f *File) offset() uint64 { return uint64(f.seal.Size) + uint64(f.held) }
@@ -54,7 +60,7 @@ func (f *File) pad(multiple uint64) { _, _ = f.Write(make([]byte, -f.offset()%mu
 // writeChecked fills in the checksum that a row, a leaf or a posting list starts with, writes it, and returns its offset.
 func (f *File) writeChecked(b []byte, number int) uint64 {
 	at := f.offset()
-	le.PutUint32(b, Checksum(uint32(at)+uint32(number), b[crc32.Size:]))
+	le.PutUint32(b, Checksum(uint32(at)+uint32(number)+f.salt, b[crc32.Size:]))
 	_, _ = f.Write(b)
 	return at
 }
@@ -67,6 +73,9 @@ func (f *File) flush() {
 	f.seal, f.held = Seal{f.seal.Size + int64(len(b)), Checksum(f.seal.Sum, b)}, 0
 	if f.err == nil {
 		_, f.err = f.file.Write(b)
+	}
+	if f.err == nil {
+		f.err = f.output.Wrote(len(b))
 	}
 	if f.err == nil && f.durable && (len(b) < len(f.buffer) || f.seal.Size%syncEvery == 0) {
 		f.awaitSync()
@@ -105,6 +114,7 @@ func (f *File) Abort() {
 
 func (f *File) close() error {
 	f.awaitSync()
+	f.output.Close()
 	buffers.Put(f.buffer)
 	f.buffer = nil
 	return f.file.Close()

@@ -1,99 +1,111 @@
 package run
 
 import (
-	"context"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"slices"
-	"sync/atomic"
 
-	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // Mapping is the bytes of a run or of a side file, mapped into memory.
 type Mapping struct {
-	data     []byte
-	table    string      // the table's name, for errors
-	uncached atomic.Bool // the kernel is not keeping the whole file in memory
+	data []byte
+	salt uint32 // seeds every checksum but that of the whole
+	pager.File
+	table string // the table's name, for errors
+	sum   uint32 // of the whole file
 }
 
-// open maps a file and returns its checksum. Reading every byte for that also brings the file into memory.
-func (m *Mapping) open(path string) (sum uint32, err error) {
+// smallFile is as much as the disk reads in one request. So checking all of such a file costs no more than checking its end.
+const smallFile = 256 << 10
+
+// open maps a file, and reads nothing of it.
+func (m *Mapping) open(path string, p *pager.Pager) error {
 	f, err := os.Open(path)
 	if os.IsNotExist(err) {
-		return 0, fmt.Errorf("%w: the file is missing", ErrDamaged)
+		return fmt.Errorf("%w: the file is missing", ErrDamaged)
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if info.Size() < footerSize {
-		return 0, fmt.Errorf("%w: the file has only %d bytes", ErrDamaged, info.Size())
+		return fmt.Errorf("%w: the file has only %d bytes", ErrDamaged, info.Size())
 	}
-	if m.data, err = mapped.File(f, int(info.Size())); err != nil {
-		return 0, err
+	m.data, err = m.Map(p, f, info.Size())
+	return err
+}
+
+// openSaved is open for a file that may have been damaged since it was written. It reads and checks all of one that is small,
+// or has no pager.
+func (m *Mapping) openSaved(path string, p *pager.Pager) error {
+	if err := m.open(path, p); err != nil || p != nil && m.Size() > smallFile {
+		return err
 	}
-	// Huge pages spare most TLB misses. But a page that is evicted later should come back alone, not with 2 MB.
-	mapped.AdviseHuge(m.data, true)
-	defer mapped.AdviseHuge(m.data, false)
-	err = Guard(func() error {
-		for part := range slices.Chunk(m.data, 256<<10) { // the collector cannot stop the world during one call
-			sum = Checksum(sum, part)
-		}
-		return nil
+	return m.Load(func() error { return nil })
+}
+
+// openWritten is open for a file that has just been finished.
+func (m *Mapping) openWritten(f *File, path string, p *pager.Pager) error {
+	err := m.open(path, p)
+	if err == nil {
+		m.Cached(f.output.Kept())
+	}
+	return err
+}
+
+// Load brings the whole file into memory, and checks it. It calls stop now and then, whose error ends it.
+func (m *Mapping) Load(stop func() error) error {
+	var sum uint32
+	err := Guard(func() error {
+		return m.ReadAll(func(part []byte) error {
+			for piece := range slices.Chunk(part, 256<<10) { // the collector cannot stop the world during one call
+				sum = Checksum(sum, piece)
+			}
+			return stop()
+		})
 	})
-	return sum, err
+	if err == nil && sum != m.sum {
+		return fmt.Errorf("%w: a file of table %s fails its checksum", ErrDamaged, m.table)
+	}
+	return err
+}
+
+// pointerSize is that of the start of a footer: where the contents start (8), the checksum of all before them (4), and the
+// file's salt (4).
+const pointerSize = 16
+
+// appendPointer adds the start of a footer to the contents, which must be the next bytes to be written.
+func (f *File) appendPointer(contents []byte) []byte {
+	return le.AppendUint32(le.AppendUint32(le.AppendUint64(contents, f.offset()), f.checksum()), f.salt)
+}
+
+// contents checks the end of the file, and returns the contents. A checksum can be continued from any point, so that of the
+// whole file vouches for its end without the rest being read.
+func (m *Mapping) contents(footerSize int) []byte {
+	size := uint64(len(m.data))
+	end := size - uint64(footerSize)
+	m.Need(nil, end, size)
+	start, before := le.Uint64(m.data[end:]), le.Uint32(m.data[end+8:])
+	if m.Need(nil, start, end); Checksum(before, m.data[start:]) != m.sum {
+		panic("the end of the file fails its checksum")
+	}
+	m.salt = le.Uint32(m.data[end+12:])
+	return m.data[start:end:end]
 }
 
 // Size returns the bytes of the file.
 func (m *Mapping) Size() int64 { return int64(len(m.data)) }
 
-// check tests a row, a leaf or a posting list, each of which starts with its checksum. Its offset and its number seed
-// the checksum, so that undamaged bytes from the wrong place fail too.
+// check tests a row, a leaf or a posting list, each of which starts with its checksum. Its offset, its number and the salt
+// seed the checksum, so that undamaged bytes from the wrong place fail too, also those of a file that had the disk's block before.
 func (m *Mapping) check(at uint64, number uint32, b []byte) {
-	if Checksum(uint32(at)+number, b[crc32.Size:]) != le.Uint32(b) {
+	if Checksum(uint32(at)+number+m.salt, b[crc32.Size:]) != le.Uint32(b) {
 		panic(fmt.Sprintf("a file of table %s fails its checksum at byte %d", m.table, at))
-	}
-}
-
-// Adapt suits the mapping to how much of it the kernel keeps in memory. One goroutine should call it now and then.
-//
-// While the file fits, the kernel is left to its usual ways, which keep pages that are in use. Once it does not, a
-// fault must read one page only: reading megabytes around each would evict all the rest.
-func (m *Mapping) Adapt() (uncached bool) {
-	if uncached = !mapped.MostlyCached(m.data); m.uncached.Swap(uncached) != uncached {
-		mapped.AdviseRandom(m.data, uncached)
-	}
-	return uncached
-}
-
-// Uncached reports whether reading the file is likely to wait for the disk.
-func (m *Mapping) Uncached() bool { return m.uncached.Load() }
-
-// Reload reads an uncached file back into memory, in order. Only the goroutine that calls Adapt may call it.
-func (m *Mapping) Reload(ctx context.Context) {
-	const step = 1 << 20 // which a tick's own reads may have to wait behind
-	if !m.Uncached() {
-		return
-	}
-	for part := range slices.Chunk(m.data, step) {
-		if ctx.Err() != nil {
-			return
-		}
-		mapped.Recall(part)
-	}
-	m.Adapt()
-}
-
-// startReading asks the disk for some bytes of the file, and does not wait for them.
-func (m *Mapping) startReading(from, to uint64) {
-	const step = 128 << 10 // the kernel may cut a longer request short
-	page := uint64(os.Getpagesize())
-	for part := range slices.Chunk(m.data[from/page*page:max(from, to)], step) {
-		mapped.ReadAhead(part)
 	}
 }

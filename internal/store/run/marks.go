@@ -86,6 +86,10 @@ func (m *marks) deadAt(number int, tick uint64) uint32 {
 	return dead
 }
 
+func (m *marks) isDead(position int, tick uint64) bool {
+	return m.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0
+}
+
 // deadAmong returns which of a set of entries of a leaf were dead at a tick. The leaf must have been read if the index
 // is in a side file, since each of its rows is then looked up in the marks of the primary index.
 func (x *Index) deadAmong(l *leaf, number int, entries uint32, tick uint64) (dead uint32) {

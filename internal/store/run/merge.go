@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // Merge makes one run of the rows that are alive at a tick in others, or returns nil if there are none.
@@ -21,10 +22,11 @@ func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
 		}
 		defer mapped.Free(memory)
 	}
+	turn := pager.NewTurn(pager.Background)
 	return Write(spec, func(w *Writer) error {
-		err := interleave(inputs, 0, tick, func(input int, s *Scan) error {
+		err := interleave(turn, inputs, 0, tick, func(input int, s *Scan) error {
 			from := s.leaf.ref(s.entry)
-			cells, version := inputs[input].Row(from)
+			cells, version := inputs[input].RowIn(s.Turn, from)
 			to, err := w.AddRow(s.Key(), cells, version)
 			moves[input].add(from, to)
 			return err
@@ -34,7 +36,7 @@ func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
 				return err
 			}
 			w.translate = func(refs []Ref) { translate(moves, refs) }
-			err = interleave(inputs, number, tick, func(input int, s *Scan) error {
+			err = interleave(turn, inputs, number, tick, func(input int, s *Scan) error {
 				return w.AddEntry(s.Key(), uint64(input)<<inputShift|s.leaf.ref(s.entry))
 			})
 		}
@@ -43,11 +45,11 @@ func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
 }
 
 // interleave visits the live entries of one index of several runs, in order.
-func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s *Scan) error) error {
+func interleave(turn *pager.Turn, inputs []*Run, number int, tick uint64, visit func(input int, s *Scan) error) error {
 	scans := make([]Scan, len(inputs))
 	var order []int // inputs that have entries left, by their next keys
 	for i, r := range inputs {
-		if scans[i].Start(r.Index(number), nil, []byte{0xff}, filter.Any, false, tick) {
+		if scans[i].Turn = turn; scans[i].Start(r.Index(number), nil, []byte{0xff}, filter.Any, false, tick) {
 			order = append(order, i)
 		}
 	}

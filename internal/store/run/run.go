@@ -8,10 +8,11 @@
 //	file       the primary index's leaves, each after its rows, and its directory; the other indexes likewise;
 //	           the contents; the footer
 //	row        checksum (4), length and version less the floor (varints), cells
-//	footer     the floor, which no row's version is below (8); where the contents start (8)
+//	footer     a pointer to the contents (16); the floor, which no row's version is below (8)
 //
-// Open checks the whole file. A row or a leaf is checked again each time that it is read, since its page may have come
-// from the disk again. A read that meets damage panics, so call reads under Guard or Recover.
+// Open reads and checks only the contents and the footer. A row, a leaf or a line of a filter is checked each time that it
+// is read, since its page may have come from the disk again. A read that meets damage panics, so call reads under Guard
+// or Recover. Each read takes the turn in which it waits for pages that are not in memory, which may be nil.
 //
 // One goroutine at a time may mark rows dead. Any number may read meanwhile.
 package run
@@ -28,12 +29,13 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // ErrDamaged means that stored bytes are not what was written.
 var ErrDamaged = errors.New("the copy is damaged")
 
-const footerSize = 16
+const floorSize, footerSize = 8, pointerSize + 8
 
 var (
 	le         = binary.LittleEndian
@@ -60,12 +62,12 @@ type Run struct {
 
 	floor     uint64 // no row's version is lower
 	indexes   []Index
-	memory    []byte // holds the indexes' levels and marks
+	memory    []byte // holds the indexes' marks
 	deaths    []byte
-	rowEnds   []Ref // where each primary leaf starts; in memory, since no leaf confirms what a Sieve concludes from it
-	rowBytes  int   // of an average row
-	rowLines  int   // cache lines that a typical row touches
-	wholeKeys bool  // its filters cannot be asked for the start of a key
+	rowEnds   func() []Ref // where each primary leaf starts
+	rowBytes  int          // of an average row
+	rowLines  int          // cache lines that a typical row touches
+	wholeKeys bool         // its filters cannot be asked for the start of a key
 	dead      int
 	doomed    atomic.Int32 // how many sets of its rows are open
 	pruning   atomic.Pointer[[]prune]
@@ -85,18 +87,35 @@ func Recover(panicOnFault bool, err *error) {
 	}
 }
 
-// Open maps a file and checks all of it, which also brings it into memory.
-func Open(path string, t *row.Table, seal Seal) (*Run, error) {
-	r := &Run{Mapping: Mapping{table: t.Name}, Seal: seal, Table: t}
-	sum, err := r.open(path)
-	switch {
-	case err != nil:
-	case r.Size() != seal.Size:
-		err = fmt.Errorf("%w: the file has %d bytes, not %d", ErrDamaged, r.Size(), seal.Size)
-	case sum != seal.Sum:
-		err = fmt.Errorf("%w: the file fails its checksum", ErrDamaged)
-	default:
-		err = Guard(r.load)
+// Open maps a file, which takes no longer for a large one. Without a pager it reads all of the file, which then stays in
+// memory as far as the kernel lets it.
+func Open(path string, t *row.Table, seal Seal, p *pager.Pager) (*Run, error) {
+	r := newRun(t, seal)
+	return r.load(path, r.openSaved(path, pagerOf(t, p)))
+}
+
+func newRun(t *row.Table, seal Seal) *Run {
+	return &Run{Mapping: Mapping{table: t.Name, sum: seal.Sum}, Seal: seal, Table: t}
+}
+
+// pagerOf keeps the ledger in memory: it has one small row for each device, and is read under the engine's lock.
+func pagerOf(t *row.Table, p *pager.Pager) *pager.Pager {
+	if t.ID == row.LedgerTable {
+		return nil
+	}
+	return p
+}
+
+// load reads the contents, unless the file could not be opened.
+func (r *Run) load(path string, err error) (*Run, error) {
+	if err == nil && r.Size() != r.Seal.Size {
+		err = fmt.Errorf("%w: the file has %d bytes, not %d", ErrDamaged, r.Size(), r.Seal.Size)
+	} else if err == nil {
+		err = Guard(func() error {
+			contents := r.contents(footerSize)
+			r.floor = le.Uint64(r.data[len(r.data)-floorSize:])
+			return r.loadContents(contents)
+		})
 	}
 	if err != nil {
 		r.Close()
@@ -105,15 +124,9 @@ func Open(path string, t *row.Table, seal Seal) (*Run, error) {
 	return r, nil
 }
 
-func (r *Run) load() error {
-	end := len(r.data) - footerSize
-	r.floor = le.Uint64(r.data[end:])
-	return r.loadContents(r.data[le.Uint64(r.data[end+8:]):end:end])
-}
-
 // Close frees the run's memory. No row that was read from it may be touched afterwards.
 func (r *Run) Close() {
-	mapped.Free(r.data)
+	r.File.Close()
 	mapped.Free(r.memory)
 	mapped.Free(r.deaths)
 }
@@ -134,12 +147,13 @@ func (r *Run) SetFloor(path string, floor uint64) error {
 	if err != nil {
 		return err
 	}
-	var was, now [footerSize]byte
+	var was, now [floorSize]byte
 	le.PutUint64(was[:], r.floor)
 	le.PutUint64(now[:], floor)
-	_, err = file.WriteAt(now[:8], r.Seal.Size-footerSize)
+	_, err = file.WriteAt(now[:], r.Seal.Size-floorSize)
 	// A CRC is linear, so the change in the file's follows from the change in its last bytes alone.
 	r.floor, r.Seal.Sum = floor, r.Seal.Sum^Checksum(0, was[:])^Checksum(0, now[:])
+	r.sum = r.Seal.Sum
 	return errors.Join(err, file.Close())
 }
 
@@ -155,14 +169,22 @@ func (r *Run) Leaves() (n int) {
 func (r *Run) Dead() int { return r.dead }
 
 // Row returns a row and its version.
-func (r *Run) Row(at Ref) (row.Row, uint64) {
+func (r *Run) Row(at Ref) (row.Row, uint64) { return r.RowIn(nil, at) }
+
+// RowIn is Row in a turn.
+func (r *Run) RowIn(t *pager.Turn, at Ref) (row.Row, uint64) {
+	r.Need(t, at, r.rowEnd(at))
 	b := r.data[at:]
 	length, start := uvarint(b, crc32.Size)
 	version, start := uvarint(b, start)
 	end := start + int(length)
+	r.Need(t, at, at+uint64(end))
 	r.check(at, 0, b[:end])
 	return b[start:end:end], r.floor + version
 }
+
+// rowEnd guesses where a row ends. A few huge rows must not make it read far past every other.
+func (r *Run) rowEnd(at Ref) uint64 { return at + uint64(min(r.rowBytes, 8<<10)) }
 
 func uvarint(b []byte, at int) (v uint64, next int) {
 	for shift := 0; ; shift += 7 {
@@ -176,18 +198,18 @@ func uvarint(b []byte, at int) (v uint64, next int) {
 
 // Find returns the row with a primary sort key, if it is alive at a tick.
 func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
-	_, at, ok := r.Locate(key, hash, tick)
+	_, at, ok := r.Locate(nil, key, hash, tick)
 	return at, ok
 }
 
 // Locate is Find, and also returns the row's position in the primary index.
-func (r *Run) Locate(key []byte, hash filter.Hash, tick uint64) (position int, at Ref, ok bool) {
+func (r *Run) Locate(t *pager.Turn, key []byte, hash filter.Hash, tick uint64) (position int, at Ref, ok bool) {
 	x := &r.indexes[0]
-	if !x.filter.MayHave(hash) {
+	if !x.mayHaveKey(t, key, hash) {
 		return 0, 0, false
 	}
-	position, at, ok = x.find(x.locate(key), key)
-	if !ok || x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0 || r.prunedAt(at, tick) {
+	position, at, ok = x.find(t, x.locate(t, key), key)
+	if !ok || x.marks.isDead(position, tick) || r.prunedAt(at, tick) {
 		return 0, 0, false
 	}
 	mapped.Prefetch(&r.data[at], r.rowLines)

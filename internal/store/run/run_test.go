@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 var table = row.NewSchema([]*row.Table{row.Ledger(), {
@@ -86,7 +87,7 @@ func TestADamagedDirectoryNeverGivesAWrongAnswer(t *testing.T) {
 	defer f.Close()
 	x, noticed := &r.indexes[0], 0
 	fences := len(r.data) - cap(x.fences)
-	start := fences - 8*(x.leaves+1) - len(bytesOf(x.nodes)) - len(bytesOf(x.filter))
+	start := fences - 8*(x.leaves+1) - len(bytesOf(x.nodes)) - len(bytesOf(x.levels[0])) - len(bytesOf(x.filter))
 	for at := start; at < fences+len(x.fences)-8; at += 8 {
 		was := le.Uint64(r.data[at:])
 		for _, word := range []uint64{was + 5<<40, was - 5<<40, was + 1, 0, ^was, le.Uint64(r.data[at-8:]), was} {
@@ -177,7 +178,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content, marks []byte) {
 		path := filepath.Join(t.TempDir(), "fuzzed")
 		must(t, os.WriteFile(path, content, 0o600))
-		r, err := Open(path, table, Seal{int64(len(content)), Checksum(0, content)})
+		r, err := Open(path, table, Seal{int64(len(content)), Checksum(0, content)}, pager.New(1))
 		if err == nil {
 			defer r.Close()
 			err = errors.Join(r.SetMarks(marks), Guard(func() error { return use(r, specIn(filepath.Dir(path))) }))
@@ -204,17 +205,104 @@ func use(r *Run, spec Spec) error {
 
 func TestARunThatIsOutOfMemoryStillMerges(t *testing.T) {
 	const rows = 300_000 // larger than the distance that a merge reads ahead
-	r := write(t, specIn(t.TempDir()), rows)
-	r.Adapt()
-	if r.uncached.Load() {
+	spec := specIn(t.TempDir())
+	spec.Pager = pager.New(1 << 30)
+	if write(t, spec, rows).Paged() {
 		t.Fatal("a run that was just written is said not to be in memory")
 	}
-	r.uncached.Store(true)
+	spec = specIn(t.TempDir())
+	spec.Pager = pager.New(1 << 20)
+	r := write(t, spec, rows)
 	markDead(r, keyOf(0, 0), 1)
 	merged, err := Merge(specIn(t.TempDir()), []*Run{r}, 1)
 	must(t, err)
 	defer merged.Close()
 	if _, ok := markDead(merged, keyOf(0, rows-1), 2); !ok || merged.Rows() != rows-1 {
 		t.Fatalf("%d rows, the last found: %v", merged.Rows(), ok)
+	}
+}
+
+// reopen returns the run as a restart finds it.
+func reopen(t *testing.T, spec Spec, r *Run, p *pager.Pager) (*Run, error) {
+	again, err := Open(spec.Path, spec.Table, r.Seal, p)
+	if err == nil {
+		t.Cleanup(again.Close)
+	}
+	return again, err
+}
+
+func TestOpeningARunReadsNoMoreOfALargerOne(t *testing.T) {
+	for _, rows := range []int{20_000, 200_000} {
+		spec, p := specIn(t.TempDir()), pager.New(1<<30)
+		r, err := reopen(t, spec, write(t, spec, rows), p)
+		must(t, err)
+		if read := p.Stats().Resident; read > 64<<10 {
+			t.Errorf("%d of %d bytes were read", read, r.Size())
+		}
+		expectAround(t, r, rows/2, rows)
+	}
+}
+
+// readAll fails the test if any index gives a wrong row.
+func readAll(t *testing.T, r *Run, rows int) error {
+	return Guard(func() error {
+		for number := range table.Indexes {
+			var s Scan
+			id := 0
+			for ok := s.Start(r.Index(number), nil, []byte{0xff}, filter.Any, number == 1, 0); ok; ok, id = s.Next(), id+1 {
+				if cells, version := s.Row(); cells.Cell(0).Int() != int64(id) || version != 7 {
+					t.Fatalf("row %d is %x at version %d", id, cells, version)
+				} else if id%leafEntries == 0 {
+					expectAround(t, r, id, rows)
+				}
+			}
+			if id != rows {
+				t.Fatalf("index %d has %d rows", number, id)
+			}
+		}
+		return nil
+	})
+}
+
+func TestDamageThatOpenDoesNotReadNeverGivesAWrongRow(t *testing.T) {
+	const rows = 20_000
+	spec := specIn(t.TempDir())
+	written := write(t, spec, rows)
+	f, err := os.OpenFile(spec.Path, os.O_WRONLY, 0)
+	must(t, err)
+	defer f.Close()
+	opened := 0
+	for back := 1; back <= len(written.data); back += 1 + back/6 { // most closely at the end, where each byte has another job
+		at := len(written.data) - back
+		was := written.data[at]
+		_, err = f.WriteAt([]byte{was ^ 1<<(back%8)}, int64(at))
+		must(t, err)
+		r, err := reopen(t, spec, written, pager.New(1<<30))
+		if err == nil {
+			opened++
+			err = errors.Join(readAll(t, r, rows), r.Load(spec.Pace))
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Fatalf("damage %d bytes before the end gives %v", back, err)
+		}
+		_, err = f.WriteAt([]byte{was}, int64(at))
+		must(t, err)
+	}
+	if opened == 0 {
+		t.Fatal("Open read the whole file")
+	}
+}
+
+// A disk that loses a write leaves what the block held before, which may be a like run's, at the same offset.
+func TestABlockOfAnotherRunIsDamage(t *testing.T) {
+	const rows = 20_000
+	spec := specIn(t.TempDir())
+	r, other := write(t, spec, rows), write(t, specIn(t.TempDir()), rows)
+	f, err := os.OpenFile(spec.Path, os.O_WRONLY, 0)
+	must(t, err)
+	_, err = f.WriteAt(other.data[4096:8192], 4096)
+	must(t, errors.Join(err, f.Close()))
+	if err := readAll(t, r, rows); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/trigram"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // Local describes an index that a node has added to a table in its own copy.
@@ -45,7 +46,7 @@ func (l Local) AppendHashes(dst []trigram.Hash, r row.Row) []trigram.Hash {
 // rows die, and the manifest need not name it.
 //
 //	file      an index's leaves and directory, as in a run, or chunks of posting lists; the contents; the footer
-//	footer    where the contents start (8), the index's id (8), the run's size (8) and checksum (4),
+//	footer    a pointer to the contents (16), the index's id (8), the run's size (8) and checksum (4),
 //	          and the checksum of all that comes before (4)
 type Side struct {
 	Mapping
@@ -58,7 +59,9 @@ type Side struct {
 }
 
 const (
-	sideFooterSize = 32
+	sideFooterSize = pointerSize + 24
+	// UnfinishedSuffix ends the name of a side file until all of it is on the disk, since opening one does not read it all.
+	UnfinishedSuffix = ".next"
 	// sealedSum is the checksum of any bytes that end with their own checksum.
 	sealedSum = 0x48674bc7
 )
@@ -68,14 +71,17 @@ type SideSpec struct {
 	Local
 	Path    string
 	Durable bool
-	Workers int // how many goroutines may work on it
+	Pager   *pager.Pager // or nil
+	Workers int          // how many goroutines may work on it
 	// Pace is called every few thousand rows, by any of the workers. It may wait, and its error ends the writing.
 	Pace func() error
 }
 
 // BuildSide writes a side file for the run, and opens it. Whatever fails leaves no file.
 func (r *Run) BuildSide(spec SideSpec) (*Side, error) {
-	file, err := CreateFile(spec.Path, spec.Durable)
+	unfinished := spec.Path + UnfinishedSuffix
+	_ = os.Remove(unfinished) // of an earlier process; if it stays, the next call says so
+	file, err := CreateFile(unfinished, spec.Durable, spec.Pager)
 	if err != nil {
 		return nil, err
 	}
@@ -89,13 +95,16 @@ func (r *Run) BuildSide(spec SideSpec) (*Side, error) {
 		return nil, err
 	}
 	file.pad(8)
-	_, _ = file.Write(r.appendOwner(le.AppendUint64(contents, file.offset()), spec.ID)) // Finish reports errors
+	_, _ = file.Write(r.appendOwner(file.appendPointer(contents), spec.ID)) // Finish reports errors
 	_, _ = file.Write(le.AppendUint32(nil, file.checksum()))
 	if _, err := file.Finish(); err != nil {
 		return nil, err
 	}
-	s, err := r.OpenSide(spec.Path, spec.Local)
-	if err != nil {
+	if err := os.Rename(unfinished, spec.Path); err != nil {
+		return nil, errors.Join(err, os.Remove(unfinished))
+	}
+	s := r.newSide(spec.Local)
+	if s, err = s.load(spec.Path, spec.Local, s.openWritten(file, spec.Path, spec.Pager)); err != nil {
 		_ = os.Remove(spec.Path) // a bad file that stays is found out when it is next opened
 		// The cause is not wrapped, since an ErrDamaged from here would mean that the run itself cannot be trusted.
 		return nil, errors.New("a new side file cannot be opened: " + err.Error())
@@ -108,17 +117,24 @@ func (r *Run) appendOwner(dst []byte, id uint64) []byte {
 	return le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, id), uint64(r.Seal.Size)), r.Seal.Sum)
 }
 
-// OpenSide maps a side file and checks all of it. The side must not be read once the run is closed.
-func (r *Run) OpenSide(path string, local Local) (*Side, error) {
-	s := &Side{Mapping: Mapping{table: r.table}, ID: local.ID, run: r}
-	sum, err := s.open(path)
+// OpenSide maps a side file, as Open does a run. The side must not be read once the run is closed.
+func (r *Run) OpenSide(path string, local Local, p *pager.Pager) (*Side, error) {
+	s := r.newSide(local)
+	return s.load(path, local, s.openSaved(path, p))
+}
+
+func (r *Run) newSide(local Local) *Side {
+	return &Side{Mapping: Mapping{table: r.table, sum: sealedSum}, ID: local.ID, run: r}
+}
+
+// load reads the contents, unless the file could not be opened.
+func (s *Side) load(path string, local Local, err error) (*Side, error) {
 	if err == nil {
 		err = Guard(func() error {
-			footer := s.data[len(s.data)-sideFooterSize:]
-			if sum != sealedSum || string(footer[8:len(footer)-crc32.Size]) != string(r.appendOwner(nil, local.ID)) {
-				return fmt.Errorf("%w: the file fails its checksum, or is of another run or index", ErrDamaged)
+			contents, footer := s.contents(sideFooterSize), s.data[len(s.data)-sideFooterSize:]
+			if string(footer[pointerSize:len(footer)-crc32.Size]) != string(s.run.appendOwner(nil, local.ID)) {
+				return fmt.Errorf("%w: the file is of another run or index", ErrDamaged)
 			}
-			contents := s.data[le.Uint64(footer) : len(s.data)-sideFooterSize]
 			if local.Trigram {
 				s.loadTrigrams(contents)
 				return nil
@@ -135,7 +151,7 @@ func (r *Run) OpenSide(path string, local Local) (*Side, error) {
 
 // Close frees the side's memory.
 func (s *Side) Close() {
-	mapped.Free(s.data)
+	s.File.Close()
 	mapped.Free(s.memory)
 }
 
@@ -148,12 +164,12 @@ func (s *Side) Index() *Index { return &s.index }
 func (s *Side) loadOrder(contents []byte) (err error) {
 	summary := cut[summary](&contents, 1)[0]
 	leaves := groups(int(summary.entries), leafEntries)
-	if s.memory, err = mapped.Zeroes(levelsRoom(leaves) + 8*leaves); err != nil {
+	if s.memory, err = mapped.Zeroes(8 * max(leaves, 1)); err != nil {
 		return err
 	}
 	x, memory := &s.index, s.memory
 	x.run, x.file, x.side = s.run, &s.Mapping, true
-	x.load(summary, &memory)
+	x.load(summary)
 	x.deadSince = cut[atomic.Uint64](&memory, leaves)
 	return nil
 }
@@ -214,11 +230,12 @@ func (r *Run) eachRow(spec SideSpec, from, to int, visit func(position int, at R
 		x, cast := &r.indexes[0], spec.Index.Table.From(r.Table)
 		var ahead readAhead
 		var l leaf
+		turn := pager.NewTurn(pager.Background)
 		for number := from; number < to && err == nil; number++ {
-			ahead.advance(x, number, false)
-			x.read(&l, number)
+			ahead.advance(turn, x, number, false)
+			x.read(turn, &l, number)
 			for i := 0; i < l.entries && err == nil; i++ {
-				cells, _ := r.Row(l.ref(i))
+				cells, _ := r.RowIn(turn, l.ref(i))
 				err = visit(number*leafEntries+i, l.ref(i), cast.Row(cells))
 			}
 			if err == nil && number%paceEvery == 0 {

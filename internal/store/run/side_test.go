@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/trigram"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 var texts = row.NewSchema([]*row.Table{row.Ledger(), {
@@ -16,9 +17,9 @@ var texts = row.NewSchema([]*row.Table{row.Ledger(), {
 }}).Tables[1]
 
 // writeTexts returns a run in which row 12 has the text "item <12>", and a side file of it that several workers built.
-func writeTexts(t *testing.T, rows int, local Local) (*Run, *Side) {
+func writeTexts(t *testing.T, rows int, local Local, p *pager.Pager) (*Run, *Side) {
 	spec := specIn(t.TempDir())
-	spec.Table, spec.Largest = texts, true
+	spec.Table, spec.Largest, spec.Pager = texts, true, p
 	r, err := Write(spec, func(w *Writer) (err error) {
 		for id := 0; id < rows && err == nil; id++ {
 			_, err = w.AddRow(keyOf(0, id), rowOf(id).Append(fmt.Appendf(nil, "item <%d>", id)), 7)
@@ -27,21 +28,26 @@ func writeTexts(t *testing.T, rows int, local Local) (*Run, *Side) {
 	})
 	must(t, err)
 	t.Cleanup(r.Close)
-	side, err := r.BuildSide(SideSpec{Local: local, Path: filepath.Join(t.TempDir(), "side"), Workers: 2, Pace: spec.Pace})
+	side, err := r.BuildSide(SideSpec{Local: local, Path: filepath.Join(t.TempDir(), "side"), Workers: 2, Pace: spec.Pace, Pager: p})
 	must(t, err)
 	t.Cleanup(side.Close)
 	return r, side
 }
 
 func TestASearchFindsFewRowsInEveryChunk(t *testing.T) {
+	searchEveryChunk(t, nil)
+	searchEveryChunk(t, pager.New(64<<10))
+}
+
+func searchEveryChunk(t *testing.T, p *pager.Pager) {
 	const rows = 150_000
-	r, side := writeTexts(t, rows, Local{Index: &row.Index{Table: texts, Order: []row.Sort{{Column: 1}}}, Trigram: true})
+	r, side := writeTexts(t, rows, Local{Index: &row.Index{Table: texts, Order: []row.Sort{{Column: 1}}}, Trigram: true}, p)
 	if len(side.chunks) != 3 {
 		t.Fatalf("%d chunks", len(side.chunks))
 	}
 	search := func(word string, tick uint64) (ids []int) {
 		var s Search
-		estimate := s.Start(side, trigram.Of([][]byte{[]byte(word)}), tick)
+		estimate := s.Start(pager.NewTurn(pager.Query), side, trigram.Of([][]byte{[]byte(word)}), tick)
 		for s.Next() {
 			cells, _ := s.Row()
 			ids = append(ids, int(cells.Cell(0).Int()))
@@ -52,8 +58,6 @@ func TestASearchFindsFewRowsInEveryChunk(t *testing.T) {
 		return ids
 	}
 	for i, id := range []int{0, 31, 32, 65_535, 65_536, 131_071, 131_072, rows - 1} {
-		side.uncached.Store(i%2 == 0)
-		r.uncached.Store(i%2 == 0)
 		word, tick := fmt.Sprintf("<%d>", id), uint64(i)
 		markDead(r, keyOf(0, id), tick+1)
 		if before := search(word, tick); !slices.Contains(before, id) || len(before) > rows/1000 { // trigrams can share a bucket
@@ -70,7 +74,7 @@ func TestASearchFindsFewRowsInEveryChunk(t *testing.T) {
 
 func TestAScanOfASideFileReadsADeadLeafOnlyOnce(t *testing.T) {
 	const rows, dead = 10_000, 3000
-	r, side := writeTexts(t, rows, Local{Index: &row.Index{Table: texts, Order: []row.Sort{{Desc: true}}}})
+	r, side := writeTexts(t, rows, Local{Index: &row.Index{Table: texts, Order: []row.Sort{{Desc: true}}}}, nil)
 	for id := rows - dead; id < rows; id++ {
 		markDead(r, keyOf(0, id), 5)
 	}
@@ -90,20 +94,31 @@ func TestAScanOfASideFileReadsADeadLeafOnlyOnce(t *testing.T) {
 	}
 }
 
+// waits counts a turn's waits for the disk.
+type waits int
+
+func (w *waits) StepAside() { *w++ }
+
 func TestOnlyAScanOfAFileThatIsNotInMemoryReadsAhead(t *testing.T) {
-	const rows = 10_000
-	r := write(t, specIn(t.TempDir()), rows)
+	const rows = 200_000
+	spec := specIn(t.TempDir())
+	written := write(t, spec, rows)
 	for i := range 8 {
 		uncached, reverse, number := i&1 != 0, i&2 != 0, i>>2
-		r.uncached.Store(uncached)
-		var s Scan
-		seen := 0
-		for ok := s.Start(r.Index(number), nil, []byte{0xff}, filter.Any, reverse, 0); ok; ok = s.Next() {
-			s.Row()
-			seen++
+		r, err := reopen(t, spec, written, pager.New(1<<30))
+		must(t, err)
+		if !uncached {
+			must(t, r.Load(spec.Pace))
 		}
-		if asked := s.ahead.next > s.ahead.passed; seen != rows || asked != uncached {
-			t.Errorf("case %d saw %d rows, and whether it read ahead is %v", i, seen, asked)
+		var waited waits
+		s, seen := Scan{Turn: &pager.Turn{Worker: &waited}}, 0
+		for ok := s.Start(r.Index(number), nil, []byte{0xff}, filter.Any, reverse, 0); ok; ok = s.Next() {
+			if seen++; number == 0 { // the rows of any other index lie anywhere
+				s.Row()
+			}
+		}
+		if asked := s.ahead.next > s.ahead.passed; seen != rows || asked != uncached || waited > 25 || (waited > 0) != uncached {
+			t.Errorf("case %d saw %d rows in %d waits, and whether it read ahead is %v", i, seen, waited, asked)
 		}
 	}
 }

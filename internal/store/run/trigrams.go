@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/trigram"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // chunk is the trigram index of some consecutive leaves of the primary index. Chunks are independent, so that they can
@@ -144,36 +145,41 @@ type postingList struct {
 }
 
 // list returns where a chunk has the list of a hash. If what says so is damaged, the list fails its checksum.
-func (s *Side) list(c chunk, h trigram.Hash) postingList {
+func (s *Side) list(t *pager.Turn, c chunk, h trigram.Hash) postingList {
 	bucket := h.Bucket(uint(c.bucketBits))
-	bounds := s.data[c.start+4*uint64(bucket):]
+	at := c.start + 4*uint64(bucket)
+	s.Need(t, at, at+8)
+	bounds := s.data[at:]
 	return postingList{bucket, c.start + uint64(le.Uint32(bounds)), c.start + uint64(le.Uint32(bounds[4:]))}
 }
 
-// readLists asks the disk for all the lists of some hashes at once, so that the waits for them overlap.
-func (s *Side) readLists(hashes []trigram.Hash) {
+// readLists brings in all the lists of some hashes at once, so that the waits for them overlap.
+func (s *Side) readLists(t *pager.Turn, hashes []trigram.Hash) {
 	hashes = hashes[:min(len(hashes), 2*mostLists)]
 	for _, c := range s.chunks {
 		for _, h := range hashes {
 			at := c.start + 4*uint64(h.Bucket(uint(c.bucketBits)))
-			s.startReading(at, at+8)
+			s.Want(t, at, at+8)
 		}
 	}
+	t.Read()
 	for _, c := range s.chunks {
 		for _, h := range hashes {
-			l := s.list(c, h)
-			s.startReading(l.start, l.end)
+			l := s.list(t, c, h)
+			s.Want(t, l.start, l.end)
 		}
 	}
+	t.Read()
 }
 
 // Start finds the rows that are alive at a tick and are listed under all of some hashes, and returns their number.
 // It reads none of the rows. Next goes to the first.
-func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int) {
+func (s *Search) Start(t *pager.Turn, side *Side, hashes []trigram.Hash, tick uint64) (rows int) {
 	primary := &side.run.indexes[0]
 	s.scan.x, s.scan.reverse, s.scan.left, s.found, s.next = primary, false, 0, s.found[:0], 0
-	if side.Uncached() {
-		side.readLists(hashes)
+	s.scan.Turn, s.scan.ahead = t, readAhead{}
+	if side.Paged() {
+		side.readLists(t, hashes)
 	}
 	for _, c := range side.chunks {
 		if !s.intersect(side, c, hashes) {
@@ -182,7 +188,7 @@ func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int
 		for i, entries := range s.matches {
 			if number := int(c.firstLeaf) + i; entries != 0 {
 				if entries &^= primary.marks.deadAt(number, tick); side.run.Pruned() {
-					primary.read(&s.scan.leaf, number)
+					primary.read(t, &s.scan.leaf, number)
 					entries = side.run.unpruned(&s.scan.leaf, entries, tick)
 				}
 				if entries != 0 {
@@ -201,11 +207,12 @@ func (s *Search) Reset() { s.scan, s.found, s.next = Scan{}, s.found[:0], 0 }
 func (s *Search) intersect(side *Side, c chunk, hashes []trigram.Hash) bool {
 	s.lists = s.lists[:0]
 	for _, h := range hashes {
-		s.lists = append(s.lists, side.list(c, h))
+		s.lists = append(s.lists, side.list(s.scan.Turn, c, h))
 	}
 	slices.SortFunc(s.lists, func(a, b postingList) int { return cmp.Compare(a.end-a.start, b.end-b.start) })
 	s.matches, s.list = slices.Grow(s.matches[:0], int(c.leaves))[:c.leaves], slices.Grow(s.list[:0], int(c.leaves))[:c.leaves]
 	for i, l := range s.lists[:min(len(s.lists), mostLists)] {
+		side.Need(s.scan.Turn, l.start, l.end)
 		side.check(l.start, uint32(l.bucket), side.data[l.start:l.end])
 		switch list := side.data[l.start+crc32.Size : l.end]; len(list) {
 		case 0:
@@ -242,7 +249,7 @@ func (s *Search) Next() bool {
 		}
 		c := s.found[s.next]
 		s.next++
-		s.scan.x.read(&s.scan.leaf, int(c.leaf))
+		s.scan.x.read(s.scan.Turn, &s.scan.leaf, int(c.leaf))
 		s.scan.left, s.scan.cold = c.entries, c.entries
 	}
 	return s.scan.Next()

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 const (
@@ -21,8 +23,9 @@ type Spec struct {
 	Path    string
 	Table   *row.Table
 	Durable bool
-	Floor   uint64 // no row's version is lower; the closer it is, the less room versions take
-	Rows    int    // the most that will come
+	Pager   *pager.Pager // or nil
+	Floor   uint64       // no row's version is lower; the closer it is, the less room versions take
+	Rows    int          // the most that will come
 	// Largest says that the run has most of its table's rows, and so of what is sought. It gets a filter only for a
 	// primary key of several columns: such a row mostly links two others, and is sought to learn whether they are linked.
 	Largest bool
@@ -53,7 +56,8 @@ type Writer struct {
 // Write makes a run of what fill gives to the writer, and opens it. If there are no rows it returns nil.
 // Whatever fails, damage to a run that fill reads included, leaves no file.
 func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
-	file, err := CreateFile(spec.Path, spec.Durable)
+	spec.Pager = pagerOf(spec.Table, spec.Pager)
+	file, err := CreateFile(spec.Path, spec.Durable, spec.Pager)
 	if err != nil {
 		return nil, err
 	}
@@ -67,20 +71,18 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 		return nil, err
 	}
 	file.pad(8)
-	footer := le.AppendUint64(le.AppendUint64(nil, spec.Floor), file.offset())
 	totals := []uint64{w.rowBytes, 0}
 	if spec.Largest {
 		totals[1] = 1
 	}
-	for _, part := range [][]byte{bytesOf(totals), bytesOf(w.summaries), footer} {
-		_, _ = file.Write(part) // Finish reports errors
-	}
+	contents := slices.Concat(bytesOf(totals), bytesOf(w.summaries))
+	_, _ = file.Write(le.AppendUint64(file.appendPointer(contents), spec.Floor)) // Finish reports errors
 	seal, err := file.Finish()
 	if err != nil {
 		return nil, err
 	}
-	r, err := Open(spec.Path, spec.Table, seal)
-	if err != nil {
+	r := newRun(spec.Table, seal)
+	if r, err = r.load(spec.Path, r.openWritten(file, spec.Path, spec.Pager)); err != nil {
 		_ = os.Remove(spec.Path) // a stray file goes when the store is next opened
 	}
 	return r, err

@@ -23,22 +23,6 @@ func Populate(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_POPULATE_WRITE) // without it they come when they are first touched
 }
 
-// Recall reads part of a mapped file, and waits for that. The part must start at a page.
-func Recall(b []byte) {
-	ReadAhead(b)                                 // or the pages would be read one by one
-	_ = unix.Madvise(b, unix.MADV_POPULATE_READ) // without it they come when they are first touched
-}
-
-// FetchFromDisk starts to read the pages of some spans, so that the waits for them overlap. Failing is only slower.
-func FetchFromDisk(spans ...Span) {
-	page := uintptr(os.Getpagesize())
-	for _, s := range spans {
-		if start, length := uintptr(s)&^(Line-1), uintptr(s%Line)*Line; s != 0 {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start/page*page, start%page+length, unix.MADV_WILLNEED)
-		}
-	}
-}
-
 // MostlyCached reports whether nearly all of a mapped file is in memory, judging by a sample of its pages.
 func MostlyCached(b []byte) bool {
 	const samples, tolerated = 32, 2

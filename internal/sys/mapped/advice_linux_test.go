@@ -22,7 +22,7 @@ func TestRecallBringsAFileIntoMemory(t *testing.T) {
 	}
 	defer Free(b)
 	before := MostlyCached(b)
-	Recall(b)
+	Await(b)
 	if before || !MostlyCached(b) {
 		t.Errorf("it was cached: %v; it is now: %v", before, MostlyCached(b))
 	}

@@ -2,6 +2,8 @@
 
 package mapped
 
+import "os"
+
 // AdviseHuge does nothing: only Linux takes this advice.
 func AdviseHuge([]byte, bool) {}
 
@@ -11,8 +13,14 @@ func MostlyCached([]byte) bool { return true }
 // Populate does nothing here.
 func Populate([]byte) {}
 
-// Recall does nothing here.
-func Recall([]byte) {}
+// Await does nothing here, so the pages come when they are first touched.
+func Await(...[]byte) {}
 
-// FetchFromDisk does nothing here.
-func FetchFromDisk(...Span) {}
+// PageOut leaves it to the kernel here.
+func PageOut([]byte) {}
+
+// Uncache leaves it to the kernel here.
+func Uncache(*os.File, int64, int64) {}
+
+// WriteBack leaves it to the kernel here.
+func WriteBack(*os.File, int64, int64, bool) error { return nil }

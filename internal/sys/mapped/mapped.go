@@ -97,6 +97,12 @@ func SpanOf[T any](at *T, lines int) Span {
 	return Span(uintptr(unsafe.Pointer(at))&^(Line-1)) | Span(lines)
 }
 
+// In returns the offsets of a span in the region that it lies in.
+func (s Span) In(region []byte) (from, to uint64) {
+	from = uint64(uintptr(s)&^(Line-1) - uintptr(unsafe.Pointer(unsafe.SliceData(region))))
+	return from, from + uint64(s%Line)*Line
+}
+
 // Fetch prefetches many places. A prefetch holds the processor up until its page has been looked up, so those of
 // different pages overlap only if next to nothing is done between them.
 func Fetch(spans ...Span) {

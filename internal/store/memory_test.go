@@ -9,7 +9,7 @@ func TestACopyThatKeepsBeingEvictedIsSeldomRecalled(t *testing.T) {
 	var gate reloadBackoff
 	now := time.Unix(0, 0)
 	recallsIn := func(span time.Duration, wanted bool) (n int) {
-		for end := now.Add(span); now.Before(end); now = now.Add(adaptEvery) {
+		for end := now.Add(span); now.Before(end); now = now.Add(reviewEvery) {
 			if gate.opens(now, wanted) {
 				gate.reloaded(now)
 				n++
