@@ -17,14 +17,14 @@ type slowDisk struct {
 	answer   chan struct{}
 }
 
-type slowReader struct {
+type missingReader struct {
 	store.Reader
 	disk slowDisk
 }
 
-func (d slowDisk) Reader() store.Reader { return slowReader{d.Snapshot.Reader(), d} }
+func (d slowDisk) Reader() store.Reader { return missingReader{d.Snapshot.Reader(), d} }
 
-func (r slowReader) ReadFor(class pager.Class, worker pager.Worker) {
+func (r missingReader) ReadFor(class pager.Class, worker pager.Worker) {
 	if class == pager.Query && r.disk.missNext.Swap(false) {
 		worker.StepAside()
 		<-r.disk.answer

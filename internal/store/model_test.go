@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 func testOrigin() Origin {
@@ -86,7 +85,6 @@ func (w *world) tuning() tuning {
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
 		trimEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
 		deterministic: w.IntN(4) == 0, largestRun: int64(max(flushBytes, 4<<10)) * 8,
-		pager: pager.New(int64(flushBytes%7/2) << 17), // two in three have a budget, of 128 or 256 KB
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 var seeds = flag.Uint64("seeds", 24, "how many random histories to run")
@@ -17,7 +18,14 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, dir := newWorld(seed), t.TempDir()
-			s, err := open(dir, w.tuning())
+			tuning := func() tuning {
+				tune := w.tuning()
+				if seed%4 == 1 {
+					tune.pager = pager.New(192 << 10)
+				}
+				return tune
+			}
+			s, err := open(dir, tuning())
 			must(t, err)
 			w.load(t, s, w.IntN(3)*1500)
 			for range 4 {
@@ -31,7 +39,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 					must(t, s.Restore(&checkpoint, func(Origin, uint64) error { return nil }))
 				} else {
 					must(t, s.Close())
-					s, err = open(dir, w.tuning())
+					s, err = open(dir, tuning())
 					must(t, err)
 					s.Want(w.localSpecs())
 				}

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestRecallBringsAFileIntoMemory(t *testing.T) {
+func TestAwaitBringsAFileIntoMemory(t *testing.T) {
 	const size = 4 * HugePage
 	f, err := os.Create(filepath.Join(t.TempDir(), "holes"))
 	if err != nil {
