@@ -39,11 +39,6 @@ func (l *layout) holding(source layer) *layers {
 	return nil
 }
 
-func (l *layout) hasLargest(runs []*runFile) bool {
-	t := l.holding(runs[0].Run)
-	return t != nil && slices.Contains(runs, t.runs[len(t.runs)-1])
-}
-
 func (l *layout) upToDate(runs []*runFile) []*runFile {
 	behind := func(r *runFile) bool { return outdated(l.schema.Heir(r.Table))(r.Run) }
 	return slices.DeleteFunc(slices.Clone(runs), behind)

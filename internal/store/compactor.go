@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 
 const (
 	diskRetry = time.Minute // after background work has failed, most likely on a full disk
-	manyRuns  = 8           // runs in one table, at which compaction stops sparing the processor
+	manyRuns  = 8           // runs of a table that are not full, at which compaction stops sparing the processor
 )
 
 // compactor replaces runs by better ones in the background: by a merge (merge.go), or by a rewrite after a migration
@@ -36,7 +37,7 @@ type compaction struct {
 }
 
 // start runs small merges, large merges and rewrites, on one goroutine each. So a small merge never waits for a large one,
-// and merges need room on the disk for a second copy of the largest table at most.
+// and merges need room on the disk for two of the largest runs at most.
 func (c *compactor) start(ctx context.Context, workers *sync.WaitGroup) {
 	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(false) }) })
 	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(true) }) })
@@ -97,7 +98,7 @@ func (c *compactor) release(work *compaction) {
 }
 
 // prepare checks that the disk has room for a run with the live rows of some inputs. It returns the function that paces
-// the writing of that run, and whether the run will be its table's largest.
+// the writing of that run, and whether the run will have most of its table's rows.
 //
 // The pace keeps a long compaction to about a third of a core, in slices too short for a tick to notice, unless runs pile
 // up. It gives up before the disk is full, as other nodes may be merging on it too.
@@ -109,7 +110,10 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 	for _, r := range inputs {
 		size += liveBytes(r)
 	}
-	largest = e.current.layout.hasLargest(inputs)
+	if t := e.current.layout.holding(inputs[0].Run); t != nil {
+		full := t.runs[min(e.growing(t.runs), len(t.runs)-1):] // or else the largest
+		largest = !slices.ContainsFunc(full, func(r *runFile) bool { return !slices.Contains(inputs, r) })
+	}
 	e.mu.Unlock()
 	rested := time.Now()
 	pace = func() error {
@@ -120,7 +124,7 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 		s := e.snapshot()
 		t := s.layout.holding(inputs[0].Run)
 		s.Release()
-		if t == nil || len(t.runs) < manyRuns {
+		if t == nil || e.growing(t.runs) < manyRuns {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

@@ -35,6 +35,7 @@ type tuning struct {
 	smallRun         int64         // runs below this size count as this size
 	smallMerge       int64         // merges up to this size never queue behind larger ones
 	largestRun       int64         // no merge makes a larger run, so none takes time or room in proportion to its table
+	manifestMarks    int           // how many bytes of a run's death marks the manifest may have
 	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
 	mostListed       int           // how many changes of a stage its tick may list,
 	mostListedBytes  int           // and how many bytes of rows
@@ -45,7 +46,7 @@ var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
-	mostListed: 128 << 10, mostListedBytes: 64 << 20, leastIndexBudget: 64 << 20,
+	mostListed: 128 << 10, mostListedBytes: 64 << 20, leastIndexBudget: 64 << 20, manifestMarks: 8 << 10,
 }
 
 // Each stage that commits brings an arena or two, and every read looks into all. With many a flush starts, and with the
@@ -227,7 +228,7 @@ func (e *engine) stopWorkers() {
 func (e *engine) close() {
 	e.folder.close()
 	e.stopWorkers()
-	if _, m, err := readManifest(e.folder.path); err == nil && errors.Is(e.failed(), errClosed) {
+	if _, m, err := readStoredManifest(e.folder.path); err == nil && errors.Is(e.failed(), errClosed) {
 		removeStrays(e.folder.path, m)
 	}
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 
@@ -50,6 +49,9 @@ func (e *engine) startFlushInto(l *layout, need int) error {
 		l.tables[id].frozen = t.memtables()
 		for _, rows := range l.tables[id].frozen {
 			e.beingCopied[rows] = new([]uint64)
+		}
+		for i := 0; i < len(t.runs) && !e.midTransaction; i++ {
+			t.runs[i].CutMarks()
 		}
 	}
 	e.publish(l, e.current.tick)
@@ -118,7 +120,7 @@ func (e *engine) flushLoop(ctx context.Context) {
 		kept, err := e.runFlush(ctx, f)
 		e.mu.Lock()
 		if err != nil {
-			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room): %w", e.folder.path, err))
+			e.fail(e.folder.unsaved(err))
 		} else if e.retired = append(e.retired, kept...); f.whole {
 			e.saved = f.version
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
@@ -26,7 +25,8 @@ type folder struct {
 	pager   *pager.Pager
 	staged  bool // it is a stage's share of the files
 	// flushRoom is the most that flushes may need of the disk while a merge is running.
-	flushRoom int64
+	flushRoom     int64
+	manifestMarks int // as in tuning
 
 	mu     sync.Mutex     // held while the manifest is replaced, and while runs are deleted or opened for a checkpoint
 	named  map[runID]bool // the runs that the manifest names
@@ -37,7 +37,7 @@ type folder struct {
 func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
 	f := &folder{
 		path: path, origin: origin, durable: tune.durable, pager: tune.pager,
-		flushRoom: 2 * int64(tune.memtableLimit), named: map[runID]bool{},
+		flushRoom: 2 * int64(tune.memtableLimit), manifestMarks: tune.manifestMarks, named: map[runID]bool{},
 	}
 	for _, r := range m.runs {
 		f.named[r.ID] = true
@@ -64,30 +64,33 @@ func (f *folder) checkRoom(size, remaining int64) error {
 		return err
 	}
 	if need, free := remaining+min(size, f.flushRoom), int64(disk.Bavail)*int64(disk.Bsize); free < need {
-		return fmt.Errorf("merging needs %d bytes, and %d are free", need, free)
+		return fmt.Errorf("it needs %d MiB of the disk, and %d are free", need>>20+1, free>>20)
 	}
 	return nil
 }
 
-// save replaces the manifest by one that names some runs, as they were at a flush. Their death marks can come to many
-// megabytes, so the manifest is put together outside Go's heap.
+// unsaved says what a failed flush means for the operator.
+func (f *folder) unsaved(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("the disk of %s is full: free at least %d MiB, and the node goes on from the log: %w",
+			f.path, f.flushRoom>>20, err)
+	}
+	return fmt.Errorf("save the copy in %s: %w", f.path, err)
+}
+
+// save replaces the manifest by one that names some runs, as they were at a flush.
 func (f *folder) save(as *flush, runs []*runFile) error {
-	const forEachLeaf, leastRoom = 8, 1 << 20
-	room := leastRoom
 	for _, r := range runs {
-		room += forEachLeaf * r.Leaves()
+		if err := f.saveMarks(r, as.at.tick); err != nil {
+			return err
+		}
 		if f.durable && r.unsynced.Swap(false) {
 			if err := syncPath(r.id.path(f.path)); err != nil {
 				return err
 			}
 		}
 	}
-	memory, err := mapped.Zeroes(room)
-	if err != nil {
-		return err
-	}
-	defer mapped.Free(memory)
-	content := appendManifest(memory[:0], as.version, as.time, as.at.layout.schema, runs, as.at.tick)
+	content := appendManifest(nil, as.version, as.time, as.at.layout.schema, runs, as.at.tick)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -109,7 +112,9 @@ func (f *folder) remove(ids []runID) (kept []runID) {
 		if f.named[id] {
 			kept = append(kept, id)
 		} else {
-			_ = os.Remove(id.path(f.path)) // a stray file goes when the store is next opened
+			for _, path := range []string{id.path(f.path), id.marksPath(f.path, 0), id.marksPath(f.path, 1)} {
+				_ = os.Remove(path) // a stray file goes when the store is next opened
+			}
 		}
 	}
 	if len(ids) > len(kept) {

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +21,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 9\n"
+	manifestMagic = "levada copy 10\n"
 	runSuffix     = ".run"
 )
 
@@ -40,34 +38,43 @@ type manifest struct {
 
 type manifestRun struct {
 	runHeader
-	table *row.Table // whose cells and indexes it has
-	marks []byte
+	table                *row.Table // whose cells and indexes it has
+	older, marks, prunes []byte     // as their lengths say
 }
 
 type runHeader struct {
-	ID    runID
-	Table uint32
-	Seal  run.Seal
-	Older uint32 // the length of the table's text, if the run was written for another revision of it
-	Marks uint64 // their length
+	ID     runID
+	Table  uint32
+	Seal   run.Seal
+	Older  uint32 // the length of the table's text, if the run was written for another revision of it
+	Marks  uint64 // the length of the latest death marks; see savedMarks
+	Filed  filedMarks
+	Prunes uint32 // their length
 }
 
 func appendManifest(dst []byte, version uint64, time int64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
-	dst = binary.LittleEndian.AppendUint64(append(dst, manifestMagic...), version)
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(time))
-	text := schema.Text()
-	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), text...)
+	m := manifest{version: version, time: time, schema: schema}
 	for _, r := range runs {
-		t, older := schema.Heir(r.Table), []byte(nil)
+		t := schema.Heir(r.Table)
+		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Filed: r.marks.filed}
+		named := manifestRun{runHeader: header, marks: r.marks.latest, prunes: r.AppendPrunes(nil, tick)}
 		if outdated(t)(r.Run) {
-			older, _ = json.Marshal(r.Table) // cannot fail
+			named.older, _ = json.Marshal(r.Table) // cannot fail
 		}
-		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Older: uint32(len(older))}
-		dst, _ = binary.Append(dst, binary.LittleEndian, header) // fails only for a type of no fixed size
-		start := len(dst)
-		dst = r.AppendMarks(dst, tick)
-		binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))
-		dst = append(dst, older...)
+		m.runs = append(m.runs, named)
+	}
+	return m.append(dst)
+}
+
+func (m manifest) append(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint64(append(dst, manifestMagic...), m.version)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(m.time))
+	text := m.schema.Text()
+	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), text...)
+	for _, r := range m.runs {
+		r.Older, r.Marks, r.Prunes = uint32(len(r.older)), uint64(len(r.marks)), uint32(len(r.prunes))
+		dst, _ = binary.Append(dst, binary.LittleEndian, r.runHeader) // fails only for a type of no fixed size
+		dst = append(append(append(dst, r.marks...), r.older...), r.prunes...)
 	}
 	return dst
 }
@@ -90,17 +97,18 @@ func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
 		var h runHeader
 		n, err := binary.Decode(b, binary.LittleEndian, &h)
 		if err != nil || int(h.Table) >= len(m.schema.Tables) || h.Seal.Size < 0 || h.Marks > uint64(len(b)-n) ||
-			uint64(h.Older) > uint64(len(b)-n)-h.Marks {
+			uint64(h.Older)+uint64(h.Prunes) > uint64(len(b)-n)-h.Marks {
 			return manifest{}, damaged("its manifest is malformed")
 		}
-		r := manifestRun{h, m.schema.Tables[h.Table], b[n:][:h.Marks]}
-		b = b[n:][h.Marks:]
+		rest := bytes.NewBuffer(b[n:])
+		r := manifestRun{runHeader: h, table: m.schema.Tables[h.Table], marks: rest.Next(int(h.Marks))}
+		r.older, r.prunes = rest.Next(int(h.Older)), rest.Next(int(h.Prunes))
 		if h.Older > 0 {
-			if r.table, err = row.ParseTable(b[:h.Older]); err != nil || m.schema.Heir(r.table) == nil {
+			if r.table, err = row.ParseTable(r.older); err != nil || m.schema.Heir(r.table) == nil {
 				return manifest{}, damaged("its manifest is malformed")
 			}
 		}
-		m.runs, b = append(m.runs, r), b[h.Older:]
+		m.runs, b = append(m.runs, r), rest.Bytes()
 	}
 	return m, nil
 }
@@ -114,7 +122,20 @@ func writeManifest(dir string, content []byte, durable bool) error {
 	return writeSealed(filepath.Join(dir, manifestFile), content, durable)
 }
 
+// readManifest returns the manifest with all the death marks in it, so that the runs are all that it needs.
 func readManifest(dir string) (content []byte, m manifest, err error) {
+	_, m, err = readStoredManifest(dir)
+	for i := 0; i < len(m.runs) && err == nil; i++ {
+		m.runs[i].marks, err = m.runs[i].allMarks(dir)
+		m.runs[i].Filed = filedMarks{}
+	}
+	if err != nil {
+		return nil, m, err
+	}
+	return m.append(nil), m, nil
+}
+
+func readStoredManifest(dir string) (content []byte, m manifest, err error) {
 	content, err = readSealed(filepath.Join(dir, manifestFile))
 	if errors.Is(err, os.ErrNotExist) {
 		err = damaged("its manifest is missing")
@@ -127,7 +148,7 @@ func readManifest(dir string) (content []byte, m manifest, err error) {
 
 // openEngine starts the copy in a folder. Of a large run it reads only the end.
 func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest]) (*engine, error) {
-	content, m, err := readManifest(dir)
+	content, m, err := readStoredManifest(dir)
 	if given := origin.Epoch.Schema; err == nil && given != nil && bytes.Equal(given.Text(), m.schema.Text()) {
 		m, err = decodeManifest(content, given) // so that the caller's tables are the copy's
 	}
@@ -144,7 +165,12 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[i
 				return err
 			}
 			runs[i] = newRunFile(named.ID, r)
-			return r.SetMarks(named.marks)
+			runs[i].marks = savedMarks{named.Filed, bytes.Clone(named.marks)}
+			marks, err := named.allMarks(dir)
+			if err != nil {
+				return err
+			}
+			return r.SetMarks(marks, named.prunes)
 		})
 	}
 	e := &engine{tuning: tune, folder: newFolder(dir, origin, tune, m)}
@@ -168,17 +194,20 @@ func closeRuns(runs []*runFile) {
 	}
 }
 
-// removeStrays deletes the runs that were written after the manifest, or retired before it, and their side files.
+// removeStrays deletes the runs that were written after the manifest, or retired before it, with the files beside them.
 func removeStrays(dir string, m manifest) {
-	removeSides(dir, func(id runID, _ uint64) bool {
-		return !slices.ContainsFunc(m.runs, func(r manifestRun) bool { return r.ID == id })
-	})
+	named := map[runID]bool{}
+	for _, r := range m.runs {
+		named[r.ID] = true
+	}
+	removeSides(dir, func(id runID, _ uint64) bool { return !named[id] })
 	entries, _ := os.ReadDir(dir) // strays only take room
 	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		named := slices.ContainsFunc(m.runs, func(r manifestRun) bool { return r.ID.path(dir) == path })
-		if !named && strings.HasSuffix(path, runSuffix) {
-			_ = os.Remove(path)
+		var id runID
+		if kind := filepath.Ext(entry.Name()); kind == runSuffix || kind == marksSuffix {
+			if _, err := fmt.Sscanf(entry.Name(), "%x", &id); err != nil || !named[id] {
+				_ = os.Remove(filepath.Join(dir, entry.Name()))
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
@@ -31,22 +32,35 @@ func (c *compactor) nextMerge(large bool) *compaction {
 
 // pick returns the runs of a table that are worth merging now, or nil. They are its smallest runs, up to the last one
 // that is pruned, a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
-// geometrically, and a table has few runs.
+// geometrically, and a table has few runs besides those that are full. No merge has more than largestRun bytes alive.
 func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	e := c.engine
-	spare := len(runs) < 2*manyRuns // a stage would have to find its doomed rows again, perhaps just as it commits
+	spare := e.growing(runs) < 2*manyRuns // a stage would have to find its doomed rows again, perhaps just as it commits
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool {
-		return e.beingCopied[r.Run] != nil || spare && r.HasDoomed()
+		return e.beingCopied[r.Run] != nil || spare && r.HasDoomed() || e.isFull(r) && !isWasteful(r)
 	})
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {
-		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || 3*r.Dead() > r.Rows() || r.Pruned()
-		if smaller += liveBytes(r); worthIt && large == (smaller > e.smallMerge) {
+		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || isWasteful(r)
+		switch smaller += liveBytes(r); {
+		case smaller <= e.largestRun && worthIt && large == (smaller > e.smallMerge):
 			picked = runs[:i+1]
+		case smaller > e.largestRun && picked == nil && large && isWasteful(r):
+			return runs[i : i+1]
 		}
 	}
 	return picked
+}
+
+func isWasteful(r *runFile) bool { return 3*r.Dead() > r.Rows() || r.Pruned() }
+
+// isFull reports whether a run is too large to be merged with its like.
+func (tune *tuning) isFull(r *runFile) bool { return r.Size() > tune.largestRun/2 }
+
+// growing returns how many of a table's runs are not full.
+func (tune *tuning) growing(runs []*runFile) int {
+	return sort.Search(len(runs), func(i int) bool { return tune.isFull(runs[i]) })
 }
 
 func liveBytes(r *runFile) int64 {

@@ -84,7 +84,7 @@ func (w *world) tuning() tuning {
 		flushBytes: flushBytes, memtableLimit: flushBytes << w.IntN(8), mostCarried: flushBytes % 7 * 20,
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
 		trimEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
-		deterministic: w.IntN(4) == 0, largestRun: int64(max(flushBytes, 4<<10)) * 8,
+		deterministic: w.IntN(4) == 0, largestRun: int64(max(flushBytes, 4<<10)) * 8, manifestMarks: flushBytes % 5 * 20,
 	}
 }
 

@@ -50,6 +50,7 @@ type runFile struct {
 	*run.Run
 	holders
 	id       runID
+	marks    savedMarks // belongs to the flush
 	sides    atomic.Pointer[[]*sideFile]
 	unsynced atomic.Bool // its floor was set after it was written, and may not be on the disk
 }

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"sort"
@@ -20,6 +19,8 @@ type marks struct {
 	deaths  []death       // an entry dies once, so they cannot outnumber the entries; the first is unused
 	trimmed atomic.Uint32 // deaths up to this one may have given back their memory
 	used    uint32
+	cut     uint32        // deaths up to this one are being saved,
+	saved   atomic.Uint32 // or have been
 	last    atomic.Uint64 // the tick of the latest death
 	some    atomic.Bool   // at least one entry is dead
 }
@@ -138,6 +139,10 @@ func (r *Run) TrimDeaths(tick uint64) (kept int) {
 		from := m.trimmed.Load()
 		known := m.deaths[from+1 : m.used+1]
 		to := from + uint32(sort.Search(len(known), func(i int) bool { return known[i].tick > tick }))
+		// Unsaved deaths stay, unless they are so many that saving all the marks would cost less.
+		if saved := m.saved.Load(); m.cut > saved || int(m.used-saved) <= r.indexes[i].leaves {
+			to = max(from, min(to, saved))
+		}
 		m.trimmed.Store(to)
 		if from/atOnce < to/atOnce {
 			mapped.Discard(bytesOf(m.deaths[max(from/atOnce, 1)*atOnce-atOnce : to+1])) // only whole pages go
@@ -145,42 +150,4 @@ func (r *Run) TrimDeaths(tick uint64) (kept int) {
 		kept += int(m.used - to)
 	}
 	return kept
-}
-
-// AppendMarks adds to dst which rows are dead at a tick: for each index, the leaves that have any, and then a 0.
-// The pruned portions follow.
-func (r *Run) AppendMarks(dst []byte, tick uint64) []byte {
-	for i := range r.indexes {
-		m, previous := &r.indexes[i].marks, -1
-		for number := range r.indexes[i].leaves {
-			if dead := m.deadAt(number, tick); dead != 0 {
-				dst, previous = le.AppendUint32(binary.AppendUvarint(dst, uint64(number-previous)), dead), number
-			}
-		}
-		dst = append(dst, 0)
-	}
-	return r.appendPrunes(dst, tick)
-}
-
-// SetMarks reads what AppendMarks wrote, into a run that nobody uses yet.
-func (r *Run) SetMarks(src []byte) error {
-	return Guard(func() error {
-		at := 0
-		for i := range r.indexes {
-			for number := -1; ; at += 4 {
-				var gap uint64
-				if gap, at = uvarint(src, at); gap == 0 {
-					break
-				}
-				number += int(gap)
-				_, word := r.indexes[i].marks.word(number)
-				*word = le.Uint32(src[at:])
-				r.indexes[i].marks.some.Store(true)
-				if i == 0 {
-					r.dead += bits.OnesCount32(*word)
-				}
-			}
-		}
-		return r.setPrunes(src[at:])
-	})
 }

@@ -57,8 +57,8 @@ func (r *Run) unpruned(l *leaf, entries uint32, tick uint64) uint32 {
 	return entries
 }
 
-// appendPrunes adds nothing if there was none by that tick.
-func (r *Run) appendPrunes(dst []byte, tick uint64) []byte {
+// AppendPrunes adds to dst the portions that were pruned by a tick, or nothing if there were none.
+func (r *Run) AppendPrunes(dst []byte, tick uint64) []byte {
 	var all row.Portion
 	for _, p := range r.prunes() {
 		if p.tick <= tick {

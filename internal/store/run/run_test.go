@@ -181,7 +181,7 @@ func FuzzOpen(f *testing.F) {
 		r, err := Open(path, table, Seal{int64(len(content)), Checksum(0, content)}, pager.New(1))
 		if err == nil {
 			defer r.Close()
-			err = errors.Join(r.SetMarks(marks), Guard(func() error { return use(r, specIn(filepath.Dir(path))) }))
+			err = errors.Join(r.SetMarks(marks, nil), Guard(func() error { return use(r, specIn(filepath.Dir(path))) }))
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatal(err)
