@@ -29,10 +29,11 @@ func (p *Pager) keepBudget() {
 
 // evict needs the clock's lock. It frees a little more than it must, so that not every read starts it again.
 func (p *Pager) evict() {
-	const step, slack = 4 << 20, 128
 	if p.Room() >= 0 {
 		return
 	}
+	slack := p.budget.Load() / 128
+	step := min(uint64(slack)/pageSize*pageSize+pageSize, 4<<20)
 	var files []*File
 	p.change(func() { files = p.files })
 	c := &p.clock
@@ -42,7 +43,7 @@ func (p *Pager) evict() {
 		c.offset = 0
 	}
 	// After two rounds, what is left is being written or is used again at once.
-	for ended := 0; len(files) > 0 && ended <= 2*len(files) && p.Room() < p.budget.Load()/slack; {
+	for ended := 0; len(files) > 0 && ended <= 2*len(files) && p.Room() < slack; {
 		c.place %= len(files)
 		c.file = files[c.place]
 		if c.offset == 0 {
