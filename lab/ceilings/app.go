@@ -36,6 +36,10 @@ var shapes = map[string]shape{
 			'custom', jsonb_build_object('note', repeat(md5((-g)::text), 8), 'region', g % 40, 'flag', true))`,
 		[]string{"tenant, n desc", "tenant, state, n", "owner, n", "parent", "tenant, due"},
 	},
+	"history": {
+		"id uuid, owner uuid, body text", "md5(g::text)::uuid, md5((g % 50021)::text)::uuid, repeat(md5(g::text), 31)",
+		[]string{"tenant, n desc", "owner, n"},
+	},
 	"uuid": {
 		"id uuid, owner uuid, parent uuid, body text",
 		"gen_random_uuid(), md5((g % 50021)::text)::uuid, md5((g / 10)::text)::uuid, repeat(md5(g::text), 16)",
@@ -68,11 +72,15 @@ func (s *stack) seed() {
 	s.sql("create table item (tenant int not null, n bigint not null, " + strings.Replace(shape.columns, ",", " not null,", 1) + ")")
 	s.sql("alter table item set (autovacuum_enabled = off)")
 	const workers = 4
+	tenant := fmt.Sprint("g % ", tenants)
+	if *shapeName == "history" {
+		tenant = fmt.Sprintf("case when g %% 3 = 0 then %d else %s end", giantTenant, tenant)
+	}
 	parallel(workers, func(i int) {
 		db := connect()
 		defer db.Close(ctx)
-		must(db.Exec(ctx, fmt.Sprintf("insert into item select g %% %d, g, %s from (select generate_series(%d, %d) g) s",
-			tenants, shape.values, i**rowCount/workers+1, (i+1)**rowCount/workers)))
+		must(db.Exec(ctx, fmt.Sprintf("insert into item select %s, g, %s from (select generate_series(%d, %d) g) s",
+			tenant, shape.values, i**rowCount/workers+1, (i+1)**rowCount/workers)))
 	})
 	s.sql("set maintenance_work_mem = '1GB'; set max_parallel_maintenance_workers = 3")
 	took := timed(func() {
