@@ -121,6 +121,7 @@ type Client struct {
 	asking  uint64             // numbers the calls of Options.Token, of which only the latest counts
 	queries map[uint32]*Query
 	writes  map[uint64]*Write
+	rooms   map[*Room]struct{}
 }
 
 const firstTokenWait = 3 * time.Second
@@ -144,7 +145,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{
 		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
-		sockets: map[uint64]*socket{},
+		sockets: map[uint64]*socket{}, rooms: map[*Room]struct{}{},
 		http: &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, DisableKeepAlives: true,
 		}},
@@ -190,6 +191,9 @@ func (c *Client) end(cause error) {
 	for _, q := range c.queries {
 		q.end()
 	}
+	for r := range c.rooms {
+		r.end()
+	}
 }
 
 // RefreshToken calls Options.Token now, as when the user's claims have changed.
@@ -223,6 +227,9 @@ func (c *Client) step(input func(now time.Time) error) error {
 	}
 	c.communicate(effects)
 	c.show(effects)
+	for r := range c.rooms {
+		r.show()
+	}
 	if untold != nil && !c.save(nil) {
 		return err // the client has ended, but a write that this step made is stored
 	}
@@ -278,7 +285,7 @@ func (c *Client) show(effects core.Effects) {
 		observer.Shown(next, changed)
 	}
 	for _, id := range changed {
-		c.queries[id].notify()
+		signal(c.queries[id].changed)
 	}
 	for _, outcome := range effects.Settled {
 		c.settle(outcome)

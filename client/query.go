@@ -79,9 +79,10 @@ func (q *Query) Result() Result { return q.client.Snapshot().Results[q.id] }
 // It is closed with the query or the client.
 func (q *Query) Changed() <-chan struct{} { return q.changed }
 
-func (q *Query) notify() {
+// signal leaves a value in a channel that has room for one.
+func signal(changed chan struct{}) {
 	select {
-	case q.changed <- struct{}{}:
+	case changed <- struct{}{}:
 	default:
 	}
 }

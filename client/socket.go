@@ -130,10 +130,7 @@ func (s *socket) enqueue(frame []byte) {
 		return
 	}
 	s.queue = append(s.queue, frame)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	signal(s.wake)
 }
 
 // serve dials, and reads until the socket ends. The core keeps all timeouts, and enforces them by hanging up.

@@ -16,6 +16,7 @@ var layers = strings.Fields(`
 	internal/pg internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/pace internal/engine/sched internal/engine/registry internal/engine/rollover internal/session/resume
 	internal/engine/group internal/engine/hub internal/net/wire internal/net/egress
+	internal/session/presence
 	internal/session/record internal/write internal/session/auth internal/session/admit internal/session/gateway internal/engine
 	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
 

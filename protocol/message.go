@@ -165,6 +165,8 @@ type Welcome struct {
 	TimeMS int64 `json:"time_ms,omitempty"`
 	// Former has the ledger's last write under each of the hello's former ids. It leaves out an id that the ledger lacks.
 	Former map[string]uint64 `json:"former,omitempty"`
+	// Presence says that the node takes Enter, Here and Leave.
+	Presence bool `json:"presence,omitempty"`
 }
 
 // Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep
@@ -307,7 +309,7 @@ func newMessage(name string) Message {
 	case "error":
 		return new(Error)
 	}
-	return nil
+	return newPresenceMessage(name)
 }
 
 // Marshal returns the text frame for m. It fails only if a json.RawMessage in m is not JSON.

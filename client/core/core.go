@@ -94,6 +94,7 @@ type Core struct {
 	token   token
 	queries queries
 	writes  writes
+	seats   []*Seat
 }
 
 type schema struct {
@@ -122,6 +123,7 @@ func (c *Core) Take() Effects {
 		c.sendQueries()
 		c.sendWrites()
 	}
+	c.sendSeats()
 	c.writes.takenRef = c.writes.lastRef
 	c.refreshAnswers()
 	out := c.out
@@ -134,7 +136,7 @@ func (c *Core) Tick(now time.Time) { c.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	return link.Earliest(link.Earliest(c.token.refreshAt, c.queries.nextRetry()), c.link.Deadline(c.mayDial()))
+	return link.Earliest(link.Earliest(c.token.refreshAt, link.Earliest(c.queries.nextRetry(), c.nextSeat())), c.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {

@@ -68,6 +68,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 	case *protocol.Error:
 		c.receiveError(m)
 	}
+	c.receivePresence(message)
 	c.link.Receive(c.now, message)
 	return nil
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/hub"
@@ -52,5 +53,11 @@ func (c *client) Close(ids []uint32, heard time.Time) {
 func (c *client) Overdue() bool { return c.drops.Overdue(c.run.now()) }
 
 func (c *client) Refresh(claims query.Values) { c.run.do(func(*hub.Hub) { c.group.Refresh(claims) }) }
+
+func (c *client) WatchRoom(table string, key map[string]json.RawMessage, tell func(string, *protocol.Error)) (release func()) {
+	var gate *hub.RoomGate
+	c.run.do(func(*hub.Hub) { gate = c.group.WatchRoom(table, key, tell) })
+	return func() { c.run.do(func(*hub.Hub) { gate.Release() }) }
+}
 
 func (c *client) Leave() { c.run.do(func(*hub.Hub) { c.group.Leave() }) }

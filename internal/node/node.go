@@ -29,7 +29,9 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
+	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/write"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -102,6 +104,7 @@ type Node struct {
 	engine          *engine.Engine
 	records         *record.Store
 	writer          *write.Writer
+	rooms           *presence.Rooms
 	gateway         *gateway.Server
 }
 
@@ -117,7 +120,7 @@ func Open(options Options) (*Node, error) {
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
 	}}
 	n.options.Logger = n.messages.Tee(options.Logger)
-	for _, step := range []func() error{n.checkAddressSpace, n.listen, n.openCopy, n.openStores, n.openGateway} {
+	for _, step := range []func() error{n.checkAddressSpace, n.listen, n.openCopy, n.openStores, n.openRooms, n.openGateway} {
 		if err := step(); err != nil {
 			n.close()
 			return nil, err
@@ -239,6 +242,27 @@ func (n *Node) openStores() (err error) {
 	return nil
 }
 
+func (n *Node) openRooms() error {
+	const (
+		shareOfCores = 1.0 / 32 // at most two fifths of the frames that the link's pace allows
+		staleAfter   = 10 * time.Second
+	)
+	config := presence.Config{
+		Cores: shareOfCores * float64(max(3, cores.Most())),
+		Stale: func() bool { return n.engine.State().Behind > staleAfter },
+	}
+	if n.log.Shared() {
+		topics, err := n.log.Topics("room")
+		if err != nil {
+			return err
+		}
+		n.onClose(topics.Close)
+		config.Bus = topics
+	}
+	n.rooms = presence.New(config)
+	return nil
+}
+
 func (n *Node) openGateway() error {
 	o := n.options
 	ctx, cancel := context.WithCancel(context.Background())
@@ -257,7 +281,7 @@ func (n *Node) openGateway() error {
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Keeper.Admit, AdmitEvery: n.writer.Keeper.AdmitEvery(),
-		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts,
+		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts, Rooms: n.rooms,
 		Retire: func(ctx context.Context, w gateway.Writer, settled uint64) *protocol.Error {
 			return n.writer.Retire(ctx, write.Socket(w), settled)
 		},
@@ -301,7 +325,7 @@ func (n *Node) Drain(ctx context.Context) {
 func (n *Node) Stats() map[string]int64 {
 	stats := map[string]int64{}
 	for _, part := range []func() map[string]int64{
-		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats,
+		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats, n.rooms.Stats,
 	} {
 		maps.Copy(stats, part())
 	}

@@ -12,6 +12,7 @@ type Rules struct {
 	Writes *WriteRules
 
 	read       map[uint32]*condTemplate
+	rooms      map[uint32]*condTemplate
 	families   map[familyName]*condTemplate // the read rules of the guarded ones
 	secret     secrets
 	subqueries map[uint32][]*row.Table // the tables that those look into
@@ -29,7 +30,7 @@ type Rules struct {
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 	r := &Rules{
 		read: map[uint32]*condTemplate{}, families: map[familyName]*condTemplate{}, secret: secrets{},
-		subqueries: map[uint32][]*row.Table{}, broken: brokenRules{},
+		subqueries: map[uint32][]*row.Table{}, broken: brokenRules{}, rooms: map[uint32]*condTemplate{},
 	}
 	r.Writes = newWriteRules(r.broken)
 	if len(text) == 0 || string(text) == "null" {
@@ -49,7 +50,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
 		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret", "public",
-			"families", "session")
+			"families", "session", "room")
 		if err != nil {
 			return nil, err
 		}
@@ -89,6 +90,8 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	}
 	if kind == "read" {
 		r.read[t.ID], r.subqueries[t.ID] = c, append(r.subqueries[t.ID], tables...)
+	} else if kind == "room" {
+		r.rooms[t.ID] = c
 	} else {
 		r.Writes.short[t.ID] = c
 	}

@@ -50,6 +50,7 @@ type Group struct {
 	drops      *Drops
 	lag        *atomic.Int64 // as in an Arrival
 	choreAlarm sched.Alarm
+	rooms      []*RoomGate
 }
 
 type groupState uint8
@@ -160,6 +161,7 @@ func (g *Group) Refresh(claims query.Values) {
 	g.patcher.last.put(registry.Stamp{}, nil)
 	g.claims, g.patcher.news.claims, g.patcher.last = claims, true, nil
 	g.generation++
+	g.reviewRooms(true)
 	for _, s := range g.queries.all {
 		if s.state != dormant {
 			s.bound = false
@@ -186,6 +188,9 @@ func (g *Group) Leave() {
 	g.user.setBytes(g, 0)
 	h.survey.publish(g, 0)
 	h.queue.Cancel(&g.task)
+	for len(g.rooms) > 0 {
+		g.rooms[0].Release()
+	}
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)
 	g.patcher.last.put(registry.Stamp{}, nil)

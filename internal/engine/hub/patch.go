@@ -191,7 +191,9 @@ func (p *patchStep) Finish(err error) {
 			g.drops.sentAllBut(g.queries.closed)
 		}
 		g.arrival.endLoading()
-		g.arrival = nil
+		if g.arrival = nil; p.patch.First {
+			g.reviewRooms(false)
+		}
 		h.Stats.countPatch(&p.patch, p.bytes)
 		g.recorder.plan(g)
 	default:

@@ -20,11 +20,12 @@ const (
 	KiBPrice      = 2 * time.Microsecond
 
 	// What a client sends is read before there is a task, so the gateway charges these itself: ReceivePrice for each frame,
-	// DecodePrice for each byte, OpenPrice for each query in it, and TokenPrice for checking a token.
+	// DecodePrice for each byte, OpenPrice for each query in it, TokenPrice for checking a token, and EnterPrice for a room.
 	ReceivePrice = 20 * time.Microsecond
 	DecodePrice  = 25 * time.Nanosecond
 	OpenPrice    = 5 * time.Microsecond
 	TokenPrice   = 200 * time.Microsecond
+	EnterPrice   = 100 * time.Microsecond
 )
 
 // The rules of the queue.

@@ -53,6 +53,7 @@ type Socket struct {
 	busy    atomic.Bool
 	held    atomic.Bool // mayWrite has held its frames, so it is in no queue
 	queues  uint8       // those of the outbox that it is in; guarded by outbox.mu
+	aside   int32       // bytes of the queued that do not make it busy
 	peer    uint32      // a hash of the address of its proxy, or zero
 	outbox  *Outbox
 	Conn    wire.Conn
@@ -133,6 +134,14 @@ func (s *Socket) Send(m protocol.Message) {
 	}
 }
 
+// SendAside queues a text frame that no patch is to wait for. It does not make the socket busy, so the caller must bound it.
+func (s *Socket) SendAside(text []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside += int32(len(text))
+	s.sendLocked(ws.OpText, text, inBurst)
+}
+
 // Pong answers a ping.
 func (s *Socket) Pong(payload []byte) { s.send(ws.OpPong, payload, prompt) }
 
@@ -171,7 +180,7 @@ func (s *Socket) settle() {
 	if s.queued == nil {
 		s.unsent.release(&s.unsent.queued)
 	}
-	if busy := s.blocked || s.queued != nil && s.queued.Len() >= BusyBytes; busy != s.busy.Load() {
+	if busy := s.blocked || s.queued != nil && s.queued.Len()-int(s.aside) >= BusyBytes; busy != s.busy.Load() {
 		s.busy.Store(busy)
 	}
 	switch {
@@ -190,7 +199,7 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	if f = s.queued; f == nil || s.writing {
 		return nil, false
 	}
-	s.queued, s.writing = nil, true
+	s.queued, s.writing, s.aside = nil, true, 0
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
 	s.heartbeat.startSilence(now)
 	return f, s.compress

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -26,6 +27,7 @@ type Config struct {
 	Beat     time.Duration           // the longest that a socket hears nothing; 3 s by default
 	Grace    time.Duration           // the engine's
 	TLS      *tls.Config             // optional
+	Rooms    *presence.Rooms         // without them, no presence is offered
 	Limits   Limits
 	Log      *slog.Logger
 

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -73,6 +74,7 @@ type Group interface {
 	Open(queries []protocol.Query)
 	Close(ids []uint32, heard time.Time) // from when their grace period counts
 	Refresh(claims query.Values)
+	presence.Gates
 	// Overdue reports whether the drop of a closed query is due and has not been sent. Any goroutine may call it.
 	Overdue() bool
 	// Leave is called once, when the socket has closed for any reason.

@@ -236,7 +236,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
 		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
-		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former,
+		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former, Presence: cfg.Rooms != nil,
 	}
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil

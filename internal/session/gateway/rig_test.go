@@ -17,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -69,6 +70,7 @@ type rig struct {
 
 // joined is a group that notes what it is asked to do.
 type joined struct {
+	presence.Gates // these tests enter no room
 	Arrival
 	left       chan struct{}
 	overdue    atomic.Bool

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -28,6 +29,7 @@ type session struct {
 	joined       atomic.Bool // from then on any goroutine may read group
 	signedOut    bool        // a copy, which any goroutine may read from then on too
 	writes       WriteQueue
+	visitor      *presence.Visitor
 	verification *verification // as in the arrival
 	askedAt      atomic.Int64  // when it was last asked to move, as an uptime; 0 if never
 	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
@@ -186,10 +188,16 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		c.write(m)
 	case *protocol.Token:
 		return c.takeToken(m)
+	case *protocol.Enter:
+		return c.enterRoom(m)
+	case *protocol.Here:
+		return c.atSeat(m.ID, func(v *presence.Visitor) { v.Here(m) })
+	case *protocol.Leave:
+		return c.atSeat(m.ID, func(v *presence.Visitor) { v.Leave(m) })
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
-		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write and token")
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, enter, here and leave")
 	}
 	return nil
 }
@@ -233,6 +241,9 @@ func (c *session) end(cause error) {
 	c.reader.share.release()
 	if c.writes != nil {
 		c.writes.Close()
+	}
+	if c.visitor != nil {
+		c.visitor.Close()
 	}
 	if c.group != nil {
 		c.group.Leave()
