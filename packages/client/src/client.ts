@@ -12,7 +12,7 @@ import {
 } from "./api.ts";
 import { mapValues } from "./query/ast.ts";
 import { hintsFor } from "./write/hints.ts";
-import { joinGroup, type Group } from "./tabs/group.ts";
+import { groups, joinGroup, type Group } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import {
   blockName,
@@ -239,9 +239,6 @@ function hold(group: Group, live: Live<Result<unknown>>) {
   });
   return { decided, release };
 }
-
-/** By a client's `close`, which an app's wrapper passes on. */
-const groups = new WeakMap<object, Group>();
 
 /** Starts a client for one user. Make one for each tab, outside any component, and a new one when the user changes. */
 export function createClient<S extends Schema, M extends Mutators<S> = {}>(options: ClientOptions<S, M>): Client<S, M> {

@@ -23,7 +23,6 @@ import {
   type Source,
   type WriteState,
 } from "@levada/client/binding";
-import * as solid from "solid-js";
 import {
   createComponent,
   createContext,
@@ -35,6 +34,7 @@ import {
   type Accessor,
   type ParentComponent,
 } from "solid-js";
+import { isHydrating, onMount } from "./versions.ts";
 
 export type { WriteState };
 
@@ -51,11 +51,8 @@ type GetScope = Accessor<Scope> | null;
 
 const Context = createContext<GetScope>(null);
 
-// The two versions differ in these two names. They are looked up here, since a bundler rejects a missing import.
+// In Solid 2, a context is its own provider.
 const Provider = (Reflect.get(Context, "Provider") ?? Context) as ParentComponent<{ value: GetScope }>;
-const onMount = (Reflect.get(solid, "onMount") ?? Reflect.get(solid, "onSettled")) as (mounted: () => void) => void;
-const isHydrating = (Reflect.get(solid, "isHydrating") ??
-  (() => Reflect.get(solid, "sharedConfig").context)) as () => unknown;
 
 /** Gives the components below it a client, a snapshot, or both. */
 export const LevadaProvider: ParentComponent<Partial<Scope>> = (props) => {

@@ -80,6 +80,8 @@ export interface TableRules<S extends Schema, T extends TableName<S>> {
    */
   readonly session?:
     { readonly while: Rule<S, T>; readonly unless?: never } | { readonly unless: Rule<S, T>; readonly while?: never };
+  /** Gives each row a room for presence. A user may be in it while the row meets both this and `read`. */
+  readonly room?: Rule<S, T>;
   /** The condition of each verb that gives none of its own. */
   readonly write?: Rule<S, T>;
   /** `columns` lists all that an insert may set, besides the primary key. A table that allows inserts needs it. */

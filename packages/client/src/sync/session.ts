@@ -46,6 +46,8 @@ export interface SessionStart {
   /** There is something for `take`. */
   wake(): void;
   report(connection: Connection): void;
+  /** Takes what the session does not read itself, which is presence. */
+  toSeats(message: object): void;
 }
 
 interface Welcome {
@@ -58,6 +60,7 @@ interface Welcome {
   readonly schema?: object;
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
+  readonly presence?: boolean;
   readonly former?: Readonly<Record<string, number>>;
 }
 
@@ -88,7 +91,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const { user } = config;
   /** Runs ahead of `stored`, by what `changes` and the commit in flight hold. */
   const state = { ...start.state };
-  const host = { wake: start.wake, report: start.report };
+  const host = { wake: start.wake, report: start.report, toSeats: start.toSeats };
   const link = newLink(config.urls, config.Socket, {
     wanted: () => !loading && !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
     earlyHello: canDeflate(),
@@ -156,6 +159,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function send(message: object): void {
     link.send(JSON.stringify(message));
+  }
+
+  function tellSeatsLive(): void {
+    host.toSeats({ type: "live", presence: welcome!.presence });
   }
 
   function offerToken(): string {
@@ -255,6 +262,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         return link.move(message.try);
       case "error":
         return receiveError(message);
+      default:
+        return host.toSeats(message);
     }
   }
 
@@ -320,6 +329,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (patch.first) {
       if (!link.online) onlineFrom = state.commits + 1;
       link.markLive();
+      tellSeatsLive();
       outbox.restart();
       patched = true;
       problem = undefined;
@@ -406,6 +416,11 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (offline) link.hangUp(stopped ? problem : undefined);
       else link.dial(true);
       report();
+    },
+
+    /** Presence is never queued: each seat enters again when it hears of the next socket. */
+    forSeat(message: object): void {
+      if (link.live) (welcome!.presence ? send : tellSeatsLive)(message);
     },
 
     retryNow: () => link.dial(true),

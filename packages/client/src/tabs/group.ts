@@ -22,6 +22,7 @@ export interface GroupConfig extends App, SessionConfig {
 }
 
 export interface Group {
+  readonly config: GroupConfig;
   readonly screen: Screen;
   readonly lead: Lead;
   readonly loaded: Promise<void>;
@@ -37,6 +38,9 @@ export interface Group {
   close(reason: Problem): Promise<void>;
   logout(): Promise<void>;
 }
+
+/** By a client's `close`, which an app's wrapper passes on. */
+export const groups = new WeakMap<object, Group>();
 
 export function joinGroup(config: GroupConfig): Group {
   const { name, driver } = config;
@@ -120,6 +124,7 @@ export function joinGroup(config: GroupConfig): Group {
     .then(() => screen.idle(() => {})); // stored mutators are shown only once they have run again
   let loop: Promise<void> | undefined = loaded.then(work);
   const group: Group = {
+    config,
     screen,
     lead,
     loaded,

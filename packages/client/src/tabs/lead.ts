@@ -3,7 +3,7 @@
  * others tell it what they want, and show the state of its connection.
  */
 import type { Problem } from "../api.ts";
-import { differ } from "../live.ts";
+import { callEach, differ } from "../live.ts";
 import type { Screen } from "../view/screen.ts";
 import type { Commit, News } from "../storage/storage.ts";
 import type { StoredWrites } from "../sync/outbox.ts";
@@ -66,6 +66,10 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         lastChoice = message;
         offline = message.offline;
         return lead.session?.setOffline(message.offline);
+      case "toNode":
+        return lead.session?.forSeat(message.message);
+      case "toSeats":
+        return callEach(lead.seats, () => message.message);
       case "damaged":
         return lead.session?.rewrite();
       case "drained":
@@ -91,6 +95,11 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
           return show(message.connection);
         cameOnline = message.connection;
     }
+  }
+
+  function tellAll(message: TabMessage): void {
+    tabs?.post(message);
+    hear(message);
   }
 
   function takeInterests(other: string, wanted: readonly Interest[]): void {
@@ -131,6 +140,9 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     /** The number of the last write that the leader has said is settled. */
     settled: 0,
     drained: new Map() as Drained,
+    /** This tab's seats in rooms (seat.ts). Each hears all that the node says of presence. */
+    seats: new Set<(message: object) => void>(),
+    forSeat: (message: object) => tellAll({ type: "toNode", message }),
 
     async join(name: string): Promise<void> {
       tabs = await joinTabs(name, tab, {
@@ -160,8 +172,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
 
     setOffline(offline: boolean): void {
       const choice = { type: "offline", offline, at: Math.max(Date.now(), (lastChoice?.at ?? 0) + 1) } as const;
-      tabs?.post(choice);
-      hear(choice);
+      tellAll(choice);
     },
 
     /** The group has the leader's token, and this tab's may have other claims. The leader goes on until this tab has one. */
@@ -221,6 +232,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         writes,
         offline,
         wake,
+        toSeats: (message) => tellAll({ type: "toSeats", message }),
         report: (connection) => {
           if (!differ(shown, connection)) return;
           tell(connection);

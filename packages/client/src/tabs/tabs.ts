@@ -27,7 +27,9 @@ export type TabMessage =
   /** To the leader. */
   | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
   | { readonly type: "ask" | "damaged" }
+  | { readonly type: "toNode"; readonly message: object }
   /** From the leader. */
+  | { readonly type: "toSeats"; readonly message: object }
   | { readonly type: "elected" }
   /** It is about to delete these writes. */
   | {

@@ -21,6 +21,7 @@ export const rules = defineRules(schema, {
   milestone: { read: inProject },
   issue: {
     read: inProject,
+    room: true,
     insert: {
       after: (c) =>
         c.and(

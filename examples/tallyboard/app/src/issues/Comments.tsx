@@ -7,6 +7,7 @@ import { newId, type Person } from "../data/schema.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Avatar } from "../ui/badges.tsx";
 import { Endless } from "../ui/Endless.tsx";
+import { Viewers } from "./Viewers.tsx";
 
 export function Comments({ issueId }: { issueId: bigint }) {
   const pages = usePages(queries.comments({ issue: issueId }));
@@ -65,6 +66,7 @@ function Composer({ issueId }: { issueId: bigint }) {
       />
       <footer>
         <span className="grow faint">The assignee and watchers will be told.</span>
+        <Viewers issueId={issueId} typing={body !== ""} />
         <button className="button primary" disabled={!body.trim()} onClick={send}>
           Comment
         </button>
