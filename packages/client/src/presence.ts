@@ -52,7 +52,8 @@ export function enterRoom<C extends AnyClient, State extends object>(
 }
 
 /** Is the same for all places in one room. */
-export const roomKey = (place: AnyPlace<unknown> | undefined): string => JSON.stringify(place ? onWire({}, place) : null);
+export const roomKey = (place: AnyPlace<unknown> | undefined): string =>
+  JSON.stringify(place ? onWire({}, place) : null);
 
 /** Copies a place. That reads all of it, so a framework that tracks what is read hears of every change. */
 export const readPlace = <State>(place: AnyPlace<State> | undefined): AnyPlace<State> | undefined =>

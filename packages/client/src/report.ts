@@ -13,7 +13,7 @@ const remedies: Readonly<Record<string, string>> = {
   overloaded: "The client tries again by itself. If this lasts, see levada status, or add nodes.",
   internal: "This is a bug in Levada. Please report it, with the node's log.",
   too_large: "Split it into smaller ones.",
-  forbidden: "If this user should be able to, change the table's write rule.",
+  forbidden: "If this user should be able to, change the table's write rule, or its room rule.",
   not_found: "The row is gone, or the table's rules hide it from this user.",
   constraint: "Check the value in the app before you write it.",
   bad_write: "Correct the write. After a migration, run levada generate again.",

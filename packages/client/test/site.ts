@@ -13,6 +13,10 @@ export async function serveScript(entry: URL) {
     target: "es2022",
     jsx: "automatic",
   });
+  return serveText(outputFiles[0]!.text);
+}
+
+export async function serveText(text: string) {
   const server = createServer(({ url }, response) => {
     const script = url === "/script.js";
     response.writeHead(200, {
@@ -21,7 +25,7 @@ export async function serveScript(entry: URL) {
       "cross-origin-opener-policy": "same-origin",
       "cross-origin-embedder-policy": "require-corp",
     });
-    response.end(script ? outputFiles[0]!.text : '<!doctype html><body><script src="/script.js"></script>');
+    response.end(script ? text : '<!doctype html><body><script src="/script.js"></script>');
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}/`, close: () => void server.close() };

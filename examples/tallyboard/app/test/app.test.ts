@@ -56,6 +56,18 @@ test("the nodes' queries and rules are those that the app declares", () => {
   expect(() => check("src/data/schema.ts")).toThrow("export const queries");
 });
 
+test("an issue shows who else has it open, and who is typing", async () => {
+  const { path } = await newIssue("Agree on a date");
+  const hers = await Tab.open(await newDevice(), ada, path);
+  const his = await Tab.open(await newDevice(), ben, path);
+  const viewer = hers.page.getByRole("list", { name: "Also here" }).getByRole("listitem");
+  await viewer.waitFor();
+  await his.page.getByPlaceholder("Leave a comment").fill("How about");
+  await viewer.getByText("is typing").waitFor();
+  await his.page.close();
+  await viewer.waitFor({ state: "detached" });
+});
+
 test("two users see each other's work", async () => {
   const hers = await Tab.open(await newDevice(), ada, "/project/2/board");
   const his = await Tab.open(await newDevice(), ben, "/project/2/board");

@@ -80,7 +80,9 @@ export function takeSeat<State>(group: Group, row: { table: string; key: object 
       case "entered":
         return shown.expect(message.room, message.member);
       case "outside":
-        return message.code === "lapsed" ? enterAgain() : shown.stepOut({ code: message.code, message: message.message });
+        return message.code === "lapsed"
+          ? enterAgain()
+          : shown.stepOut({ code: message.code, message: message.message });
       case "room":
         if (!shown.take(message)) out.enter();
     }
