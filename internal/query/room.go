@@ -35,7 +35,7 @@ func (u *User) RoomGate(table string, key Values) (RoomGate, error) {
 			return RoomGate{}, fmt.Errorf("a room of %s is named by the row's primary key alone, in which %s is a valid %s",
 				t.Name, t.Columns[column].Name, t.Type(column).Name)
 		}
-		name, tests = t.Type(column).AppendJoinKey(name, value), append(tests, equalTo(column, traced.Constant(value)))
+		name, tests = t.Type(column).AppendJoinKey(name, value), append(tests, equalTo(column, single(value)))
 	}
 	where := combine(And, append(tests, rules.bindRead(t, c.binder()), c.binder().bindRule(rules.rooms[t.ID]))...)
 	gate := RoomGate{Room: string(name)}

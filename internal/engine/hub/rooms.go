@@ -106,6 +106,7 @@ func (r *RoomGate) tellFact() {
 	views, gate := r.group.hub.views, &r.view[0]
 	switch ready, _, err := inspect(r.view[:]); {
 	case err != nil:
+		logRoomBug(err)
 		r.tell("", errRoomUnknown)
 	case !ready:
 		r.tell("", nil)
@@ -119,6 +120,12 @@ func (r *RoomGate) tellFact() {
 		} else {
 			views.Await(span.Slowest, r)
 		}
+	}
+}
+
+func logRoomBug(err error) {
+	if crash, ok := errors.AsType[*sched.Panic](err); ok {
+		slog.Error("a room's rules could not be run, which is a bug; it is refused", "panic", crash.Cause, "stack", string(crash.Stack))
 	}
 }
 
@@ -161,7 +168,7 @@ func (s *roomStep) Finish(err error) {
 	switch {
 	case r.tell == nil:
 	case err != nil:
-		slog.Error("a room's rule could not be compiled, which is a bug; the room is refused", "error", err)
+		logRoomBug(err)
 		r.Release()
 	case s.schema == schemas.Latest && !s.schema.Outdated():
 		r.misfit = s.misfit
