@@ -9,8 +9,7 @@ const { queries } = await levada("client");
 const more = {
   sql: `create table essay (id int primary key, step int not null, body text not null, hash text, notes text not null);
     insert into essay select n, 0, repeat(md5(n::text), 100), md5(repeat(md5(n::text), 100)), repeat('hush ', 50)
-      from generate_series(1, 3) n;
-    alter table essay owner to app;`,
+      from generate_series(1, 3) n;`,
   tables: { essay: {} },
   rules: { essay: { read: true, families: [{ columns: ["notes"], read: false }] } },
 };

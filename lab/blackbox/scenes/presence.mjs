@@ -14,8 +14,7 @@ const REVOKED_MS = 1000;
 
 const more = {
   sql: `create table canvas (id int primary key, stamp float8 not null); insert into canvas values (1, 0);
-    create table painter (id int primary key); insert into painter select generate_series(1, 100);
-    alter table canvas owner to app; alter table painter owner to app;`,
+    create table painter (id int primary key); insert into painter select generate_series(1, 100);`,
   tables: { canvas: {}, painter: {} },
   rules: { canvas: { read: true, room: { exists: { from: "painter", where: ["id", "=", { auth: "sub" }] } } } },
 };
