@@ -111,6 +111,21 @@ func TestARoomFollowsItsRuleLive(t *testing.T) {
 	w.until("the node has forgotten the rooms", func() bool { return w.stat("presence_rooms")+w.stat("presence_seats") == 0 })
 }
 
+func TestAUserWhoseSessionEndsLeavesEveryRoom(t *testing.T) {
+	t.Parallel()
+	pages := pagesWithRooms("true")
+	pages.ddl += "; INSERT INTO member VALUES (0, 1), (0, 2)"
+	pages.config = strings.Replace(pages.config, `"member": {"read": true}`,
+		`"member": {"session": {"while": {"and": [["team", "=", 0], ["person", "=", {"auth": "sub"}]]}}}`, 1)
+	w := start(t, pages, devcluster.Options{})
+	hers, his := w.connect(1, client.Options{}).enter("page", 1), w.connect(2, client.Options{}).enter("page", 1)
+	hers.sees("2{}")
+	his.sees("1{}")
+	w.exec("DELETE FROM member WHERE team = 0 AND person = 2")
+	hers.sees("")
+	w.until("he is shown nobody", func() bool { return !his.Presence().Inside })
+}
+
 func TestARoomSpansNodesAndOutlivesOne(t *testing.T) {
 	t.Parallel()
 	w := start(t, pagesWithRooms(unlessArchived), devcluster.Options{Nodes: 3, CarriedLog: true})

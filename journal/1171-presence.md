@@ -13,7 +13,7 @@ The gate is an ordinary view: "this row exists, and meets both rules". It has a 
 News is numbered, a gap asks for the whole room, and a source that is silent for 7 s is forgotten. So the leading tab only passes messages on, which is 200 bytes of the gzipped main bundle.
 
 **The node calls the roll, and seats answer.** A timer in the client would not do, since browsers slow a hidden tab's timers to one a minute. A WebSocket ping would not either: it says nothing of one frozen tab among several.
-An answer also says how much the client has read. That bounds the news ahead of a patch on a slow network to 16 KiB, where the kernel's buffers would take megabytes.
+An answer also says how much the client has read. That bounds the news ahead of a patch on a slow network to 16 KiB or two messages, where the kernel's buffers would take megabytes.
 
 **A member has the same id on every node,** made from its user and a name that its client draws. The higher sequence number wins, so a client that moves replaces its own ghost at once.
 
@@ -51,3 +51,4 @@ Nearly all of a move's time is the two gaps of 25 ms, one on each node.
 ## What it does not do
 
 A revocation reaches a room as a commit reaches a view. On a node without news from Postgres, rows stop but cursors would go on, so such a node closes its rooms after 10 s.
+Likewise a seat is taken out if its own gate falls far behind.

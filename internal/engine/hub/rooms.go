@@ -26,6 +26,7 @@ type RoomGate struct {
 
 	schema    *rollover.Version // that it was compiled under, or nil
 	newClaims bool
+	lagging   bool // its view must move on before it admits again
 	room      string
 	misfit    error
 	view      [1]registry.Use // may have none
@@ -44,11 +45,17 @@ func (g *Group) WatchRoom(table string, key query.Values, tell func(string, *pro
 // Release ends the gate.
 func (r *RoomGate) Release() {
 	if g := r.group; r.tell != nil {
-		r.tell("", errRoomUnknown)
+		r.tell("", nil)
 		r.tell, g.rooms = nil, slices.DeleteFunc(g.rooms, func(other *RoomGate) bool { return other == r })
 		g.hub.queue.Cancel(&r.task)
 		r.bind(nil, query.RoomGate{})
 	}
+}
+
+func (r *RoomGate) giveUp() {
+	tell := r.tell
+	r.Release()
+	tell("", errRoomUnknown)
 }
 
 // reviewRooms follows the group's first patch, which shows that it has a session, and each change of its claims or of the schema.
@@ -69,8 +76,14 @@ func (r *RoomGate) enqueue(class sched.Class) {
 // Payer implements registry.Subscriber.
 func (r *RoomGate) Payer(class sched.Class) *sched.Client { return r.group.Payer(class) }
 
-// RowsChanged implements registry.Subscriber. A gate has no rows.
-func (r *RoomGate) RowsChanged(registry.ID, registry.News, time.Duration) {}
+// RowsChanged implements registry.Subscriber. A gate has no rows, so any news means that its view has long been behind.
+func (r *RoomGate) RowsChanged(_ registry.ID, news registry.News, _ time.Duration) {
+	if news != registry.NoNews {
+		r.lagging = true
+		r.tell("", nil)
+		r.StateChanged()
+	}
+}
 
 // StateChanged implements registry.Subscriber.
 func (r *RoomGate) StateChanged() { r.enqueue(sched.Upkeep) }
@@ -115,11 +128,12 @@ func (r *RoomGate) tellFact() {
 	default:
 		span := views.Span(0)
 		span.Narrow(gate.View)
-		if _, committed := views.Whole(span); committed {
+		if _, committed := views.Whole(span); committed && (!r.lagging || span.Slowest == nil) {
 			r.tell(r.room, nil)
 		} else {
 			views.Await(span.Slowest, r)
 		}
+		r.lagging = false
 	}
 }
 
@@ -169,7 +183,7 @@ func (s *roomStep) Finish(err error) {
 	case r.tell == nil:
 	case err != nil:
 		logRoomBug(err)
-		r.Release()
+		r.giveUp()
 	case s.schema == schemas.Latest && !s.schema.Outdated():
 		r.misfit = s.misfit
 		r.bind(schemas.Join(), s.gate)

@@ -153,14 +153,20 @@ func (u *user) shed(bytes int, sizeOf func(*registry.View) int, reason error) {
 	}
 	isOpen := func(v victim) int { return int(bit(v.expires == 0)) }
 	slices.SortStableFunc(victims, func(a, b victim) int { return cmp.Or(isOpen(a)-isOpen(b), b.size-a.size) })
-	for target := u.Memory - bytes; len(victims) > 0; victims = victims[1:] {
+	target := u.Memory - bytes
+	for ; len(victims) > 0; victims = victims[1:] {
 		if v := victims[0]; v.expires != 0 {
 			v.drop()
 		} else {
 			v.refuse(reason)
 		}
 		if u.Memory <= target {
-			break
+			return
+		}
+	}
+	for _, g := range u.groups { // the rest is held by its rooms
+		for len(g.rooms) > 0 {
+			g.rooms[0].giveUp()
 		}
 	}
 }

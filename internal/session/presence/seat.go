@@ -19,6 +19,7 @@ type seat struct {
 	room    *room // while its gate holds
 	inside  bool
 	refusal *protocol.Error // that the client was last told, unless it is inside
+	refused time.Time       // when it was
 	doubted time.Time       // since when its gate is being worked out again
 }
 
@@ -124,7 +125,7 @@ func (s *seat) stepOut() {
 
 func (s *seat) keepOut(why *protocol.Error) {
 	if s.stepOut(); s.refusal == nil || *s.refusal != *why {
-		s.refusal = why
+		s.refusal, s.refused = why, time.Now()
 		s.repeatAnswer()
 	}
 }
@@ -146,6 +147,8 @@ func (s *seat) sweep(now time.Time) {
 	switch {
 	case now.Sub(s.heard) >= lease:
 		s.end(errLapsed)
+	case s.refusal != nil && s.refusal.Code == protocol.Unavailable && now.Sub(s.refused) >= lease:
+		s.end(errLapsed) // its gate may have failed for good, and entering again makes another
 	case !s.doubted.IsZero() && now.Sub(s.doubted) >= longestDoubt:
 		s.judge(verdict{refusal: errDoubt}, now)
 	case s.room != nil:
