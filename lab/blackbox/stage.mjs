@@ -146,9 +146,10 @@ class Device {
     this.writes.push(w);
     const write = make({ owner: this.user, device: this.id, tag: w.tag, part: 0 });
     write.queued.then((queued) => (w.queued = queued));
-    w.settled = write.outcome.then(({ status, code, message }) =>
+    w.settled = write.outcome.then(({ status, code, message, value }) =>
       Object.assign(w, {
         status,
+        value,
         code,
         message,
         end: Date.now(),

@@ -67,16 +67,29 @@ export const KINDS = {
   /** Its table is the one that gets locked. */
   shelves: [[1], saved, (tx, t) => plain(tx, t, 1, `update shelf set n = n + 1 where id = ${+t.device}`)],
 };
-export const guesses = Object.fromEntries(Object.keys(KINDS).map((kind) => [kind, () => {}]));
+/** It uses only the operations of `tx`, and so comes to share transactions. */
+const traces = async (tx, { fails, ...t }) => {
+  await tx.insert("trace", { ...t, part: 1 });
+  await tx.insert("trace", { ...t, part: fails === "constraint" ? -1 : 2 });
+  return fails === "throws" ? refuse() : `${t.device} ${t.tag}`;
+};
+export const guesses = Object.fromEntries(["traces", ...Object.keys(KINDS)].map((kind) => [kind, () => {}]));
 
 if (role === "backend") {
   const int = { kind: "int", name: "int4" },
-    schema = { counter: { key: ["id"], columns: { id: int, n: int } } };
+    schema = {
+      counter: { key: ["id"], columns: { id: int, n: int } },
+      trace: {
+        key: ["id"],
+        columns: { id: { kind: "int", name: "int8", serial: true }, owner: int, device: int, tag: int, part: int },
+      },
+    };
   q = queries(schema);
   pool = new (need("pg").Pool)({ connectionString: url, max: 16 })
     .on("error", () => {})
     .on("connect", (client) => client.on("error", () => {}));
   const mutators = Object.fromEntries(Object.entries(KINDS).map(([kind, [, , code]]) => [kind, code]));
+  mutators.traces = traces;
   if (plant === "half-commit") mutators.commits = async (tx, t) => (await pool.query(insert(t, 1)), plain(tx, t, 2, 3));
   if (plant === "stale-read")
     mutators.counts = async (tx, t) =>

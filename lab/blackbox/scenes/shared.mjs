@@ -60,7 +60,8 @@ await stage({
     for (const d of s.devices.slice(0, 4))
       d.watch("dials", q.dial, "select person from dial order by id", (row) => row.person);
     const writers = [...s.devices],
-      callers = [1, 2, 3, 4].map((i) => s.device(USERS + i, { mutators: guesses }));
+      callers = [1, 2, 3, 4].map((i) => s.device(USERS + i, { mutators: guesses })),
+      plain = Array.from({ length: 24 }, (_, i) => s.device(USERS + 5 + i, { mutators: guesses, url: c.urls }));
     await s.converge("the start");
 
     /** Each operation is a verb, a table and a row. `earlier` is the write whose card is the parent of this one's. */
@@ -146,6 +147,18 @@ await stage({
           d.write(kind, (trace) => d.client.mutate[kind](trace), { parts: KINDS[kind][0], right: KINDS[kind][1] });
         }
       });
+    s.every(100, (rng) => {
+      for (const d of plain)
+        for (let n = d.idle ? rng.int(1, 4) : 0; n > 0; n--) {
+          const fails = rng.next() < 0.004 ? rng.pick(["throws", "constraint"]) : undefined;
+          const hasOwnValue = (w) => saved(w) && w.value === `${d.id} ${w.tag}`;
+          d.write(
+            "traces",
+            (trace) => d.client.mutate.traces({ ...trace, fails }),
+            fails ? { parts: [], right: refused("mutator") } : { parts: [1, 2], right: hasOwnValue },
+          );
+        }
+    });
     s.every(50, (rng) => {
       const user = 4 * rng.int(1, USERS / 4),
         id = place(SHIFTING, user);
@@ -183,7 +196,7 @@ await stage({
   judge(s, commits) {
     const crews = new Set(),
       seats = new Map(),
-      shared = { by_users: 0, by_one: 0, most_users: 0 };
+      shared = { by_users: 0, by_one: 0, most_users: 0, mutators_by_users: 0 };
     for (const { changes } of commits) {
       const writes = [];
       for (const [table, old, row] of changes) {
@@ -197,6 +210,8 @@ await stage({
         if (table === "card" && row.seen)
           s.wrong("nothing-carries-over", `the trigger of card ${row._} found another user's setting`);
       }
+      const calls = changes.flatMap(([table, , row]) => (table === "trace" && row.part === 1 ? row.owner : []));
+      if (new Set(calls).size > 1) shared.mutators_by_users += calls.length;
       const users = new Set(writes.map(({ user }) => user)).size;
       if (writes.length > 1) shared[users > 1 ? "by_users" : "by_one"] += writes.length;
       shared.most_users = Math.max(shared.most_users, users);
@@ -215,6 +230,7 @@ await stage({
         s.wrong("whole-or-nothing", `${w.what}; it did ${JSON.stringify(did)}, and not ${JSON.stringify(meant)}`);
     }
     s.figures.writes_in_shared_commits = shared;
-    if (shared.by_users < 100 || shared.by_one < 100) s.wrong("harness", "too few writes shared a transaction");
+    if (shared.by_users < 100 || shared.by_one < 100 || shared.mutators_by_users < 100)
+      s.wrong("harness", "too few writes shared a transaction");
   },
 });
