@@ -11,6 +11,7 @@ import {
   idsOf,
   blockName,
   namedBlock,
+  needsOf,
   wasGiven,
   withRealIds,
   type RealIds,
@@ -103,8 +104,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (fresh.length === 0) return;
     const all = [...Object.entries(state.ids ?? {}), ...fresh];
     const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || hasAny(ids);
-    const idle = state.settled >= writes.last();
-    const kept = idle ? all.filter(worthKeeping).slice(-BLOCKS_KEPT) : all.slice(-OUTCOMES_KEPT);
+    const needed = new Set([
+      ...writes.pending().flatMap((write) => (write.number! > state.settled ? needsOf(write) : [])),
+      ...all
+        .filter(worthKeeping)
+        .slice(-BLOCKS_KEPT)
+        .map(([block]) => Number(block)),
+    ]);
+    const kept = all.filter(([block]) => needed.has(Number(block)));
     state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
     noteMakers(state, makers);
   }

@@ -8,7 +8,7 @@ import { omitted } from "./omitted.ts";
 import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
-import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
+import { idsOf, needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
@@ -189,9 +189,8 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
   const { replica, claims } = scene;
   const mark = replica.mark;
   // A write that uses the id of a row that was not saved is going to be rejected, and shows nothing.
-  const body: WriteBody = scene.ids
-    ? JSON.parse(withRealIds(JSON.stringify(write.body), scene.ids) ?? "{}")
-    : write.body;
+  const body: WriteBody =
+    needsOf(write).length > 0 ? JSON.parse(withRealIds(JSON.stringify(write.body), scene.ids) ?? "{}") : write.body;
   const mutator = own(scene.mutators, body.mutator ?? "");
   if (!mutator || write.stuck) {
     try {

@@ -129,6 +129,13 @@ export function idsIn(json: string, settled?: SettledIds): string[] {
   return ids;
 }
 
+/** The other writes' blocks whose ids a write may have. A long queue asks at each patch, so the answer is kept. */
+export const needsOf = (write: { body: { block?: number; uses?: readonly number[] }; needs?: number[] }): number[] =>
+  (write.needs ??= [
+    ...(write.body.uses ?? []).map(namedBlock),
+    ...idsIn(JSON.stringify(write.body)).map(blockOf),
+  ].filter((block) => block !== write.body.block));
+
 /** Returns a write's next temporary id, for a table as Postgres names it. */
 export type NewId = (table: string) => number;
 
