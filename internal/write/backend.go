@@ -18,6 +18,8 @@ const (
 	backendRequests = 64 // at once, from one node
 	// hangingRequests is far below a backend's usual pool of 10 connections, which writes that hang would otherwise fill.
 	hangingRequests = 2
+	// backendGroups is below that too. A group waits for Postgres half of its time, so fewer leave the backend idle.
+	backendGroups = 8
 )
 
 // backend is the app's server for named mutators. docs/writes.md is its contract.
@@ -59,10 +61,12 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 }
 
 func newBackend(url, secret string) *backend {
-	return &backend{
+	b := &backend{
 		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests),
 		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
+	b.groups = backendGroups
+	return b
 }
 
 // keptAnswer is what a backend has said of a write that it ran behind others. It says nothing about another history or ledger.

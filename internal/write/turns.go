@@ -23,12 +23,13 @@ type places struct {
 	lingering               semaphore // for those of the patient attempts that wait long for a lock
 	users, patientUsers     turns
 	kept                    debts
+	groups                  int // that may run or wait at once
 }
 
 func newPlaces(size int) *places {
 	return &places{
 		all: make(semaphore, size), demanding: make(semaphore, max(size*3/4, (size+1)/2)), patient: make(semaphore, (size+1)/2),
-		lingering: make(semaphore, (size+7)/8),
+		lingering: make(semaphore, (size+7)/8), groups: writesForUser,
 	}
 }
 
@@ -40,7 +41,11 @@ func (p *places) take(ctx context.Context, user string, patient bool) (leave fun
 	} else if user != sharers && p.kept.add(user, 0, heavyBurst) > heavyBurst {
 		shared = []semaphore{p.demanding, p.all}
 	}
-	needed, held := append([]semaphore{users.enter(user)}, shared...), 0
+	most := writesForUser
+	if user == sharers {
+		most = p.groups
+	}
+	needed, held := append([]semaphore{users.enter(user, most)}, shared...), 0
 	release := func() {
 		for _, s := range needed[:held] {
 			s.release()
@@ -73,7 +78,7 @@ type turn struct {
 	writes int
 }
 
-func (t *turns) enter(user string) semaphore {
+func (t *turns) enter(user string, most int) semaphore {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.users == nil {
@@ -82,7 +87,7 @@ func (t *turns) enter(user string) semaphore {
 	u := t.users[user]
 	u.writes++
 	if u.semaphore == nil {
-		u.semaphore = make(semaphore, writesForUser)
+		u.semaphore = make(semaphore, most)
 	}
 	t.users[user] = u
 	return u.semaphore

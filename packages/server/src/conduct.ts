@@ -2,10 +2,8 @@
  * Finds the mutators that may share a transaction. A run is plain if it makes a few operations with `tx`, runs no SQL of its own,
  * and waits for nothing else. It then has no way to notice other writes in its transaction, and does not hold them up.
  */
-import { isPending } from "./helpers.ts";
 
 const mostOperations = 16;
-const mostPromises = 512;
 
 /** A mutator counts as plain once so many runs were, until one is not. */
 const runsToTrust = 16;
@@ -18,7 +16,9 @@ export class Conduct {
   readonly written: Written[] = [];
   /** Is called once a run that shares its transaction proves not to be plain. Other runs have none. */
   readonly abandon: (() => void) | undefined;
-  readonly #promises: Promise<unknown>[] = [];
+  /** The promises that it has made, and that have not settled. */
+  readonly pending = new Set<object>();
+  #watched = false;
   #operations = 0;
   #strayed = false;
 
@@ -26,9 +26,9 @@ export class Conduct {
     this.abandon = abandon;
   }
 
-  /** Without Node's hooks no promise is noted, and nothing is known. */
+  /** Without Node's hooks nothing is noted, and so nothing known. */
   get plain(): boolean {
-    return !this.#strayed && this.#promises.length > 0;
+    return !this.#strayed && this.#watched;
   }
 
   stray(): void {
@@ -42,13 +42,14 @@ export class Conduct {
 
   /** Takes what Node's hook is told of. Writing to the console makes a tick. */
   noteResource(type: string, resource: object): void {
-    if (type === "PROMISE") this.#promises.push(resource as Promise<unknown>);
-    if ((type !== "PROMISE" && type !== "TickObject") || this.#promises.length > mostPromises) this.stray();
+    this.#watched = true;
+    if (type === "PROMISE") this.pending.add(resource);
+    else if (type !== "TickObject") this.stray();
   }
 
   /** Whether the mutator, which has returned, may have left work running. Unlike `Helpers`, this needs no stack traces. */
   hasLeftWork(): boolean {
-    const left = this.#promises.some(isPending);
+    const left = this.pending.size > 0;
     if (left) this.stray();
     return left;
   }

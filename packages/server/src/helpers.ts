@@ -15,7 +15,7 @@ export const now = globalThis.performance?.now.bind(globalThis.performance) ?? D
 export const pause = () => new Promise<void>((resolve) => setTimeout(resolve, 2));
 
 /** Asking the promise itself, with `then`, would hide its failure from Node. */
-export function isPending(promise: Promise<unknown>): boolean {
+function isPending(promise: Promise<unknown>): boolean {
   const options = { depth: 0, maxStringLength: 0, customInspect: false, colors: false };
   return /^[^{]*\{\s*<pending>/.test(process.getBuiltinModule("node:util").inspect(promise, options));
 }

@@ -56,11 +56,17 @@ const servesOthers = (type: string, resource: object) =>
 const reportsAnyway = () =>
   /--unhandled-rejections[= ](strict|warn)(?!-)/.test([process.env.NODE_OPTIONS, ...process.execArgv].join(" "));
 
+function noteSettled(promise: Promise<unknown>): void {
+  const mark = Marked.get(promise);
+  if (!mark?.inner) mark?.trace.conduct?.pending.delete(promise);
+}
+
 /** Watches the process while any mutator runs. */
 class Watcher {
   readonly #node: typeof AsyncHooks;
   readonly #hook: AsyncHooks.AsyncHook;
   #running = 0;
+  #stopSettling: Function | undefined;
 
   constructor(node: typeof AsyncHooks) {
     this.#node = node;
@@ -89,11 +95,17 @@ class Watcher {
   async follow<T>(trace: Trace, work: () => Promise<T>): Promise<T> {
     const root = new this.#node.AsyncResource("levada.mutator");
     Marked.set(root, { trace, savepoint: 0 });
-    if (this.#running++ === 0) this.#watchIfNeeded();
+    if (this.#running++ === 0) {
+      this.#watchIfNeeded();
+      this.#stopSettling = process.getBuiltinModule("node:v8").promiseHooks.onSettled(noteSettled);
+    }
     try {
       return await root.runInAsyncScope(work);
     } finally {
-      if (--this.#running === 0) this.#watchIfNeeded();
+      if (--this.#running === 0) {
+        this.#watchIfNeeded();
+        this.#stopSettling!();
+      }
     }
   }
 
