@@ -201,6 +201,10 @@ async function decide<S extends Schema>(
   }
   if (isDeadlock(conflict) || options.isolation === "read committed" || !budget.free) throw conflict;
 
+  const frozen = conflict instanceof TableRewritten && (await rewrites.tablesToFreeze());
+  const settled = frozen && (await budget.spend(timeoutOf(options), () => run({ tables: frozen })));
+  if (settled) return settled;
+
   if ((await claim(options, call.ticket, session, { rehearsal: true })) === undefined) return { outcome: "done" };
   restartClock();
   const choices = await rehearse(options, call, session, trial);

@@ -132,12 +132,13 @@ const mostRepeatsForTables = 3;
 /**
  * Lists the changes that may matter to this transaction. No lock holds off a GRANT, so a table
  * that is `held` goes by its name alone, and one that was locked `late` by its name, file, definition and the names of its columns.
+ * One that is `frozen` has the rows that the snapshot shows, whatever its name has become.
  *
  * The locks tell what was used, even if the snapshot does not know of it. A rollback to a savepoint gives up locks, but keeps
  * the counts of scans, so those are asked of each table that was altered, and of the one that has its name now. Views,
  * partitioned tables and functions have no counts. A view goes by its name and definition, since a GRANT alters it too.
  */
-const changes = (oldest: string, held: unknown[], late: unknown[]) => `
+const changes = (oldest: string, held: unknown[], late: unknown[], frozen: unknown[]) => `
   WITH late AS (
     SELECT oid FROM ${tables} t WHERE ${late.length > 0} AND name = ANY (${list(late)})
       AND relfilenode = coalesce(pg_relation_filenode(oid), 0) AND ${latestName("oid", "relnatts + 1")} IS NULL
@@ -158,7 +159,8 @@ const changes = (oldest: string, held: unknown[], late: unknown[]) => `
       WHERE ${scanned("relation")} OR pg_relation_filenode(relation) IS NULL
   )
     SELECT now.identity AS name, used FROM candidates, pg_identify_object('pg_catalog.pg_class'::regclass, relation, 0) now
-    WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp' AND now.identity <> ALL (
+    WHERE now.type IN ('table', 'materialized view', 'view') AND now.schema !~ '^pg_temp'
+      AND relation::text <> ALL (${list(frozen)}) AND now.identity <> ALL (
       SELECT name FROM ${tables} t WHERE oid = relation
         AND (relkind = 'm' OR oid NOT IN (TABLE altered)
           OR (name = ANY (${list(held)}) OR (relkind = 'v' OR oid IN (TABLE late)) AND oid NOT IN (TABLE redefined))
@@ -215,6 +217,8 @@ export class Rewrites {
   #locked: unknown[] = [];
   /** The others, which the role may not name in a LOCK, and reaches only through a view or a SECURITY DEFINER function. */
   #lockedLate: unknown[] = [];
+  /** The ids of the relations that nobody else could change from before this run's snapshot on. */
+  #frozen: unknown[] = [];
   /** The shapes that the suspects have in this run's snapshot. */
   #shapes: unknown[] = [];
   /** The names for which a run has been repeated with no proof of their use. Each gets one repeat, or a job could always win. */
@@ -279,9 +283,25 @@ export class Rewrites {
     if (this.#suspects.length === 0) return;
     const rows = await this.#ask(
       `${share(this.#lockedLate)};
-       SELECT ${shape} AS shape FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm'`,
+       SELECT ${shape} AS shape, NULL AS frozen FROM ${tables} t WHERE name = ANY (${list(this.#suspects)}) AND relkind <> 'm'
+       UNION ALL SELECT NULL, relation::text FROM pg_catalog.pg_lock_status()
+       WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'ExclusiveLock'`,
     );
-    this.#shapes = rows.map((row) => row.shape);
+    this.#shapes = rows.flatMap((row) => row.shape ?? []);
+    this.#frozen = rows.flatMap((row) => row.frozen ?? []);
+  }
+
+  /**
+   * No lock holds off the renaming of a schema. But a name that leads to another table does no harm if nobody has written that
+   * table since the snapshot. So this lists the suspects and their namesakes, for a last run that locks them against writers.
+   */
+  async tablesToFreeze(): Promise<string> {
+    const rows = await this.#ask(
+      `SELECT name FROM ${tables} t
+       WHERE relname IN (SELECT (parse_ident(suspect))[2] FROM unnest(${list(this.#suspects)}) suspect) AND relkind <> 'm'
+         AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE') ORDER BY oid`,
+    );
+    return rows.map((row) => row.name).join(", ");
   }
 
   /**
@@ -359,7 +379,7 @@ export class Rewrites {
          CASE WHEN name = ANY (${list(this.#suspects)}) THEN ${shape} = ANY (${list(this.#shapes)})
            AND NOT ${swappable((table) => recent(`${table}.schema_xmin`))} END AS intact
        FROM ${tables} t JOIN versions v USING (oid)
-       WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p')
+       WHERE oid = ANY (ARRAY(TABLE read)) AND (${recent("v.xmin")} OR relkind = 'p') AND oid::text <> ALL (${list(this.#frozen)})
        UNION SELECT name, false, (name, xmin)::text, false FROM ${functions} f WHERE ${recent("xmin")}
        UNION SELECT format('%s (%s)', relation::regclass, name), false, (relation, name, xmin)::text, false FROM (
          SELECT tgrelid, tgname, xmin FROM pg_catalog.pg_trigger UNION ALL SELECT polrelid, polname, xmin FROM pg_catalog.pg_policy
@@ -383,7 +403,7 @@ export class Rewrites {
   }
 
   #changes(oldest: string): string {
-    const found = `${changes(oldest, this.#locked, this.#lockedLate)} UNION ALL ${attachments(oldest)}`;
+    const found = `${changes(oldest, this.#locked, this.#lockedLate, this.#frozen)} UNION ALL ${attachments(oldest)}`;
     return unexcused(found, this.#excused, this.#heedsFootprints ? [...this.#footprints] : undefined);
   }
 
