@@ -61,7 +61,7 @@ await stage({
       d.watch("dials", q.dial, "select person from dial order by id", (row) => row.person);
     const writers = [...s.devices],
       callers = [1, 2, 3, 4].map((i) => s.device(USERS + i, { mutators: guesses })),
-      plain = Array.from({ length: 24 }, (_, i) => s.device(USERS + 5 + i, { mutators: guesses, url: c.urls }));
+      plain = Array.from({ length: 96 }, (_, i) => s.device(USERS + 5 + i, { mutators: guesses, url: c.urls }));
     await s.converge("the start");
 
     /** Each operation is a verb, a table and a row. `earlier` is the write whose card is the parent of this one's. */
