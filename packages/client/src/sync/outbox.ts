@@ -104,13 +104,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (fresh.length === 0) return;
     const all = [...Object.entries(state.ids ?? {}), ...fresh];
     const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || hasAny(ids);
-    const needed = new Set([
-      ...writes.pending().flatMap((write) => (write.number! > state.settled ? needsOf(write) : [])),
-      ...all
+    const needed = new Set(
+      all
         .filter(worthKeeping)
         .slice(-BLOCKS_KEPT)
         .map(([block]) => Number(block)),
-    ]);
+    );
+    for (const write of writes.pending())
+      if (write.number! > state.settled) for (const block of needsOf(write)) needed.add(block);
     const kept = all.filter(([block]) => needed.has(Number(block)));
     state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
     noteMakers(state, makers);

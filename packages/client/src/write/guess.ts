@@ -133,10 +133,15 @@ export function insertedId(schema: Schema, { insert = "", row }: Op): number | b
 }
 
 /** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
+/** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */
+const inserted = new WeakMap<Op, Parameters<Replica["guess"]>>();
+
 function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   const name = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
   if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
   const table = replica.table(name);
+  const shown = inserted.get(op);
+  if (shown?.[0] === table && !table.forGuess(shown[1])) return replica.guess(...shown);
   const { key, columns } = table.layout;
   const given = new Map(
     // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
@@ -172,7 +177,9 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
-  replica.guess(table, id, table.parse(cells.map(cell).join(""), lacks ? absent : undefined));
+  const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined);
+  if (op.insert) inserted.set(op, [table, id, row]);
+  replica.guess(table, id, row);
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
