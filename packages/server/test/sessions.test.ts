@@ -1,0 +1,39 @@
+import { queries } from "@levada/client";
+import { expect, test } from "vitest";
+import { WebSocket } from "ws";
+import { tokenFor } from "../../client/test/rig.ts";
+import { prefetch } from "../src/index.ts";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+test("a mutator that ends its session is the last of its queue to be saved, and nothing is read until that is back", async () => {
+  const ddl = `CREATE TABLE account (id int PRIMARY KEY, active bool); INSERT INTO account VALUES (1, true);
+    CREATE TABLE entry (id int PRIMARY KEY)`;
+  const mine = ["id", "=", { auth: "sub" }];
+  const rules = { account: { session: { while: { and: [mine, ["active", "=", true]] } } }, entry: { read: true } };
+  const mutators = {
+    add: async (tx: any, id: number) => void (await tx.insert("entry", { id })),
+    stay: (tx: any, active: boolean) => tx.update("account", { id: 1, active }),
+  };
+  const { rig, schema, connect } = await startWorldWithBackend(ddl, ["account", "entry"], mutators, { rules });
+  const client: any = connect({ mutators: { add() {}, stay() {} } });
+  const page = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, timeoutMs: 60_000 };
+  const [headers, entries] = [new Headers({ cookie: "a" }), (queries(schema) as any).entry];
+  const prefetched = async () => Object.keys((await prefetch({ ...page, headers, queries: [entries] })).answers).length;
+
+  for (let id = 0; id < 20; id++) await (client.mutate.stay(true), client.mutate.add(id).outcome); // both seem plain
+  client.setOffline(true);
+  const add = (from: number) => Array.from({ length: 70 }, (_, n) => client.mutate.add(from + n));
+  const writes = [...add(100), client.mutate.stay(false), ...add(200)];
+  client.setOffline(false);
+  await expect
+    .poll(() => client.status.current.error)
+    .toEqual({ code: "unauthorized", message: "the session has ended" });
+  expect(await rig.saved("SELECT max(id) FROM entry")).toEqual(["169"]);
+  expect(await prefetched()).toBe(0);
+
+  await rig.sql("UPDATE account SET active = true");
+  const outcomes = await Promise.all(writes.map((write) => write.outcome));
+  expect(outcomes.filter(({ status }) => status !== "saved")).toEqual([]);
+  expect(await prefetched()).toBe(1);
+  expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["160"]);
+});
