@@ -490,3 +490,8 @@ That write now closes the socket in the same way, with the true cause. With that
 ## Seed 720931, after that mend
 
 One run, with four failovers to an asynchronous standby, on a busy machine. It held.
+
+## Seed 115001, the scene `shared`, with plain mutators
+
+Two runs. The first broke no promise, but failed its new test of coverage: of 24 callers' 5,107 mutators, only 32 shared a commit with another user's, since so few callers seldom queue.
+With 96 callers and the same seed, 275 did, and all held through six faults. The machine's load was 99.
