@@ -52,10 +52,13 @@ Single runs of `lab/ceilings writes -rows 600000 -seconds 4`, with 500 users, on
 | rows with a trigger, in groups (6,000 before) | 15,500 | 0.47 | 162 | 1.4 |
 | rows with serial ids, whose results one statement keeps for a whole group (14,900 before) | 20,400 | **0.33** | 117 | 1.2; **6.2** |
 
+A second run of the mutators gave 4,900 a second, or 0.21 of a pgbench of 23,600. Against pgbench's best run, 5,100 would be just under 0.15.
+With Postgres over 2 ms away, a drag by mutator settles in 76 ms at p99 from Go, 20 from TypeScript, and 64 through Drizzle.
+
 ## The TypeScript client's queue of serial ids
 
 At each patch it rebuilt tables of up to 20,000 real ids, and printed and parsed each pending write. It now keeps the last 500 and those that pending writes name, and reuses the row of a pending insert.
-Side by side on the busy machine, that took 4.7 s in place of 8.1. The first half alone gained nothing that we could measure on quiet cores (6.0 s against 6.2).
+Side by side on the busy machine, three pairs of runs took 4.7, 4.8 and 6.1 s in place of 8.1, 9.1 and 11.7. The bound of 2 s is still missed. The first half alone gained nothing that we could measure on quiet cores (6.0 s against 6.2).
 
 ## What is left
 
