@@ -1,8 +1,12 @@
 import { defineConfig } from "vitest/config";
 import { LastWords } from "./packages/testing/reporter.ts";
 
-/** By mode, what only `make known` and `make browser` run. The tests of open bugs are expected to fail. */
-const apart: Record<string, string> = { known: "packages/**/*.known.ts", measure: "lab/browser/measure.ts" };
+/** By mode, what runs only when asked for. The tests of open bugs are expected to fail. */
+const apart: Record<string, string> = {
+  known: "packages/**/*.known.ts",
+  measure: "lab/browser/measure.ts",
+  trial: "lab/browser/trial.ts",
+};
 
 export default defineConfig(({ mode }) => ({
   test: {

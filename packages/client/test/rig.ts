@@ -58,6 +58,8 @@ export type Rig = Awaited<ReturnType<typeof startRig>>;
 export async function startRig(options: {
   sql: string;
   nodes?: number;
+  /** The nodes carry the log themselves. */
+  equal?: boolean;
   more?: string[];
   env?: object;
   queries?: object;
@@ -89,6 +91,7 @@ export async function startRig(options: {
     binary,
     sql: tables + sql,
     nodes,
+    equal: options.equal,
     config,
   });
   keepLogs(files);

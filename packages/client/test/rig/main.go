@@ -24,6 +24,7 @@ type request struct {
 	SQL    string
 	Node   int
 	Nodes  int
+	Equal  bool // the nodes carry the log themselves
 	Binary string
 	Config json.RawMessage
 	Dir    string // of histories
@@ -106,8 +107,12 @@ func (r *rig) start(ctx context.Context, q request) (started map[string]any, err
 		return nil, err
 	}
 	r.rules = config.Rules
+	apart := min(q.Nodes-1, 1)
+	if q.Equal {
+		apart = 0
+	}
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: q.Binary, Config: q.Config, Nodes: q.Nodes, LogServers: min(q.Nodes-1, 1), Tailers: min(q.Nodes-1, 1),
+		Binary: q.Binary, Config: q.Config, Nodes: q.Nodes, CarriedLog: q.Equal, LogServers: apart, Tailers: apart,
 		Prepare: func(ctx context.Context, url string) error {
 			_, err := sql(ctx, url, q.SQL)
 			return err
