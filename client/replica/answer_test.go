@@ -45,7 +45,28 @@ func (b board) write(op protocol.Op, id, post, by int) {
 }
 
 func TestAnAnswerThatReusesTheLastEqualsAFreshOne(t *testing.T) {
-	b, random := newBoard(t, 5), rand.New(rand.NewPCG(1, 2))
+	const commented = `{"exists": {"from": "comment", "on": {"post": "id"}, "where": {"exists": {"from": "person", "on": {"id": "by"}}}}}`
+	t.Run("relations", func(t *testing.T) { compareWithFreshAnswers(t, newBoard(t, 5)) })
+	for name, clauses := range map[string]string{
+		"no limit":   `"where": ["by", "<", 5]`,
+		"one":        `"where": ["by", "!=", 3], "limit": 1`,
+		"cursor":     `"after": {"post": 6}, "limit": 3`,
+		"exists":     `"where": {"or": [["by", "=", 1], ` + commented + `]}, "limit": 2`,
+		"not exists": `"where": {"not": ` + commented + `}, "limit": 3`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBoard(t, 0)
+			var err error
+			if b.query, err = b.Compile([]byte(`{"from": "post", "order": [["post", "desc"]], `+clauses+`}`), nil, nil); err != nil {
+				t.Fatal(err)
+			}
+			compareWithFreshAnswers(t, b)
+		})
+	}
+}
+
+func compareWithFreshAnswers(t *testing.T, b board) {
+	random := rand.New(rand.NewPCG(1, 2))
 	var answer []Row
 	for step := range 3000 {
 		for range 1 + random.IntN(2) {
@@ -64,7 +85,10 @@ func TestAnAnswerThatReusesTheLastEqualsAFreshOne(t *testing.T) {
 		for i := range unindexed.tables {
 			unindexed.tables[i].indexes = nil
 		}
-		if answer = b.Answer(b.query, answer); !Equal(answer, unindexed.Answer(b.query, nil)) {
+		if b.Affects(b.query) {
+			answer = b.Answer(b.query, answer)
+		}
+		if !Equal(answer, unindexed.Answer(b.query, nil)) {
 			t.Fatalf("the answers differ at step %d", step)
 		}
 		b.Forget()

@@ -10,10 +10,9 @@ class WatchedSocket extends WebSocket {
   constructor(...args: ConstructorParameters<typeof WebSocket>) {
     super(...args);
     this.addEventListener("message", ({ data }) => {
-      const flags = typeof data === "string" ? 0 : new Uint8Array(data)[1]!;
-      if (flags & 1) note("first", new URL(this.url).host);
-      if (flags & 2) note("reset");
-      if (flags & 64) note("edits");
+      if (typeof data === "string") return data.includes('"welcome"') && note("welcome", new URL(this.url).host);
+      const [kind, flags] = new Uint8Array(data);
+      if (kind === 1 && flags! & 64) note("edits"); // a deflated patch is of another kind, and is not counted
     });
   }
 }

@@ -184,7 +184,7 @@ test("tabs show what SQL gives, through reloads and the loss of a node", { timeo
   }
   let stored = 0;
   for (let round = 0; round < Number(ROUNDS); round++) {
-    const node = rig.addresses.indexOf(seen["first"]!.at(-1)!);
+    const node = rig.addresses.indexOf(seen["welcome"]!.at(-1)!);
     const [fault, cure] = round % 3 === 2 ? ["pause", "resume"] : ["kill", "restart"];
     let busy = true;
     const traffic = (async () => {

@@ -351,8 +351,9 @@ test("a patch that was damaged on the way is not applied, and the client syncs a
   }
   const client = connect({ WebSocket: Noisy });
   const query = q.issue.where("id", "=", 600).one();
-  await client.fetch(query);
+  await Promise.all([client.fetch(query), client.preload(q.person).complete]);
   const seen = new Set<string | undefined>();
+  client.watch(q.person.local()).subscribe(({ data }) => seen.add(`${data.length} preloaded rows`));
   client.watch(query).subscribe(({ data }) => seen.add(data?.title));
   client.status.subscribe(({ error }) => error && seen.add(error.code));
   damage = true;

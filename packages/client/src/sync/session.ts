@@ -187,7 +187,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function hello(): string {
     welcome = beat = undefined;
     const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)) };
-    return introduce(hello, queries.forHello(!held));
+    return introduce(hello, queries.forHello(!state.schemaId));
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
