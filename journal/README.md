@@ -680,3 +680,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
 - [1161](1161-a-large-replica.md) A large replica in a browser
 - [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction
+- [1100](1100-what-a-crowd-waits-for.md) What a crowd waits for

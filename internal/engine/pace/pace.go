@@ -10,7 +10,7 @@ package pace
 import "time"
 
 const (
-	// DefaultBudget is the longest hold while the link has room. With a tick, a change then waits for at most 40 ms.
+	// DefaultBudget is the longest hold with room on the link, and no crowd. With a tick, a change then waits for at most 40 ms.
 	DefaultBudget = 35 * time.Millisecond
 	// Beat is the usual time between two ticks. Holds end on its multiples, so that their patches share a wake-up.
 	Beat = 5 * time.Millisecond
@@ -27,17 +27,29 @@ const (
 	// Between these uses of the cores, ticks come to be two beats apart.
 	busyCores, fullCores = 0.6, 0.9
 
+	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
+	// is for frames. So beside a crowd they are held for crowdHold, or twice that on a full link, and ticks are crowdGap apart.
+	crowdHold, crowdGap = 140 * time.Millisecond, 4 * Beat
+
 	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
 	// twentieth of the frames, and double the median wait.
 	worthHolding = 4
 	quiet        = time.Second // a longer time between two changes counts as this
 )
 
-// Load is how much of its cores and of its link a node has used lately, each from 0 to 1.
-type Load struct{ Cores, Link float64 }
+// Load is how short of time a node is.
+type Load struct {
+	Cores, Link float64 // how much of each it has used lately, from 0 to 1
+	Crowd       bool    // many arrivals wait, and get all that the connected clients leave of both
+}
 
 // TickGap returns the least time from the start of one whole tick to that of the next.
-func (l Load) TickGap() time.Duration { return times(Beat, 1+ramp(l.Cores, busyCores, fullCores)) }
+func (l Load) TickGap() time.Duration {
+	if l.Crowd {
+		return crowdGap
+	}
+	return times(Beat, 1+ramp(l.Cores, busyCores, fullCores))
+}
 
 func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }
 func times(d time.Duration, x float64) time.Duration { return time.Duration(float64(d) * x) }
@@ -52,7 +64,11 @@ type Pacer struct {
 func New(budget time.Duration, l Load, patches float64) Pacer {
 	link := ramp(l.Link, roomyLink, fullLink)
 	cores := min(ramp(l.Cores, idle, atWork), ramp(patches, fewPatches, manyPatches))
-	hold := times(budget, max(cores, ramp(l.Link, idle, atWork))+linkStretch*link)
+	work := max(cores, ramp(l.Link, idle, atWork))
+	hold := times(budget, work+linkStretch*link)
+	if l.Crowd {
+		hold = max(hold, times(crowdHold, work+link))
+	}
 	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link)}
 }
 

@@ -20,6 +20,23 @@ func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestACrowdLengthensTheHoldOnlyWhereThatFreesTime(t *testing.T) {
+	for _, c := range []struct {
+		Load
+		patches float64
+		want    time.Duration
+	}{
+		{Load{Cores: 1, Crowd: true}, 20_000, crowdHold},
+		{Load{Link: 1, Crowd: true}, 20_000, 2 * crowdHold},
+		{Load{Cores: 1, Crowd: true}, 100, 0},
+		{Load{Crowd: true}, 20_000, 0},
+	} {
+		if got := New(DefaultBudget, c.Load, c.patches).Hold(); got != c.want {
+			t.Errorf("at %+v it is %v", c, got)
+		}
+	}
+}
+
 func TestTheRateFollowsThePatchesWhateverTheTicks(t *testing.T) {
 	var r Rate
 	var now time.Duration

@@ -4,7 +4,7 @@
 // turn for each. No turn is held while the node waits for the client. It keeps to three rules:
 //
 //   - Enough turns are out to keep the cores busy, and so few that connected clients never queue behind many.
-//   - An arrival that has begun is finished before the next is begun, unless the next would give up meanwhile.
+//   - No client is to give up and dial again, so the handshakes of a crowd come before its loading.
 //   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link.
 //
 // The package knows nothing of messages or of the engine's work. Any goroutine may call anything here.
@@ -28,10 +28,9 @@ const (
 	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
 	// is only late they get a fifth, since a flood may be what makes it late, and honest dials wait among the flood's.
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
-	// Up to manyHandshakes are over so soon that holding them back would do nothing for the arrivals that have begun.
+	// A client gives a dial 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
+	// than manyHandshakes wait. That also leaves each client's patches to be made for a shorter time.
 	manyHandshakes = 256
-	// hurryAfter is a third of the time that a client gives a dial. Once welcomed, it waits for as long as it has heartbeats.
-	hurryAfter = time.Second
 	// reviewGap is how often those who are held back by the node's load look at that again.
 	reviewGap = lateGap
 
@@ -130,6 +129,9 @@ func (c *Controller) loadTurns(node Node) int {
 		return 0
 	}
 	spare := min(max(strained-node.Late, 0), strained-calm)
+	if c.handshakes() > manyHandshakes {
+		spare = 0
+	}
 	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.cfg.Loading/leastShare, 1)
 }
 
@@ -159,9 +161,8 @@ func (c *Controller) dispatch() {
 // mayBegin reports whether a further arrival is to be begun.
 func (c *Controller) mayBegin(node Node, now time.Time) bool {
 	rested := now.Sub(c.shookAt) * time.Duration(c.cfg.Cores)
-	finishesFirst := c.waiters[hello].Len()+c.loads() >= c.cfg.Loading && c.handshakes() > manyHandshakes
 	switch {
-	case node.Overloaded, finishesFirst && !c.hasWaited(now, hurryAfter):
+	case node.Overloaded:
 		return rested >= trickleGap
 	case node.Late >= strained:
 		return rested >= lateGap

@@ -97,28 +97,17 @@ func TestArrivalsHaveFewerTurnsAsConnectedClientsAreServedLater(t *testing.T) {
 	})
 }
 
-func TestArrivalsAreFinishedBeforeOthersAreBegunUnlessThoseWouldGiveUp(t *testing.T) {
+func TestACrowdsHandshakesComeBeforeItsLoading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		crowd := func() { // that has come all at once
-			r.node.Store(&Node{Overloaded: true})
-			r.dial(1000)
-			r.node.Store(new(Node))
+		r.Handshake(netip.Addr{}) // so that the others have to wait
+		r.dial(1000)
+		if r.arrive(100); len(r.loading) != 4 {
+			t.Errorf("%d are loading while dials are about to time out", len(r.loading))
 		}
-		r.arrive(64)
-		crowd()
-		time.Sleep(hurryAfter - trickleGap)
-		if synctest.Wait(); r.shaken.Load() != int64(hurryAfter/trickleGap) {
-			t.Errorf("%d were begun beside a line", r.shaken.Load())
-		}
-		time.Sleep(trickleGap)
-		if synctest.Wait(); r.shaken.Load() != 1000 {
-			t.Errorf("only %d were begun in time", r.shaken.Load())
-		}
-		crowd()
-		(<-r.loading).Loaded()
-		if synctest.Wait(); r.shaken.Load() != 2000 {
-			t.Errorf("%d still wait, though the line is short", r.Counts().Handshakes)
+		r.EndHandshake()
+		if synctest.Wait(); r.shaken.Load() != 1000 || len(r.loading) != 32 {
+			t.Errorf("%d were begun beside a line, and %d are loading", r.shaken.Load(), len(r.loading))
 		}
 	})
 }

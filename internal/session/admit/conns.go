@@ -26,6 +26,7 @@ type Conns struct {
 	open            map[*Conn]struct{}
 	unauthenticated list.List // of *Conn, oldest first
 	evicted         int64
+	pacedAt         time.Time // when the link last had no room for another
 }
 
 // NewConns takes the most connections, and how long one may be without a token before it is closed for room.
@@ -94,6 +95,25 @@ func (l *Conns) Counts() (connections, unauthenticated, evicted int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int64(len(l.open)), int64(l.unauthenticated.Len()), l.evicted
+}
+
+// HasCrowd reports whether far more connections have just come than do at ordinary times, or are waiting in the kernel.
+// Those that stay silent soon cease to count.
+func (l *Conns) HasCrowd() bool {
+	const lately = 500 * time.Millisecond
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	place := l.unauthenticated.Back()
+	for i := 0; i < crowd && place != nil; i++ {
+		place = place.Prev()
+	}
+	return place != nil && time.Since(place.Value.(*Conn).accepted) < lately || time.Since(l.pacedAt) < lately
+}
+
+func (l *Conns) notePaced() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pacedAt = time.Now()
 }
 
 // stream is what the gateway needs of a *net.TCPConn. Tests on a simulated clock have one in memory.

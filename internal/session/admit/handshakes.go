@@ -2,7 +2,6 @@ package admit
 
 import (
 	"cmp"
-	"container/list"
 	"net/netip"
 	"runtime"
 	"time"
@@ -49,7 +48,7 @@ func (c *Controller) Handshake(network netip.Addr) bool {
 // EndHandshake ends the turn that Handshake gave.
 func (c *Controller) EndHandshake() { c.end(handshake) }
 
-// handshakes returns how many wait. The caller holds the lock, as for the next two.
+// handshakes returns how many wait. The caller holds the lock, as for the next.
 func (c *Controller) handshakes() int {
 	return c.waiters[handshake].Len() + c.further.Len() + c.stale.Len()
 }
@@ -60,11 +59,6 @@ func (c *Controller) nextHandshake(now time.Time) *waiter {
 		w.list, w.place = &c.stale, c.stale.PushBack(w)
 	}
 	return cmp.Or(c.waiters[handshake].Back(), c.further.Front(), c.stale.Back()).Value.(*waiter)
-}
-
-func (c *Controller) hasWaited(now time.Time, wait time.Duration) bool {
-	oldest := func(l *list.List) bool { return l.Len() > 0 && now.Sub(first(l).since) >= wait }
-	return c.stale.Len() > 0 || oldest(&c.waiters[handshake]) || oldest(&c.further)
 }
 
 // ipv6Bits is the prefix that a provider commonly gives to one customer, who may use any address in it.

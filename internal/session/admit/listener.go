@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// framesForArrival is about what a connection costs the link: handshakes, hello, first patch, record and close.
-	framesForArrival = 16
+	// framesForArrival is about what a connection costs the link besides its frames, which are paced like any others: the
+	// handshakes of TCP, TLS and WebSocket, their acknowledgements, and the close.
+	framesForArrival = 8
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
 	arrivalSlack   = 100 * time.Millisecond
@@ -27,7 +28,7 @@ type Link func() (frames, used float64)
 
 // Listen returns the connections of a TCP listener as each has room, until closed is. Each is a *Conn.
 func Listen(l net.Listener, conns *Conns, link Link, closed <-chan struct{}) net.Listener {
-	return &listener{Listener: &pacedListener{Listener: l, link: link}, limiter: conns, closed: closed}
+	return &listener{Listener: &pacedListener{Listener: l, link: link, paced: conns.notePaced}, limiter: conns, closed: closed}
 }
 
 // pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
@@ -37,7 +38,8 @@ func Listen(l net.Listener, conns *Conns, link Link, closed <-chan struct{}) net
 // taken only after its client had given up. One goroutine calls Accept.
 type pacedListener struct {
 	net.Listener
-	link Link
+	link  Link
+	paced func() // is told of each wait
 
 	paidTo   time.Time
 	sized    time.Time // when the backlog was
@@ -45,7 +47,10 @@ type pacedListener struct {
 }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(time.Until(l.paidTo))
+	if wait := time.Until(l.paidTo); wait > 0 {
+		l.paced()
+		time.Sleep(wait)
+	}
 	l.accepted++
 	if l.accepted%acceptBatch == 0 {
 		runtime.Gosched()

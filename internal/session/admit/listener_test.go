@@ -3,6 +3,7 @@ package admit
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -27,9 +28,40 @@ func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 			}
 		}
 	}
-	for used, want := range map[float64]time.Duration{0: 16 * gap, 0.5: 32 * gap, 1: 64 * gap} {
+	for used, want := range map[float64]time.Duration{0: 8 * gap, 0.5: 16 * gap, 1: 32 * gap} {
 		if got := cost(used); got != want {
 			t.Errorf("with %v of the link in use, an arrival takes %v, and should take %v", used, got, want)
 		}
 	}
+}
+
+func TestACrowdIsSeenWhileItWaitsInTheKernel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conns := NewConns(1000, time.Hour)
+		l := &pacedListener{Listener: endless{}, link: func() (_, _ float64) { return 24_000, 0.5 }, paced: conns.notePaced}
+		accept := func(gap time.Duration) bool {
+			for range 1000 {
+				time.Sleep(gap)
+				_, _ = l.Accept()
+			}
+			return conns.HasCrowd()
+		}
+		if before, during, after := accept(10*time.Millisecond), accept(0), accept(10*time.Millisecond); before || !during || after {
+			t.Errorf("a crowd was seen before: %v, during: %v, after: %v", before, during, after)
+		}
+	})
+}
+
+func TestManyNewConnectionsAreACrowdButNotForStayingSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conns := NewConns(1000, time.Hour)
+		for i := range crowd + 1 {
+			if conns.enter(nil); conns.HasCrowd() != (i == crowd) {
+				t.Fatalf("with %d connections, HasCrowd is %v", i+1, conns.HasCrowd())
+			}
+		}
+		if time.Sleep(time.Second); conns.HasCrowd() {
+			t.Error("silent connections are still a crowd")
+		}
+	})
 }

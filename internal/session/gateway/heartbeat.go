@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/net/egress"
+	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
@@ -127,6 +128,9 @@ func (l *heartbeatLoop) awaitSlice() bool {
 		l.cpu.noteUsage(l.now, l.cfg.timeUsed())
 	}
 	l.cpu.noteWake(l.now)
+	if l.HasCrowd() {
+		cores.Crowded()
+	}
 	l.outbox.FreeUnsent(l.sockets)
 	return true
 }

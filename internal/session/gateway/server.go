@@ -172,7 +172,7 @@ func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
 func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
 
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
-func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() }
+func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
 
 // connected returns how the clients that the node has are doing.
 func (s *Server) connected() admit.Node {

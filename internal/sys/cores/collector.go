@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 const (
@@ -23,7 +25,10 @@ const (
 	collectEvery = 110 * time.Second
 )
 
-var governed atomic.Bool
+var (
+	governed     atomic.Bool
+	crowdedUntil atomic.Int64 // an uptime
+)
 
 func garbageRoom(live uint64) uint64 { return max(live*garbagePercent/100, leastGarbage) }
 
@@ -68,8 +73,9 @@ func newCollector() *collector {
 }
 
 // due reports whether the caller is to call collect now. It never is if the operator has set the collector's pace.
+// Beside a crowd, collections are left to the runtime's threshold, since each takes all the time that the crowd would get.
 func (c *collector) due(now time.Duration) bool {
-	if c.operatorPaces {
+	if c.operatorPaces || clock.Uptime() < time.Duration(crowdedUntil.Load()) {
 		return false
 	}
 	metrics.Read(c.samples)

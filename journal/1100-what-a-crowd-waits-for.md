@@ -1,0 +1,42 @@
+# 1100. What a crowd waits for
+
+**The problem.** The 3,300 clients of a killed node took 11 to 50 s to be current again ([1091](1091-the-crash-after-the-flat-engine.md)).
+
+All runs here are the crash at full size, `scripts/measure.sh crash --tls --scale 0.2 --commits 3000`, with shorter steady parts unless we say otherwise. Each node had three cores to itself on a **busy, shared machine**.
+Postgres and the load had six more and a share of two, which they filled. The same steady load took 1.5 to 2.1 cores from run to run, so differences of a third mean nothing.
+
+## The timeline
+
+We read the survivor's counters every 100 ms, and took a profile. That run took 17 s, and ended only as the load did.
+
+- **The steady load went on at full price.** It took 1.9 of the 3 cores, of which 1.1 were for 40,000 patches a second.
+- **Collections stopped the line.** One came every 3.4 s, and for 0.8 s it took all that was spare. Between them the node loaded about 400 clients a second.
+- **Dials timed out because we finished first.** Handshakes gave way to loading for a second, and then ran one at a time. So they took 4 s, and a client gives a dial 3. About 1,500 were skipped, as their clients had gone.
+- **No welcomed client gave up,** and the store of records was no limit: no client was asked for its content.
+- **Nobody arrives for 0.6 s.** The kernel has to take the dead process apart, and the lab's clients then need their own cores for 3,300 hellos and keys.
+- **About 0.25 of a core idles** beside waiting tasks. We suspected too few turns to load, and the kernel's timer slack, but changing both left it as it was. In a trace, Go had no idle processor while a goroutine could run. So its threads were waiting for the kernel or the host.
+
+## The design
+
+1. **The node knows of a crowd from its first connections.** That is over 64 new ones without a token, over 64 in line, or a listener that has to wait for the link.
+2. **The pacer then spends the others' budget:** a hold of 140 ms, twice that on a full link, and ticks 20 ms apart. A node that makes few patches still holds nothing.
+3. **Handshakes come first,** on at most half of the cores. A welcomed client is patient, and one that is loaded late adds to the steady load for a shorter time. This replaces "finish first" of [1051](1051-one-controller-for-arrivals.md).
+4. **Collections wait** until the heap has doubled, where they otherwise start at half of that.
+
+| one run each | seconds | the others' p99, ms | the lab's own lag, p99 | resent | dials timed out |
+|---|--:|--:|--:|--:|--:|
+| before | 17.3 | 622 | 189 | 14.8% | 493 |
+| **a hold of 140 ms, ticks of 20** | 5.6 | 773 | 558 | 10.4% | 0 |
+| the usual hold, ticks of 130 ms | 6.8 | 501 | 215 | 10.4% | 0 |
+| a hold of 100 ms, ticks of 50, and no collection (`GOGC=600`) | 8.1 | 279 | 220 | 10.9% | 0 |
+
+The last three had 96 turns to load and two for handshakes, and fetched the rows of a resume ahead. Their answers were not compared with SQL.
+
+**Long ticks lost.** We expected them to merge repairs, but those stayed at 7,000 a second. They left 30,000 patches a second where the hold left 25,000, and they delay every write's answer too.
+
+**No collection at all gained no time,** and took a gigabyte more. It did shorten the others' tail.
+
+## On a real link
+
+The listener counted 16 frames for an arrival, with its patch and its record's receipt. But the senders already count those. On a link that is 70% full, 3,300 arrivals would take 7 s for that reason alone.
+It now counts the 8 packets that go around the senders. That is arithmetic: loopback cannot test it.
