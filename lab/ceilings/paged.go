@@ -34,6 +34,8 @@ const (
 func paged(s *stack) {
 	*shapeName = "history"
 	s.seed()
+	s.config["rules"].(object)["item"].(object)["read"] = json.RawMessage(fmt.Sprintf( // every user is in the giant too
+		`{"or": [["tenant", "=", {"auth": "sub"}], ["tenant", "=", %d]]}`, giantTenant))
 	s.config["queries"].(object)["history"] = json.RawMessage(historyPage)
 	s.sql(fmt.Sprintf(`create procedure churn(commits int) language plpgsql as $$ declare x uuid; begin
 		for i in 1..commits loop
@@ -72,8 +74,8 @@ func paged(s *stack) {
 	load.Wait()
 	s.checkAnswers(node, lists)
 	for range 50 {
-		tenant, before := somePast()
-		c := dial(node, tenant)
+		user, tenant, before := somePast()
+		c := dial(node, user)
 		s.awaitAnswer(openHistory(c, tenant, before), fmt.Sprintf("(select * from item where n < %d) old", before), tenant, listLimit)
 		c.Close()
 	}
@@ -99,12 +101,13 @@ func loadPaged(node *process, dir string, rate int, cold bool) float64 {
 	return commits.ms(0.99)
 }
 
-// somePast returns a tenant, which is the giant as often as a row's is, and a place in its history.
-func somePast() (tenant, before int) {
-	if tenant = rand.N(tenants); rand.N(3) == 0 {
+// somePast returns a user, a tenant, which is the giant as often as a row's is, and a place in its history.
+func somePast() (user, tenant, before int) {
+	user = rand.N(tenants)
+	if tenant = user; rand.N(3) == 0 {
 		tenant = giantTenant
 	}
-	return tenant, rand.N(*rowCount)
+	return user, tenant, rand.N(*rowCount)
 }
 
 func openHistory(c *client.Client, tenant, before int) *client.Query {
@@ -120,8 +123,8 @@ func coldQueries(node *process) (finish func() *waits) {
 	stop := repeat(20*time.Millisecond, func() {
 		group.Go(func() {
 			began := time.Now()
-			tenant, before := somePast()
-			c := dial(node, tenant)
+			user, tenant, before := somePast()
+			c := dial(node, user)
 			defer c.Close()
 			openHistory(c, tenant, before)
 			w.add(time.Since(began))
