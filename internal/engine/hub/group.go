@@ -259,6 +259,7 @@ func (g *Group) StateChanged() {
 }
 
 func (g *Group) enqueue(class sched.Class) {
+	g.task.Last = g.patcher.timer.burst
 	switch q := &g.hub.queue; {
 	case g.state == live && g.patcher.news.expired && !g.patcher.socket.Busy():
 		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now)

@@ -69,6 +69,10 @@ const (
 	// leastExpected is what a task in a backlog is taken to cost at least, with the patch that it leads to. Without it, a
 	// class that has run only trivial tasks so far would not spread its first backlog at all.
 	leastExpected = FramePrice
+	// lastStretch takes the place of Bulk's stretch for a Task that is Last. On an eighth of a core, a row that 10,000 clients have
+	// would take a second whenever something else fills the node, as a garbage collection does.
+	lastStretch = 2
+
 	// mostSpread bounds how far into the future a class's backlog is spread.
 	mostSpread = 3 * time.Second
 )

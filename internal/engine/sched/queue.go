@@ -54,6 +54,8 @@ type Task struct {
 	// again says that the task was added after it had begun, and so is to be queued in nextClass when it has finished.
 	again     bool
 	nextClass Class
+	// Last says that the task's bulk work is the last step on a change's way, such as a patch. The job keeps it current.
+	Last bool
 }
 
 type taskState uint8
@@ -128,7 +130,7 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 	case t.state == fresh && class >= t.class:
 		q.Transfer(t, payer)
 	default:
-		due := q.dueTime(payer, class, since)
+		due := q.dueTime(t, payer, class, since)
 		if t.state == fresh {
 			due = min(due, t.due)
 			q.unlist(t)
@@ -138,10 +140,13 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 	}
 }
 
-func (q *Queue) dueTime(payer *Client, class Class, since time.Duration) time.Duration {
+func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration) time.Duration {
 	due, b := since+classes[class].delay, &q.classes[class]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
 		expected := max(b.mean, leastExpected)
+		if t.Last && class == Bulk {
+			stretch = lastStretch
+		}
 		if b.tasks > 0 {
 			due = max(due, min(b.lastDue+stretch*expected, q.Now+mostSpread))
 		}
