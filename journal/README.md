@@ -674,6 +674,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1190](1190-the-target-on-the-flat-engine.md) The target on the flat engine
 - [1150](1150-a-session-can-be-ended.md) A session can be ended
 - [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
+- [1110](1110-the-full-slice-under-a-profiler.md) The full slice under a profiler
 - [1120](1120-a-large-commit-was-blamed-for-a-later-grant.md) The lab blamed a large commit for a later grant
 - [1141](1141-fetching-a-copy.md) Fetching a copy at the speed that is to spare
 - [1142](1142-a-forked-copy-is-a-draft.md) A forked copy is a draft
