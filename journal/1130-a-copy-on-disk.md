@@ -45,14 +45,15 @@ So the kernel kept up to 13% more than the budget. Answers matched SQL, also aft
 
 In the first run, cold queries took 87 s at p99. One user was making all the giant tenant's 17 connections a second, and so probably met a user's limits. With many users in that tenant, and no change to the node, the wait went.
 
-**A copy that fits,** by the store's benchmarks, as the best of 14 alternating runs, in ns. Another series differed by up to 30% either way, but also had the fresh board 17% slower, which is unexplained.
+**A copy that fits,** by the store's benchmarks, as the best of 14 alternating runs, in ns. Another series differed by up to a third.
+Both had the fresh board slower, so I took 144 samples of it: the best were 20,300 and 20,600, and both medians 33,200. Saving a call in the lookup gained nothing.
 
 | | a tick | a board, fresh; changed | get; of nothing | 25; 500 children | 5,000 by key |
 |---|---|---|---|---|---|
 | before | 148,000 | 20,700; 30,500 | 337; 83 | 3,350; 40,300 | 232,000 |
 | after | 155,000 | 23,900; 31,400 | 369; 88 | 3,080; 37,700 | 235,000 |
 
-On twelve cores the same reads were at first 1.3 to 2 times slower. The likely cause is that a first copy there cuts a table into up to eight runs, which are merged only afterwards. The table has one core, and so one run.
+On twelve cores the same reads were at first 1.3 to 2 times slower. The likely cause is that a first copy there cuts a table into up to eight runs, which are merged only afterwards. The figures above are from one core, and so from one run.
 The parts of the design were not measured one by one.
 
 ## Left
