@@ -26,7 +26,7 @@ func (r *run) checkMentions(count int) {
 func (r *run) mention(n *Node, c *query.Cond, cells row.Row) bool {
 	const scannedPerWork = 256
 	r.Spend(len(r.args) / scannedPerWork)
-	return c.TestMention(n.Query.Table, cells, r.Args, func(token []byte) {
+	return c.TestMention(n.Query.Table, cells, r.Args, &r.tokens, func(token []byte) {
 		if totals := r.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
 			return
 		}

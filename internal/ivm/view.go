@@ -176,6 +176,7 @@ type run struct {
 	remembered    int                // the bytes of the findings
 	key           []byte
 	piece         row.Row
+	tokens        query.TokenRoom
 	made          []rows.Row // room for the holds of a hydration, during which it has the view's own
 }
 

@@ -78,19 +78,21 @@ func (op Op) IsMention() bool { return op == Mention || op == NotMention }
 // Mentions reports whether a condition has a Mention or a NotMention, at any depth.
 func (c *Cond) Mentions() bool { return c.anywhere(func(c *Cond) bool { return c.Op.IsMention() }) }
 
+// TokenRoom is memory for TestMention, which would otherwise allocate for each row.
+type TokenRoom [2][64]byte
+
 // TestMention decides a Mention or a NotMention for a row. It calls note with each token that would change the answer.
-func (c *Cond) TestMention(t *row.Table, r row.Row, args *row.Split, note func(token []byte)) bool {
+func (c *Cond) TestMention(t *row.Table, r row.Row, args *row.Split, room *TokenRoom, note func(token []byte)) bool {
 	cell, of := r.Cell(c.Column), t.Type(c.Column)
 	if cell == nil {
 		return false
 	}
-	var valueRoom, tokenRoom [64]byte
-	values := row.Row(valueRoom[:0]).Append(cell)
+	values := row.Row(room[0][:0]).Append(cell)
 	if c.token.ofElements {
 		_, values = cell.Array()
 		of = of.Elem
 	}
-	tokens := tokensOf{of, c.token.number}.appendTo(tokenRoom[:0], values)
+	tokens := tokensOf{of, c.token.number}.appendTo(room[1][:0], values)
 	for token := range cellsOf(tokens) {
 		if hasCell(row.Row(args.Cell(0)), token) {
 			return c.Op == Mention

@@ -2,6 +2,7 @@ package row
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"unicode"
@@ -126,5 +127,16 @@ func (f Fold) IsSimpleFor(text Cell) bool {
 	if f == FoldFull {
 		return !bytes.Contains(text, []byte("İ")) && !bytes.Contains(text, []byte("Σ"))
 	}
-	return f == FoldSimple || utf8.RuneCount(text) == len(text)
+	return f == FoldSimple || isASCII(text)
+}
+
+func isASCII(text []byte) bool {
+	var all uint64
+	for ; len(text) >= 8; text = text[8:] {
+		all |= binary.LittleEndian.Uint64(text)
+	}
+	for _, b := range text {
+		all |= uint64(b)
+	}
+	return all&0x8080808080808080 == 0
 }
