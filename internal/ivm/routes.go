@@ -27,6 +27,24 @@ type Routes struct {
 	Range   route.Range // of the root's rows that matter now
 	// Recheck has the keys, sorted, under which a later tick that has already been routed may have passed the view by.
 	Recheck []route.Key
+	// Templates has those of the Keys that the view may not have used before.
+	Templates TemplateSet
+}
+
+// TemplateSet is some of a plan's templates. A plan has one for each way in which a view might choose to be routed, and most
+// are never chosen. Those from the 64th on have one bit between them.
+type TemplateSet uint64
+
+func templateBit(place int) TemplateSet { return 1 << min(place, 63) }
+
+// TemplatesIn lists a set.
+func (p *Plan) TemplatesIn(set TemplateSet) (list []*route.Template) {
+	for i, t := range p.Templates {
+		if set&templateBit(i) != 0 {
+			list = append(list, t)
+		}
+	}
+	return list
 }
 
 // routing is the part of a Node that says how changes find it.
@@ -43,6 +61,7 @@ type routing struct {
 // site is one template, with where a view gets the values for its keys.
 type site struct {
 	template *route.Template
+	bit      TemplateSet   // none for a site of children
 	terms    []access.Term // for the template's columns; at most one is FromList
 	tokens   *query.Cond   // the test whose values are the members, if the template has an Inside
 	children *site         // whose terms are those of the children, if the template has Children
@@ -199,7 +218,7 @@ func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 // through that node.
 func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
 	t.Table, t.Columns, t.Sieve = n.Query.Table, columnsOf(terms), n.sieve()
-	s := &site{template: route.NewTemplate(t), terms: terms, node: n}
+	s := &site{template: route.NewTemplate(t), bit: templateBit(len(p.Templates)), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Subqueries {
 		if through && sub.toOneParent && !sub.isPinned() {
@@ -212,6 +231,7 @@ func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through b
 
 // appendKeys adds a site's keys for one parent row and one row of a driver, and the keys that are routed through them.
 func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, above route.Key) []route.Key {
+	r.out.Routes.Templates |= s.bit
 	var rest row.Row // of the list, if the site has one
 	for first := true; first || len(rest) > 0; first = false {
 		r.key = r.key[:0]

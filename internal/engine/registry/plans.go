@@ -31,9 +31,7 @@ type plan struct {
 	// build makes the ivm.Plan. The first hydration calls it, so that planning is paid for and needs no lock.
 	build func() *ivm.Plan
 
-	// routing is decided by the first step that has routes, so it has a lock of its own.
-	routing     planRouting
-	routingLock sync.Mutex
+	templates planTemplates
 
 	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
@@ -41,15 +39,6 @@ type plan struct {
 	retired  bool
 	unused   bool // it is among plans.unused
 }
-
-type planRouting uint8
-
-const (
-	unused   planRouting = iota // it has no view, though a step of one may still run
-	notAsked                    // no view of it has been hydrated
-	routed                      // the predicate index has its templates
-	declined                    // the index had no room for them, so its views are polled
-)
 
 // plans has the plan of every view, and some that were used lately.
 type plans struct {
@@ -66,25 +55,16 @@ func (ps *plans) use(form query.Form, r *Registry) *plan {
 		ps.byShape[form.Key.Shape] = p
 	}
 	if p.Views++; p.Views == 1 {
-		p.setRouting(notAsked)
+		p.templates.open()
 	}
 	return p
-}
-
-func (p *plan) setRouting(to planRouting) (was planRouting) {
-	p.routingLock.Lock()
-	defer p.routingLock.Unlock()
-	was, p.routing = p.routing, to
-	return was
 }
 
 func (r *Registry) releasePlan(p *plan) {
 	if p.Views--; p.Views > 0 {
 		return
 	}
-	if p.setRouting(unused) == routed {
-		r.index.RemoveTemplates(p.build().Templates)
-	}
+	p.templates.close(r.index)
 	ps := &r.plans
 	if !p.unused {
 		p.unused, ps.unused = true, append(ps.unused, p)
@@ -120,19 +100,6 @@ func (p *plan) gathered(fact query.Fact) {
 	if p.tooBroad++; fact != query.Holds {
 		p.tooBroad = 0
 	}
-}
-
-// routes reports whether the views of a plan can register routes. It needs no lock.
-func (p *plan) routes() bool {
-	r := p.registry
-	p.routingLock.Lock()
-	defer p.routingLock.Unlock()
-	if p.routing == notAsked {
-		if p.routing = declined; !r.config.Polled && r.index.AddTemplates(p.build().Templates) {
-			p.routing = routed
-		}
-	}
-	return p.routing == routed
 }
 
 // retire forgets the plans that read a column that is gone, and reports whether any of them has a view.

@@ -18,7 +18,11 @@ type registration struct {
 // needs no lock.
 func (s *step) register() {
 	v, r, routes := s.view, s.view.plan.registry, &s.out.Routes
-	if s.polls = s.polls || !v.plan.routes(); s.polls {
+	if s.polls = s.polls || r.config.Polled; s.polls {
+		return
+	}
+	templates, ok := v.plan.templates.add(r.index, v.plan.build(), routes.Templates)
+	if s.polls = !ok; s.polls {
 		return
 	}
 	old := route.Owner(0)
@@ -33,12 +37,12 @@ func (s *step) register() {
 	}
 	// The ticks end early only if the view has let go of them, and then the step's result is thrown away.
 	for t := s.tick.next.Load(); t != nil && s.run.Spend(sched.ReadPrice) && t.hold(); t = t.next.Load() {
-		s.recheck(t)
+		s.recheck(t, templates)
 	}
 }
 
 // recheck takes over a hold on a tick.
-func (s *step) recheck(t *tick) {
+func (s *step) recheck(t *tick, templates []*route.Template) {
 	defer t.letGo()
 	plan, routes := s.view.plan.build(), &s.out.Routes
 	if s.view.takesAll.Load() == hasEnded {
@@ -47,7 +51,7 @@ func (s *step) recheck(t *tick) {
 		s.missed = append(s.missed, hit{tick: t, change: allChanges})
 		return
 	}
-	s.view.plan.registry.index.Missed(&t.Batch, plan.Templates, routes.Recheck, routes.Range, func(change int) {
+	s.view.plan.registry.index.Missed(&t.Batch, templates, routes.Recheck, routes.Range, func(change int) {
 		s.missed = append(s.missed, hit{tick: t, change: int32(change)})
 	})
 	s.damage = cmp.Or(s.damage, t.Err())
