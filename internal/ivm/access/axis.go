@@ -9,8 +9,8 @@ import (
 // An axis is an order in which the rows that matter to a view lie between two keys, so that changes outside those need not
 // reach it. A list has its own order, up to its last row. A box has each of its sides.
 
-// Axes returns the axes that a view of the source can choose from. Each costs every change of the table a lookup, so
-// beside the first there are only those with two ends. If the source has an order, the first is that, without its fixed
+// Axes returns the axes that a view of the source can choose from. Each that is chosen costs every change of the table a lookup, so
+// there are few, and those with two ends come first. If the source has an order, the first is that, without its fixed
 // columns. One that is nil bounds nothing.
 func (s *Source) Axes() (axes [][]row.Sort) {
 	const mostAxes = 3
@@ -21,7 +21,7 @@ func (s *Source) Axes() (axes [][]row.Sort) {
 		return [][]row.Sort{nil}
 	}
 	for _, r := range rangesAmong(s.Tests) {
-		if axes == nil || r.sides == 2 && len(axes) < mostAxes && !fixed(r.by) && !sameKeys(axes[0][0], r.by) {
+		if axes == nil || len(axes) < mostAxes && !fixed(r.by) && !sameKeys(axes[0][0], r.by) {
 			axes = append(axes, []row.Sort{r.by})
 		}
 	}
@@ -46,8 +46,10 @@ func (s *Source) Axis(axes [][]row.Sort, tally Tally, full bool) int {
 			return 1 + i
 		}
 	}
-	hasEnds := func(r ranged) bool { return r.sides == 2 && sameKeys(axes[0][0], r.by) }
-	return count(!(full && s.Order != nil) && !slices.ContainsFunc(s.Covers[0].ranges, hasEnds))
+	hasEnds := func(axis []row.Sort) bool {
+		return slices.ContainsFunc(s.Covers[0].ranges, func(r ranged) bool { return r.sides == 2 && sameKeys(axis[0], r.by) })
+	}
+	return count(!(full && s.Order != nil) && !hasEnds(axes[0]) && hasEnds(axes[1]))
 }
 
 // Extent returns sort keys on an axis such that every row which passes a root's Tests has one from low on, and before high.
