@@ -120,14 +120,19 @@ func (f *Frozen) newVersions(fresh []rows.Row, table *rows.Table, plan *Plan, ch
 			piece, of, cells := &s.kept[i], c.Table, c.New.Row
 			if piece.families != 0 && !c.Alters(piece.columns) {
 				continue
+			}
+			var room [64]byte
+			key := row.Row(of.AppendKey(room[:0], cells))
+			if piece.families != 0 {
+				key = key.Append(row.Cell{byte(piece.families)})
+			}
+			if sets[0].Find(of.ID, key).IsZero() && !table.IsAmong(unsent, of.ID, key) {
+				continue
 			} else if piece.families != 0 {
 				cells = of.AppendPiece(scratch.out[:0], cells, piece.families)
 				of, scratch.out = of.Sent(), cells
 			}
-			var room [64]byte
-			if key := of.AppendKey(room[:0], cells); !sets[0].Find(of.ID, key).IsZero() || table.IsAmong(unsent, of.ID, key) {
-				fresh, work = append(fresh, table.Intern(of, cells, c.New.Version)), work+len(cells)/bytesPerWork
-			}
+			fresh, work = append(fresh, table.Intern(of, cells, c.New.Version)), work+len(cells)/bytesPerWork
 		}
 	}
 	slices.SortStableFunc(fresh, byKey)

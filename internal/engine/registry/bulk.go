@@ -53,7 +53,7 @@ func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Ver
 
 // isBulk reports whether the change of a hit is bulk work.
 func (h hit) isBulk() bool {
-	return h.tick.bulk != nil && h.tick.bulk[h.change] || h.tick.IsApart(int(h.change))
+	return h.tick.bulk != nil && h.tick.bulk[h.change]
 }
 
 // areBulkWork reports whether the first commit among some of a view's hits is bulk work: the view has many hits in it, or only
@@ -64,7 +64,7 @@ func areBulkWork(hits []hit, w way) bool {
 		switch {
 		case h.tick.end != hits[0].tick.end:
 			return !ordinary
-		case i+1 >= bulkHits, h.change == allChanges && w != polled:
+		case i+1 >= bulkHits, h.change == listedChanges, h.change == allChanges && w != polled:
 			return true
 		}
 		ordinary = ordinary || h.change < 0 || !h.isBulk()

@@ -14,12 +14,14 @@ type hit struct {
 	tick   *tick
 	change int32       // the place of a change in the tick, or one of the values below
 	feeds  *ivm.Result // with newFeeds
+	list   *[]int32    // with listedChanges
 }
 
 const (
-	review     = -3 // the view has turned away many changes, and is to consider narrower routes
-	newFeeds   = -2 // the view's base exports other join values from this tick on
-	allChanges = -1 // the view is to look at the whole tick
+	listedChanges = -4 // some changes of a large tick may concern the view
+	review        = -3 // the view has turned away many changes, and is to consider narrower routes
+	newFeeds      = -2 // the view's base exports other join values from this tick on
+	allChanges    = -1 // the view is to look at the whole tick
 )
 
 func compareHits(a, b hit) int {

@@ -41,6 +41,9 @@ type largeTick struct {
 	nextView   ID           // the first that has yet to be told of the truncated tables, or 0 if there is none
 	matching   int          // helpers
 	held       []heldView
+	gathering  gathering
+	isMatched  bool // so only the views that the gathering awaits are still held
+	nextTold   int  // the first place in the gathering that may await a view
 }
 
 // setApart chooses what becomes of each table that has many changes. It returns those whose changes are to be matched. The
@@ -91,6 +94,7 @@ func (r *largeTicks) add(t *tick, routed []*row.Table) {
 		l.nextView, helpers = 1, 1
 	}
 	if routed != nil {
+		l.gathering = make(gathering, len(r.views.byID))
 		l.nextChange, helpers = 0, min(1+len(t.Changes)/r.rangeSize(), mostHelpers)
 	}
 	if helpers == 0 {
@@ -99,7 +103,7 @@ func (r *largeTicks) add(t *tick, routed []*row.Table) {
 	t.pins++
 	r.all, l.matching = append(r.all, l), helpers
 	for range helpers {
-		h := &helper{of: l, matcher: matcher{registry: r.Registry, tick: t}}
+		h := &helper{of: l, matcher: matcher{registry: r.Registry, tick: t, gathering: l.gathering}}
 		h.task.Job, r.helpers = h, append(r.helpers, h)
 		h.enqueue()
 	}
@@ -110,30 +114,57 @@ func (r *largeTicks) rangeSize() int { return cmp.Or(r.config.LargeTick, changes
 // holding returns the first large tick that may yet have hits for a hydrated view, or nil.
 func (r *largeTicks) holding(v *View) *largeTick {
 	for _, l := range r.all {
-		if l.number > v.latestStep() && (l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)) {
+		if l.number > v.latestStep() && l.mayHit(v) {
 			return l
 		}
 	}
 	return nil
 }
 
+func (l *largeTick) mayHit(v *View) bool {
+	if l.isMatched {
+		return l.gathering.awaits(v)
+	}
+	return l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)
+}
+
+// handOut lets some views go on, first those for which something waits. It reports whether that was all.
+func (l *largeTick) handOut() bool {
+	held := l.held[:min(len(l.held), viewsAtOnce)]
+	l.held = l.held[len(held):]
+	for _, h := range held {
+		l.gathering.tell(h.View, l.tick)
+	}
+	release(held)
+	for told := len(held); told < viewsAtOnce && l.nextTold < len(l.gathering); l.nextTold++ {
+		if v := l.gathering[l.nextTold].view; v != nil {
+			l.gathering.tell(v, l.tick)
+			told++
+		}
+	}
+	return len(l.held) == 0 && l.nextTold == len(l.gathering)
+}
+
 // helper is a task that works on a large tick, one short step at a time.
 type helper struct {
 	matcher
 	of       *largeTick
-	from, to int  // the changes that its step begins
-	releases bool // all has been matched, and it lets the views go on
+	from, to int // the changes that its step begins
 	spent    time.Duration
 	task     sched.Task
 	payer    sched.Client
 	account  sched.Account
 }
 
-// enqueue puts the next step behind the tasks that wait now, unless the tick's helpers have had less than one core. The work
+// enqueue puts the next step behind the tasks that wait now, unless the tick's matching has had less than one core. The work
 // is the node's own, so it runs up no debt.
 func (h *helper) enqueue() {
 	h.account, h.payer = sched.Account{}, sched.Client{Account: &h.account}
-	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, min(h.registry.queue.Now, h.tick.arrived+h.spent*mostHelpers))
+	due := h.registry.queue.Now
+	if !h.of.isMatched {
+		due = min(due, h.tick.arrived+h.spent*mostHelpers)
+	}
+	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, due)
 }
 
 // Start implements sched.Job.
@@ -166,13 +197,7 @@ func (h *helper) Finish(err error) {
 	}
 	r.router.take(&h.matcher)
 	switch {
-	case h.releases:
-		n := min(len(l.held), viewsAtOnce)
-		release(l.held[:n])
-		if l.held = l.held[n:]; len(l.held) == 0 {
-			h.end()
-			return
-		}
+	case l.isMatched:
 	case !h.cursor.Done() || l.nextChange < len(l.Changes):
 	case l.nextView != 0:
 		r.large.tellTruncated(l)
@@ -181,12 +206,17 @@ func (h *helper) Finish(err error) {
 		h.end()
 		return
 	default:
-		l.pins--
-		r.large.all, h.releases = slices.DeleteFunc(r.large.all, func(other *largeTick) bool { return other == l }), true
+		l.isMatched = true
 		r.queue.StartLine(sched.Bulk)
-		r.resume()
 	}
-	h.enqueue()
+	if !l.isMatched || !l.handOut() {
+		h.enqueue()
+		return
+	}
+	l.pins--
+	r.large.all = slices.DeleteFunc(r.large.all, func(other *largeTick) bool { return other == l })
+	r.resume()
+	h.end()
 }
 
 func (h *helper) end() {

@@ -57,7 +57,7 @@ func feedDependents(v *View, at *tick, change *ivm.FeedChange, class sched.Class
 		switch {
 		case change != nil && d.state == current && d.horizon() >= at.number && d.warmth != freezing && d.body.skipTo(d.plan.build(), change):
 		case d.isHydrated() || d.task.Begun():
-			d.hitAndSchedule(hit{at, newFeeds, feeds}, max(class, classOf(woken)))
+			d.hitAndSchedule(hit{tick: at, change: newFeeds, feeds: feeds}, max(class, classOf(woken)))
 			woken++
 		}
 	}
@@ -70,7 +70,7 @@ func feedAfter(v *View, at *tick) {
 	for _, later := range append(slices.Clip(base.older()), pastResult{result: base.newest}) {
 		if later.from > at.number {
 			t := v.plan.registry.ticks.at(later.from)
-			v.addHit(hit{t, newFeeds, t.keepFeeds(&later.Result)})
+			v.addHit(hit{tick: t, change: newFeeds, feeds: t.keepFeeds(&later.Result)})
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (s *step) takeHits() {
 
 func (p *plan) endsMerge(h hit) bool {
 	return h.change >= 0 && p.build().EndsMerge(&h.tick.Changes[h.change]) ||
-		h.change == allChanges && p.build().EndsMerge(nil)
+		(h.change == allChanges || h.change == listedChanges) && p.build().EndsMerge(nil)
 }
 
 // movesRows reports whether any of the step's hits needs the view's operators.

@@ -58,8 +58,6 @@ func (r *router) take(m *matcher) {
 			if r.charge(v, m.tick, hitLot) {
 				r.turnAway(v, m.tick)
 			}
-		case found.change == tooMany:
-			v.takeAll(m.tick)
 		default:
 			if v.unpaidHits++; v.unpaidHits%hitLot != 0 || r.charge(v, m.tick, hitLot) {
 				r.hit(v, m.tick, found.change)
@@ -77,22 +75,15 @@ func (t *tick) isNewsTo(v *View) bool {
 }
 
 func (r *router) hit(v *View, t *tick, change int32) {
-	if !t.IsApart(int(change)) {
-		if r.reach[change] += 1 + len(v.subscribers()); v.waitsInBulk() && v.hits[len(v.hits)-1].tick != t {
-			r.blocked = append(r.blocked, v)
-		}
+	if r.reach[change] += 1 + len(v.subscribers()); v.waitsInBulk() && v.hits[len(v.hits)-1].tick != t {
+		r.blocked = append(r.blocked, v)
 	}
 	// A view that much of a tick hits looks at all of that tick, so that its hits take little memory.
 	if most := max(64, min(len(t.Changes)/8, v.mostChanges())); v.gather(t, most) {
-		v.takeAll(t)
-	} else {
-		v.hitAndSchedule(hit{tick: t, change: change}, sched.Upkeep)
+		v.takesAll.Store(t.mark())
+		change = allChanges
 	}
-}
-
-func (v *View) takeAll(t *tick) {
-	v.takesAll.Store(t.mark())
-	v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Upkeep)
+	v.hitAndSchedule(hit{tick: t, change: change}, sched.Upkeep)
 }
 
 // turnAway counts a lot of hits that were in vain. Each time that those have doubled, the view may look for narrower routes.

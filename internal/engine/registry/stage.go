@@ -61,12 +61,13 @@ func (r *Registry) Publish() bool {
 // matcher looks changes up in the index, and judges each for the views that it finds. It needs no lock, and so reads only
 // what never changes in a View. A filter that needs the view's state comes later, in the view's step.
 type matcher struct {
-	registry *Registry
-	tick     *tick
-	begun    bool
-	cursor   route.Cursor[*View]
-	filter   ivm.Filter
-	vain     route.Sampler
+	registry  *Registry
+	tick      *tick
+	begun     bool
+	cursor    route.Cursor[*View]
+	filter    ivm.Filter
+	vain      route.Sampler
+	gathering gathering // takes the hits of the changes that are set apart, if it matches those
 
 	hits  int64
 	found []match
@@ -80,7 +81,6 @@ type match struct {
 const (
 	passedLot = -1 // route.PassedLot changes were outside the view's range
 	vainLot   = -2 // hitLot changes failed the view's tests
-	tooMany   = -3 // judging the changes would cost more than hydrating the view
 )
 
 // match goes on for about half a millisecond, and returns its work.
@@ -88,33 +88,22 @@ func (m *matcher) match() int {
 	return m.registry.index.Match(&m.cursor, m, cmp.Or(m.registry.config.LargeTick, 4096))
 }
 
-// Hit implements route.Watcher. Once one change has passed the filter, the view will have a step, which judges the others.
+// Hit implements route.Watcher.
 func (m *matcher) Hit(v *View, changes route.Run) (work int) {
+	if m.gathering != nil {
+		work = m.gathering.add(v, changes)
+		m.hits += int64(work)
+		return work
+	}
 	m.hits++
-	if v.takesAll.Load() == m.tick.mark() {
-		m.turnAway(v)
-		return 1
-	} else if len(changes) > 1 && len(changes) > v.mostChanges() {
-		m.found = append(m.found, match{v, tooMany})
-		return 1
-	}
-	concerns := m.registry.config.Unfiltered
-	for i := range changes {
-		change := changes.Change(i)
-		if concerns = concerns || m.filter.MayConcern(v.plan.build(), v.Key().ArgsRow(), nil, &m.tick.Changes[change]); concerns {
-			m.found = append(m.found, match{v, int32(change)})
-		} else {
-			m.turnAway(v)
-		}
-	}
-	m.hits += int64(len(changes) - 1)
-	return len(changes)
-}
-
-func (m *matcher) turnAway(v *View) {
-	if m.vain.Draws(hitLot) {
+	switch change := changes.Change(0); {
+	case v.takesAll.Load() != m.tick.mark() &&
+		(m.registry.config.Unfiltered || m.filter.MayConcern(v.plan.build(), v.Key().ArgsRow(), nil, &m.tick.Changes[change])):
+		m.found = append(m.found, match{v, int32(change)})
+	case m.vain.Draws(hitLot):
 		m.found = append(m.found, match{v, vainLot})
 	}
+	return 1
 }
 
 // Passed implements route.Watcher.

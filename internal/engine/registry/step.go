@@ -118,12 +118,16 @@ func (s *step) price(work int) time.Duration {
 // Run implements sched.Step.
 func (s *step) Run(run *sched.Run) {
 	v, plan, env := s.view, s.view.plan.build(), &s.view.plan.registry.config.Env
+	s.run = run
+	if s.unpackLists(); !s.hydrates && len(s.hits) == 0 {
+		return
+	}
 	moves := s.movesRows()
 	if !moves && v.body.running == nil && s.swap() {
 		run.Spent(s.price(s.out.Work))
 		return
 	}
-	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
+	s.in.Snapshot = s.tick.Snapshot.Reader()
 	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
 	before := v.body
 	if s.first {
