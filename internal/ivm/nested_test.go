@@ -63,11 +63,11 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		`[["meta", "days"], "contains", ["d500", 3]]`:                   {3, 20},
 		`{"or": [["id", "=", 1], [["meta", "by", "id"], "=", 500.00]]}`: {21, 21},
 
-		// A range is routed with its ends included, and a list with a limit by the range of its order instead.
+		// A range is routed with its ends included, also beside an order and a limit if the list was read by that range.
 		`[["meta", "by", "id"], ">=", 997.5]`:                                        {40, 40},
 		`{"and": [[["meta", "by", "id"], ">", 7], [["meta", "by", "id"], "<=", 9]]}`: {40, 60},
 		`[["meta", "by", "name"], "<", "n1"]`:                                        {20, 40},
-		`[["meta", "by", "id"], ">", 998], "order": [["id", "desc"]], "limit": 30`:   {20, posts},
+		`[["meta", "by", "id"], ">", 998], "order": [["id", "desc"]], "limit": 30`:   {20, 40},
 	} {
 		db, compiler := storetest.Open(t, schema), query.NewCompiler(schema, rules)
 		tick, err := db.Apply([]row.Transaction{{Version: 2, Ops: inserts}})

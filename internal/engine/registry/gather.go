@@ -24,14 +24,14 @@ type gathered struct {
 
 // add needs no lock, and returns its work.
 func (g gathering) add(v *View, changes route.Run) (work int) {
-	if int(v.id) >= len(g) {
+	if int(v.id) >= len(g) || v.takesAll.Load() == hasEnded { // its routes last until its step ends, but another may have its ID
 		return 1
 	}
 	e := &g[v.id]
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch isFirst := e.view == nil; {
-	case !isFirst && e.view != v: // the ID has passed from one that has ended to a younger one
+	case !isFirst && e.view != v: // one has ended since the tick came, so the other is younger
 		return 1
 	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges():
 		e.changes, work = nil, 1

@@ -156,15 +156,11 @@ type helper struct {
 	account  sched.Account
 }
 
-// enqueue puts the next step behind the tasks that wait now, unless the tick's matching has had less than one core. The work
+// enqueue puts the next step behind the tasks that wait now, unless the tick's helpers have had less than one core. The work
 // is the node's own, so it runs up no debt.
 func (h *helper) enqueue() {
 	h.account, h.payer = sched.Account{}, sched.Client{Account: &h.account}
-	due := h.registry.queue.Now
-	if !h.of.isMatched {
-		due = min(due, h.tick.arrived+h.spent*mostHelpers)
-	}
-	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, due)
+	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, min(h.registry.queue.Now, h.tick.arrived+h.spent*mostHelpers))
 }
 
 // Start implements sched.Job.
