@@ -88,9 +88,10 @@ func TestDoctorNamesMissingPrivileges(t *testing.T) {
 	doctor().want(1, "GRANT EXECUTE ON FUNCTION pg_control_system() TO levada")
 }
 
+// Anybody may create objects in public, so Levada keeps that out of its path.
 func TestATableWithTheUsualUnaccentIndexIsSynced(t *testing.T) {
 	t.Parallel()
-	w := start(t, app{config: bank.config, ddl: bank.ddl + `CREATE EXTENSION unaccent;
+	w := start(t, app{config: bank.config, ddl: bank.ddl + `CREATE EXTENSION unaccent; GRANT CREATE ON SCHEMA public TO PUBLIC;
 		CREATE FUNCTION f_unaccent(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT public.unaccent('public.unaccent', $1) $$;
 		CREATE INDEX ON note (f_unaccent(body)); -- which Postgres 17 would refuse after the next statement
 		CREATE OR REPLACE FUNCTION f_unaccent(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT unaccent('unaccent', $1) $$`},

@@ -22,6 +22,7 @@ A key that was read twice has changed or is the same both times, so either row w
 The copy leaves its snapshot when it resumes, when a table has a new file, or after ten minutes.
 
 The loader notes each spill and each run in a worklog. Nothing of that is synced. Everything has a checksum, and a restart goes on from the first damaged step. It loses at most 48 MiB for each worker.
+A copy of 50 million rows was killed once while reading and once while building, beside 3,000 changes a second. Its three starts took 6.3, 5.2 and 21.2 s, of which the repair took 6.1.
 
 ## Locks
 
@@ -56,4 +57,5 @@ Where that path does not do, as with `CREATE` on `public` for all, reading witho
 ## What is left
 
 - The repair itself is not resumed, keeps one snapshot, and takes 6 bytes of memory for each row.
+- The compactor merges the runs of a table that was cut while the node already serves. We have not measured what that costs its clients.
 - A restart of Postgres begins the copy again, since a piece may have shown a commit that was lost.

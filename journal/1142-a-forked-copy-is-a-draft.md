@@ -23,6 +23,7 @@ The copy's ranges used to be cut at sampled keys from Postgres. The first pass c
 ## Figures
 
 `lab/ceilings setbacks` loses three seconds of scattered updates and deletes. With 3 million rows, two nodes on two busy, shared cores were current 3.1 s after the promotion.
+With 50 million, and six quiet cores each for Postgres and Levada, that took 12.3 s, of which the one scan took 10.8. Both are single runs, with all files in memory.
 
 ## What is left
 

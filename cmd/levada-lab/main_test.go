@@ -108,7 +108,7 @@ var scanOfPages = regexp.MustCompile(`^copy \(select case when age\(t\.xmin\) [^
 	`from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
 // scansLock reads no row.
-var scansLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in access share mode nowait$`)
+var scansLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in access share mode$`)
 
 // checkReads allows only one thing: that each node scans each table once, for each slot that a fault has lost.
 // The tests' tables are so small that one statement scans each.
