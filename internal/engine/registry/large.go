@@ -95,7 +95,7 @@ func (r *largeTicks) add(t *tick, routed []*row.Table) {
 	}
 	if routed != nil {
 		l.gathering = make(gathering, len(r.views.byID))
-		l.nextChange, helpers = 0, min(1+len(t.Changes)/r.rangeSize(), mostHelpers)
+		l.nextChange, helpers = 0, min(1+len(t.Changes)/r.rangeSize(l), mostHelpers)
 	}
 	if helpers == 0 {
 		return
@@ -109,7 +109,12 @@ func (r *largeTicks) add(t *tick, routed []*row.Table) {
 	}
 }
 
-func (r *largeTicks) rangeSize() int { return cmp.Or(r.config.LargeTick, changesAtOnce) }
+func (r *largeTicks) rangeSize(l *largeTick) int {
+	if slices.ContainsFunc(l.routed, l.Splits) {
+		return cmp.Or(r.config.LargeTick, changesAtOnce/8)
+	}
+	return cmp.Or(r.config.LargeTick, changesAtOnce)
+}
 
 // holding returns the first large tick that may yet have hits for a hydrated view, or nil.
 func (r *largeTicks) holding(v *View) *largeTick {
@@ -166,7 +171,7 @@ func (h *helper) enqueue() {
 // Start implements sched.Job.
 func (h *helper) Start() sched.Step {
 	if l := h.of; h.cursor.Done() {
-		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(), len(l.Changes))
+		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(l), len(l.Changes))
 		l.nextChange = h.to
 	}
 	return h

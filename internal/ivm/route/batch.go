@@ -56,6 +56,11 @@ func (b *Batch) IsApart(change int) bool { return slices.Contains(b.Apart, b.Cha
 // Templates returns how many keys a row of a table has, if none is split.
 func (b *Batch) Templates(t *row.Table) int { return len(b.templates[t]) }
 
+// Splits reports whether a row of a table has a key for each of its words or members, and so may have dozens.
+func (b *Batch) Splits(t *row.Table) bool {
+	return slices.ContainsFunc(b.templates[t], func(u *templateUse) bool { return u.Inside != nil })
+}
+
 func (b *Batch) sieves(k *changeKey) bool {
 	c := &b.Changes[k.change]
 	return b.templates[c.Table][k.template].sieves(c)
