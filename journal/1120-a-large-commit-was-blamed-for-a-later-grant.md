@@ -15,3 +15,5 @@ A trace of the node's queue settled it: the last patch of the 20,000 rows was ma
 If one of the rows is not found in the commit, or is not needed even at the patch, the sample counts in full. A bystander's window is as long as before.
 
 One case is judged otherwise: a late patch in whose span one of the commit's rows entered and left again, and another was let in later. The first row no longer blames the commit. Alone, it never gave a sample.
+
+A checked run of Earshot, with the whole lab on four busy cores, now gives 1,186 ms.

@@ -38,6 +38,20 @@ So it replaces the row in its result, and stays frozen. We did not measure this 
 
 A swap can make a spare older version the very row that is sent. Freezing used to trust that a view which had not run had no such row, and then misnamed another; the random cases found that too. Freezing now always looks.
 
+## Where that leaves four apps
+
+**The bound is still missed on all of them.** Each pair ran side by side for 22 s, with six cores each for the whole lab, on a busy host, and without the checker. "After" includes other work of the same hours.
+
+| before → after | commit p99, ms | a bystander, ms | clients a core | KB a client |
+|---|--:|--:|--:|--:|
+| Bulkhaven | 981 → 843 | 628 → 356 | 7,823 → 7,989 | 65 → 67 |
+| Wardlight | 292 → 256 | 396 → 278 | 9,848 → 10,599 | 39 → 51 |
+| Earshot | 332 → 339 | 549 → 330 | 6,714 → 7,708 | 52 → 56 |
+| Quaydesk | 11,094 → 14,079 | 17,067 → 22,472 | 4,538 → 3,503 | 79 → 90 |
+
+Quaydesk overloaded both builds, with misses, and the later build also by itself on twelve cores (p99 5.8 s). Only a fifth of that node's time went to the steps of views. `ReviewPayers` took 6.5% under the lock, where it is meant to take 1% of a core.
+We do not know whether the later build is worse under overload, nor why a client takes more memory.
+
 ## Other shapes, by counting
 
 We ran 25 ordinary shapes for 300 users over 50,000 rows in the simulation, without the advisor.
