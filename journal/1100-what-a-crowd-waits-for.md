@@ -40,3 +40,23 @@ The last three had 96 turns to load and two for handshakes, and fetched the rows
 
 The listener counted 16 frames for an arrival, with its patch and its record's receipt. But the senders already count those. On a link that is 70% full, 3,300 arrivals would take 7 s for that reason alone.
 It now counts the 8 packets that go around the senders. That is arithmetic: loopback cannot test it.
+
+## The bounds are still missed
+
+The code that we kept has 32 turns to load, since 96 had not filled the idle time. It gives handshakes one turn on three cores, which is the bound of half that a flood of dials must keep to.
+We did not compare either choice on a quiet machine, and **the kept code has no run as good as the table's.** Both of these had a node that was late before the kill.
+
+| | seconds | the others' p99, ms | resent | dials timed out |
+|---|--:|--:|--:|--:|
+| 32 turns, and two for handshakes; a steady load of 2.3 cores | 12.6 | 1,722 | 14.6% | 0 |
+| as kept, the whole run, with the machine's load at 90; no wrong answer | 21.6 | 939 | 16.1% | 70 |
+
+So the time still depends on the host. In the second run the node loaded only 300 clients a second between collections, with about 2.7 cores in use.
+
+**The floor.** A handshake with its upgrade takes 0.7 ms, a hello 0.25, and loading about 1.4. That is 7.8 s of a core for the crowd. With 1.7 cores to spare, and 0.6 s before the first dial, this design cannot do better than about 5 s here.
+
+**Not built:**
+
+- **Less garbage.** A crowd allocates 300 MB in its first seconds, which is as much as is live. So it still meets three collections. The first falls among the handshakes, and makes the others' longest waits.
+- **Tickets that any node takes.** The signature is an eighth of a handshake with ECDSA, and the key exchange, which is half, would stay. They would pay with RSA behind one name.
+- **Smaller resumes.** The share resent follows the time of the recovery: 10.4% at 6 s, and 16% at 22.
