@@ -11,7 +11,7 @@ Before these changes, a run had a p99 of 110 ms, and 73 without the hot row. The
 
 | cause | how we knew | outcome |
 |---|---|---|
-| A hot row's frames | In a trace it filled three cores for 45 ms, of which the senders had 70%, at about 10 µs a frame. | That is the kernel's floor. With the commit's way to the node and the other load, no try took under 70 ms. |
+| A hot row's frames | In a trace it filled three cores for 45 ms, of which the senders had 70%, at about 10 µs a frame. | That is the kernel's floor. With the commit's way to the node and the other load, the quickest try took 70 ms. |
 | A garbage collection, every 6 to 7 s | It lasts 0.2 to 0.6 s, and takes 0.75 cores. In a second run, a hot row at about the time of one took 517 ms, while other commits took 81. | See "A burst's share". |
 | Collapsing memory into huge pages | Each 2 MiB took 10 ms in the kernel, mostly to clear it. That went on for 37 s after the clients had arrived, and was 5% of a profile. | Not changed. It ends by itself. |
 
@@ -20,6 +20,13 @@ Before these changes, a run had a p99 of 110 ms, and 73 without the hot row. The
 Bulk work is spread out so that it has an eighth of a core when others compete. That suits repairs, which may change nothing. But it also applied to the patches of a hot row, which were thus due over a whole second.
 On a node with cores to spare that never shows. On a full one, they waited behind every open and arrival. **A burst's patches now have half a core.**
 In the queue's own test, on one core that is always full, a burst takes a quarter as long, and no other task is a millisecond late.
+
+| two runs of 35 s in turn, in ms | p99 | without the hot row | the seven hot rows |
+|---|--:|--:|---|
+| an eighth of a core | 470 | 93 | 98, 131, 156, 162, 175, 506, 626 |
+| half a core | 152 | 89 | 109, 135, 143, 146, 163, 163, 500 |
+
+**These runs do not show the gain.** The p99 only tells whether one try was slow or two. One still took 500 ms, in a second in which other commits took 146, and we did not find what it waited for.
 
 ## Processor time
 
@@ -50,16 +57,16 @@ So what counts is the number of waits one after another, and not the number of l
 
 ### What each change gained
 
-"After" is divided by 1.45, which is how much slower the handshakes were in that run. So differences of under a fifth mean little.
+"After" is divided by 1.28, which is how much slower handshakes and compiling were in that run. So differences of under a fifth mean little.
 
 | change | stage, ms a second: before | after |
 |---|--:|--:|
-| A record fetches its rows 64 at a time. | 22 | 12 |
-| Older versions of a row hold its newest, so freeing a row needs no lookup in a map. | 30 | 17 |
+| A record fetches its rows 64 at a time. | 22 | 10 |
+| Older versions of a row hold its newest, so freeing a row needs no lookup in a map. | 30 | 16 |
 | Matching takes 32 keys through buckets and owners together. | 26 | 18 |
-| Freezing names and sheds rows in one walk, by a table of the keys' top bits. Thawing fetches all of a view at once. In the same hour, updates that move no row stopped thawing a view, which is part of this. | 52 | 28 |
-| A patch fetches whole sets at once, and its table of changes no longer goes by the keys' low bits, which are nearly always the same. | 88 | 79 |
-| Hydration fetches 16 rows' slots together. | 120 | 123 |
+| Freezing names and sheds rows in one walk, by a table of the keys' top bits. Thawing fetches all of a view at once. In the same hour, updates that move no row stopped thawing a view, which is part of this. | 52 | 26 |
+| A patch fetches whole sets at once, and its table of changes no longer goes by the keys' low bits, which are nearly always the same. | 88 | 73 |
+| Hydration fetches 16 rows' slots together. | 120 | 121 |
 
 ## Memory
 
