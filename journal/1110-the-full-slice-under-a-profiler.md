@@ -75,6 +75,18 @@ A node makes 23 MB of garbage a second. The largest source, the handshakes, is a
 
 By our estimate, smaller views and subscriptions would give about 80 KB. For 70, rows must leave the slabs ([1002](1002-cells-or-only-keys.md)), or clients that share rows must share a node. We built none of these.
 
+## The whole runs
+
+| `scripts/measure.sh slice --tls`, one run each, under the profiler | `e95ef162`, 40 s | `92175941`, 60 s |
+|---|--:|--:|
+| handshakes, ms a second, as a measure of the machine | 33 | 47 |
+| commit, p99; the hot row, in ms | 110; 171 | 325; 642 |
+| clients a core | 10,162 | 7,989 |
+| KB a client | 90 | 92 |
+| states compared with SQL; violations; misses | 5; 0; 0 | 30; 0; 0 |
+
+**The later run is the worse one.** Its handshakes took 1.42 times as long, and the whole node 1.27 times. So we blame the machine, but only runs in turn on a quiet one can tell.
+
 ## Wrong guesses
 
 - **One core is cheaper** ([172](172-fewer-cores.md)), but no longer enough: with `GOMAXPROCS=1` the median was 292 ms.
