@@ -27,7 +27,10 @@ func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error
 	if err != nil {
 		return err
 	}
-	if err := e.sync(); err != nil && !errors.Is(err, errMidTransaction) {
+	for err = e.sync(); errors.Is(err, errMidTransaction) && e.awaitWholeTick(); {
+		err = e.sync()
+	}
+	if err != nil && !errors.Is(err, errMidTransaction) {
 		return err
 	}
 	err = e.folder.give(ctx, w, requests)

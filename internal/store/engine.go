@@ -81,7 +81,8 @@ type engine struct {
 	deletes   run.DeleteBatch
 	key       []byte // scratch
 
-	midTransaction bool // the last tick ended within a transaction, so the present state must not be saved
+	midTransaction bool // the present state has a part of a transaction, and must not be saved
+	moreToCome     bool // the last tick ended so. Otherwise that lasts only from a prune or migration to its tick's end.
 	committing     bool // a stage is taking the present local indexes into its commit, so they must not change
 	building       bool // some index of the schema waits for a rewrite
 
@@ -253,6 +254,9 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		return Tick{}, err
 	}
 	transactions, pruned, err := e.prune(transactions)
+	if e.midTransaction && !e.moreToCome {
+		defer e.changed.Broadcast() // for awaitWholeTick
+	}
 	if err != nil {
 		e.fail(err)
 		return Tick{}, err
@@ -281,7 +285,7 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		if len(given[i].Ops) == 0 && !given[i].NoHeartbeat && !e.midTransaction { // t has lost its Migrate, if it had one
 			tick.Heartbeat = t.Time
 		}
-		e.midTransaction = t.More
+		e.midTransaction, e.moreToCome = t.More, t.More
 		if !t.More {
 			e.version.Store(t.Version)
 			e.time.Store(t.Time.UnixMicro())

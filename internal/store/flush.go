@@ -87,6 +87,16 @@ func (e *engine) sync() error {
 	return e.failed()
 }
 
+// awaitWholeTick lets a tick that has pruned or migrated end, and reports whether no transaction is then left open.
+func (e *engine) awaitWholeTick() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for e.midTransaction && !e.moreToCome && e.failed() == nil {
+		e.changed.Wait()
+	}
+	return !e.midTransaction
+}
+
 func (e *engine) awaitFlush() {
 	for f := e.flush; e.flush == f; {
 		e.changed.Wait()

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"maps"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -23,4 +26,32 @@ func (w *world) maybePrune(t testing.TB, s *Store, see func(Tick)) {
 	must(t, err)
 	see(tick)
 	tick.Snapshot.Release()
+}
+
+// Nothing can be saved between a prune and the end of its tick, and here the tick waits for the disk.
+func TestACheckpointBesideAPruneIsOfThePresentVersion(t *testing.T) {
+	tune := testTuning()
+	tune.flushBytes, tune.memtableLimit = 8<<10, 8<<10
+	s, _ := openLoaded(t, newWorld(0), tune, 0)
+	s.engine.folder.mu.Lock()
+	key := plainKey(1).Cell(0)
+	portion := row.Portion{{{Ranges: []row.Range{{Low: key, High: key}}}}}
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	pruning.Go(func() {
+		for id := 0; s.engine.waits.Load() == 0; id++ {
+			commit(t, s, row.Op{Kind: row.Prune, Table: plainTable, Row: portion.Text()}, insert(id, id))
+		}
+	})
+	for s.engine.waits.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	asked := s.Version()
+	time.AfterFunc(20*time.Millisecond, s.engine.folder.mu.Unlock)
+	var checkpoint bytes.Buffer
+	must(t, s.Checkpoint(t.Context(), &checkpoint))
+	restored := reopened(t, t.TempDir())
+	if must(t, restored.Restore(&checkpoint, acceptAny)); restored.Version() < asked {
+		t.Errorf("it was asked for at version %d, and is of %d", asked, restored.Version())
+	}
 }
