@@ -60,3 +60,9 @@ So the time still depends on the host. In the second run the node loaded only 30
 - **Less garbage.** A crowd allocates 300 MB in its first seconds, which is as much as is live. So it still meets three collections. The first falls among the handshakes, and makes the others' longest waits.
 - **Tickets that any node takes.** The signature is an eighth of a handshake with ECDSA, and the key exchange, which is half, would stay. They would pay with RSA behind one name.
 - **Smaller resumes.** The share resent follows the time of the recovery: 10.4% at 6 s, and 16% at 22.
+
+## Overload
+
+With the machine's load at 150, `lab/ceilings/overload.sh` **missed its bound:** 33,500 deliveries a second at twice the load, and 19,500 at three times, with 37,900 misses and no wrong answer.
+We then ran three times the load side by side on this change, on its parent and on `e95ef162`. All three fell over 30 s behind, and had 64,000, 86,000 and 113,000 misses. So this change is not the cause.
+But on a core that slow, a node delivers almost nothing until half of its clients have left. We did not find why, and have no run on a quiet machine.
