@@ -15,7 +15,7 @@ const sources = files.map((file) => read(`src/${file}`)).join();
 // The commonest names get the commonest letters. No real property of two letters starts with one of these prefixes.
 const letters = [..."etrnsoialcudhpfmgywbvxkSTEARCMPNIOLDBF"];
 const shortNames = [...letters, ...letters.flatMap((letter) => [..."ersnlch"].map((prefix) => prefix + letter))];
-const uses = (name) => sources.split(`.${name}`).length;
+const uses = (name) => sources.split(new RegExp(`\\.${name}\\b`)).length;
 const privateNames = read("private-names.txt")
   .replace(/#.*/g, "")
   .match(/\w+/g)
@@ -38,9 +38,9 @@ function canBeArrow(node) {
 
 /** Values of the language, and functions that need no `this`. Under a name of their own, a minifier can shorten them. */
 const builtins = [
-  ...["entries", "fromEntries", "keys", "values", "hasOwn"].map((name) => `Object.${name}`),
+  ...["entries", "fromEntries", "keys", "values", "hasOwn", "assign"].map((name) => `Object.${name}`),
   ...["Array.isArray", "Array.from", "JSON.stringify", "JSON.parse", "Math.min", "Math.max", "String.fromCharCode"],
-  ...["globalThis", "undefined", "BigInt", "Number"],
+  ...["globalThis", "undefined", "BigInt", "Number", "String"],
 ];
 const aliasOf = (builtin) => `$${builtin.replace(".", "_")}`;
 
