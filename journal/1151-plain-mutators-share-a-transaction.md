@@ -36,7 +36,7 @@ Like a batch of rows, it only ever saves. A run that strays cannot be stopped, s
 
 A plain run needs no stack traces: they only tell the app's pending promises from a library's, and here any pending promise ends the attempt.
 
-Row writes on tables with triggers now form groups too. The boundary that ends each write of one client's batch, `levada.next_write`, does as well between clients. A failure now puts only its own client out of groups.
+Row writes on tables with triggers now form groups too. The boundary that ends each write of one client's batch, `levada.next_write`, does as well between clients. A failure now puts only its own client out of groups. ([1155](1155-where-sharing-was-unsafe.md) takes these groups back.)
 
 ## What each change gained
 

@@ -681,6 +681,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
 - [1161](1161-a-large-replica.md) A large replica in a browser
 - [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction
+- [1155](1155-where-sharing-was-unsafe.md) Where sharing a transaction was unsafe
 - [1100](1100-what-a-crowd-waits-for.md) What a crowd waits for
 - [1130](1130-a-copy-on-disk.md) A copy on disk
 - [1131](1131-a-billion-rows-on-paper.md) A billion rows, on paper

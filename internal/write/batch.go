@@ -94,8 +94,8 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	}
 	began := time.Now()
 	b.ticket = w.renew(b.ticket, first.write, schema)
-	atOnce := !mutates || w.mayMutateAtOnce(b, s)
-	if b.gainsNothing(policy) && (!atOnce || !b.mayShare() || began.Before(s.aloneUntil)) {
+	atOnce := !mutates || w.mayMutateAtOnce(b, policy, s)
+	if b.gainsNothing(policy) && (!mutates || !atOnce) {
 		s.grow()
 		return 0
 	}
@@ -130,16 +130,15 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 // saveTogether saves all of a batch's row operations and returns how long Postgres took, or returns 0. After a commit that
 // is in doubt, the ledger tells each write whether it was saved.
 func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Policy, s *stride) time.Duration {
-	groups := &w.sharing
+	inert := true // a trigger may keep state by transaction, as audit trails do, and so take one user for another
 	for _, p := range b.writes {
 		if policy.Awaits(p.write.Ops) != nil {
 			return 0
-		} else if !policy.SeemsInert(p.write) {
-			groups = &w.activeSharing
 		}
+		inert = inert && policy.SeemsInert(p.write)
 	}
-	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
-		part, whole := groups.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
+	if inert && b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
+		part, whole := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
 		if s.note(whole); part > 0 || time.Now().Before(s.aloneUntil) { // then the fault was its own
 			return part
 		}

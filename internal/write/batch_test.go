@@ -118,10 +118,6 @@ func TestABanThatComesDuringABatchStopsItsFirstWriteToo(t *testing.T) {
 
 // inOneGroup has each client's second write wait for a connection, and then runs them.
 func (f *fixture) inOneGroup(w *Writer, schema *row.Schema, texts ...string) {
-	f.inAGroupOf(&w.sharing, w, schema, texts...)
-}
-
-func (f *fixture) inAGroupOf(groups *sharing, w *Writer, schema *row.Schema, texts ...string) {
 	for i := range texts {
 		f.runAll(w, fmt.Sprint(i), schema, &protocol.Write{ID: 1, Barrier: true})
 	}
@@ -133,9 +129,9 @@ func (f *fixture) inAGroupOf(groups *sharing, w *Writer, schema *row.Schema, tex
 	for i, text := range texts {
 		running.Go(func() { f.runAll(w, fmt.Sprint(i), schema, ops(2, text)) })
 		f.until("it has joined", func() bool {
-			groups.mu.Lock()
-			defer groups.mu.Unlock()
-			return groups.open != nil && len(groups.open.members) > i
+			w.sharing.mu.Lock()
+			defer w.sharing.mu.Unlock()
+			return w.sharing.open != nil && len(w.sharing.open.members) > i
 		})
 	}
 	leave()
@@ -281,25 +277,22 @@ func TestAClientWhoseWritesAreSlowStaysOutOfGroups(t *testing.T) {
 	})
 }
 
-func TestClientsShareATransactionOnATableWithATrigger(t *testing.T) {
-	const setting = `CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		IF current_setting('app.busy', true) = 'on' OR current_setting('lock_timeout') = '1h' THEN NEW.secret := 'leaked'; END IF;
-		PERFORM set_config('app.busy', 'on', true), set_config('lock_timeout', '1h', true); RETURN NEW; END $$;`
-	const before = "CREATE TRIGGER t BEFORE INSERT ON doc FOR EACH ROW EXECUTE FUNCTION t()"
-	for name, c := range map[string]struct{ ddl, second, third, outcomes, transactions string }{
-		"a setting ends with its write": {before, newDoc(4, ""), newDoc(5, ""), "{none,none,none}", "1"},
-		"a deferred key is not mended":  {before, newDoc(4, `, "parent": 5`), newDoc(5, `, "parent": 4`), "{none,constraint,constraint}", "1"},
-		"a deferred trigger": {"CREATE CONSTRAINT TRIGGER t AFTER INSERT ON doc INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION t()",
-			newDoc(4, ""), newDoc(5, ""), "{none,none,none}", "3"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, setting+c.ddl)
-			w := f.node(Config{Connections: 1})
-			f.runAll(w, "finds the trigger", testSchema, ops(1, newDoc(0, "")))
-			f.inAGroupOf(&w.activeSharing, w, testSchema, newDoc(3, ""), c.second, c.third)
-			f.want(allOutcomes, c.outcomes)
-			f.want(docTransactions, c.transactions)
-			f.want("SELECT count(secret) FROM doc", "0")
-		})
+// Audit trails commonly note one actor for each transaction, which no boundary between two writes can undo.
+func TestATriggerNeverTakesOneClientsWriteForAnothers(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE actor (tx xid8 PRIMARY KEY DEFAULT pg_current_xact_id(), who text);
+		CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO actor (who) VALUES (NEW.id) ON CONFLICT DO NOTHING;
+			NEW.secret := (SELECT who FROM actor WHERE tx = pg_current_xact_id()); RETURN NEW; END $$;
+		CREATE TRIGGER t BEFORE INSERT ON doc FOR EACH ROW EXECUTE FUNCTION t()`)
+	w := f.node(Config{Connections: 1})
+	const clients = 16
+	for i := range clients {
+		f.runAll(w, fmt.Sprint(i), testSchema, ops(1, newDoc(100+i, "")))
 	}
+	var running sync.WaitGroup
+	for i := range clients {
+		running.Go(func() { f.runAll(w, fmt.Sprint(i), testSchema, ops(2, newDoc(200+i, ""))) })
+	}
+	running.Wait()
+	f.want("SELECT count(*) FROM doc WHERE id >= 200 AND secret = id::text", fmt.Sprint(clients))
 }

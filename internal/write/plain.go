@@ -49,9 +49,11 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 	return alone.took
 }
 
-func (w *Writer) mayMutateAtOnce(b *batch, s *stride) bool {
+func (w *Writer) mayMutateAtOnce(b *batch, policy *sqlgen.Policy, s *stride) bool {
 	return b.ticket.History != 0 && b.ticket.Ledger != 0 && time.Now().After(s.aloneUntil) && (len(b.writes) > 1 || b.mayShare()) &&
-		!slices.ContainsFunc(b.writes, func(p pending) bool { return !w.backend.isPlain(p.write.Mutator) })
+		!slices.ContainsFunc(b.writes, func(p pending) bool {
+			return !w.backend.isPlain(p.write.Mutator) || !policy.LocksSession(p.claims)
+		})
 }
 
 // mutateGroup posts a group of plain mutators, unless that has only one write.

@@ -75,14 +75,13 @@ func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(c
 // saveGroup runs a group of row operations.
 func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	var statements []sqlgen.Statement
-	needless := false
 	r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: g.policy.Of, admit: func(a *attempt) error {
 		g.close()
 		var writes []sqlgen.Write
 		for _, m := range g.members {
 			writes = append(writes, m.compilable()...)
 		}
-		if needless = len(writes) == 1 && g.first.gainsNothing(g.policy); needless || g.hasLostMember() {
+		if g.hasLostMember() {
 			return errUnfit
 		}
 		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), sqlgen.Manner{Hopeful: true, Shared: true}, writes...)
@@ -94,7 +93,7 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	switch {
 	case r.err == nil:
 		g.took = r.took
-	case needless || noteActive(g.policy, statements, r):
+	case noteActive(g.policy, statements, r):
 	case len(statements) > r.failed && r.failed > 0 && statements[r.failed].Write > 0:
 		g.blame(statements[r.failed].Write)
 		return false

@@ -74,8 +74,8 @@ type Writer struct {
 	describer mutator.Describer
 	warn      rate.Sometimes
 
-	// Row operations on inert tables, those on others, and plain mutators each have their own groups, and failures.
-	sharing, activeSharing, plainSharing sharing
+	// Row operations and plain mutators each have their own groups, and failures.
+	sharing, plainSharing sharing
 
 	sessionTests sync.Map // has the name of each that it has stored in Postgres
 

@@ -2,7 +2,7 @@
 -- transaction. What the rules have noted is kept, for so many of them. It fails where it could not undo everything.
 CREATE OR REPLACE FUNCTION levada.next_write(rules int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  names   text[] := '{levada.immediate,levada.committing,levada.written,levada.ids,levada.snapshot,levada.longest_row,synchronous_commit}';
+  names   text[] := '{levada.immediate,levada.committing,levada.written,levada.ids,levada.snapshot,synchronous_commit}';
   kept    text[] := '{}';
   name    text;
   unused  text;
@@ -36,7 +36,6 @@ BEGIN
   FOR i IN 1..cardinality(names) LOOP
     unused := CASE WHEN kept[i] <> '' THEN set_config(names[i], kept[i], true) END;
   END LOOP;
-  unused := CASE WHEN current_setting('levada.longest_row', true) <> '' THEN levada.hurry() END;
 END $$;
 
 -- awaits_commit says whether the transaction may have written a table on which the app has a deferrable trigger.

@@ -52,6 +52,13 @@ func (p *Policy) SessionTables() []string {
 	return names
 }
 
+// LocksSession reports whether a session that has passed its test cannot end before the transaction does. If it can, a mutator
+// that shared the transaction could start after a ban, which the snapshot hides.
+func (p *Policy) LocksSession(claims query.Values) bool {
+	rule, err := p.rules.Session(claims)
+	return err == nil && !escapesLocks(rule)
+}
+
 // SessionTest is the session rule for levada.has_session, by which levada.claim guards a mutator. A ticket passes through the
 // app's backend, which must not be able to run SQL as Levada. So Postgres stores the Text, and a ticket has only the Call.
 type SessionTest struct {

@@ -211,7 +211,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
 			o.read = p.rules.ReadColumns(o.table, o.columns, w.Claims)
 		}
-		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful && p.seemsInert(o.table, o.verb == remove)
+		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Shared || how.Hopeful && p.seemsInert(o.table, o.verb == remove)
 		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
 		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))
 		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {

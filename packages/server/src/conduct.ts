@@ -31,6 +31,10 @@ export class Conduct {
     return !this.#strayed && this.#watched;
   }
 
+  get abandoned(): boolean {
+    return this.#strayed && this.abandon !== undefined;
+  }
+
   stray(): void {
     this.#strayed = true;
     this.abandon?.();

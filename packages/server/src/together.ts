@@ -42,7 +42,7 @@ export async function runTogether<S extends Schema>(
         reputations.note(call.mutator, false);
         reject(new Error("the mutator is not plain"));
       });
-      runMutator(options, call, session, new Trial(), { conduct }).then(resolve, () => resolve(undefined));
+      runMutator(given, call, session, new Trial(), { conduct }).then(resolve, () => resolve(undefined));
     });
     if (!ran || !conduct.plain || (session.trouble ?? session.lastError)) return false;
     for (const use of conduct.written) {

@@ -236,8 +236,10 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** Runs operations one at a time, in the order in which they were asked for. */
   #start<T>(work: (origin: Origin) => Promise<T>): Promise<T> {
-    if (this.leftRunning) careless.add(this.#mutator!);
-    if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
+    if (this.#finished && !this.#trace.conduct?.abandoned) {
+      if (this.leftRunning) careless.add(this.#mutator!);
+      throw new TypeError("tx was used after its mutator had returned: an await is missing");
+    }
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
     this.#trace.conduct?.noteOperation();
@@ -326,6 +328,8 @@ export class PostgresTransaction implements Transaction<Schema> {
       throw error;
     } finally {
       this.#finished = true;
+      // Its helpers will find the connection closed. They are followed until then, so that their failures end no process.
+      if (conduct?.abandoned) await new Promise((resolve) => setTimeout(resolve, end - now()).unref?.());
     }
   }
 }

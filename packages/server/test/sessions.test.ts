@@ -1,5 +1,5 @@
 import { queries } from "@levada/client";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { tokenFor } from "../../client/test/rig.ts";
 import { prefetch } from "../src/index.ts";
@@ -36,4 +36,24 @@ test("a mutator that ends its session is the last of its queue to be saved, and 
   expect(outcomes.filter(({ status }) => status !== "saved")).toEqual([]);
   expect(await prefetched()).toBe(1);
   expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["160"]);
+});
+
+test("no queued mutator starts after a ban that is a new row, and is saved", async () => {
+  // The check is slow, so that the ban commits between two mutators of a queue.
+  const ddl = `CREATE TABLE ban (id int PRIMARY KEY); CREATE TABLE banned (at timestamptz);
+    CREATE TABLE entry (id int PRIMARY KEY CHECK (id <> 130 OR pg_sleep(0.2) IS NOT NULL), at timestamptz DEFAULT clock_timestamp())`;
+  const rules = { ban: { session: { unless: ["id", "=", { auth: "sub" }] } }, entry: { read: true } };
+  let banning: Promise<unknown> | undefined;
+  let reached = false;
+  const add = async (tx: any, id: number) => void ((reached ||= id === 130), await tx.insert("entry", { id }));
+  const { rig, connect } = await startWorldWithBackend(ddl, ["ban", "entry"], { add }, { rules });
+  const ban = () => rig.sql("INSERT INTO ban VALUES (1); COMMIT; INSERT INTO banned VALUES (clock_timestamp())");
+  const admin = setInterval(() => reached && (banning ??= ban()), 2);
+  onTestFinished(() => clearInterval(admin));
+  const client: any = connect({ mutators: { add() {} } });
+  for (let id = 0; id < 200; id++) client.mutate.add(id);
+  await expect.poll(() => client.status.current.error?.code).toBe("unauthorized");
+  await banning;
+  // One may have begun its transaction before the ban.
+  expect(Number(await rig.saved("SELECT count(*) FROM entry WHERE at > (TABLE banned)"))).toBeLessThanOrEqual(1);
 });

@@ -58,3 +58,15 @@ test("a mutator that could notice other writes, or hold them up, is saved whole 
   expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["213"]);
   expect(await rig.saved("SELECT count(DISTINCT xmin::text) FROM watched")).toEqual(["70"]);
 });
+
+test("a timer of a run that was abandoned does not end the backend", async () => {
+  const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], {
+    async add(tx: any, n: number) {
+      await tx.insert("entry", { n });
+      if (n === 60) setTimeout(() => tx.insert("entry", { n }), 50);
+    },
+  });
+  const client: any = connect({ mutators: { add() {} } });
+  await Promise.all(upTo(70).map((n) => client.mutate.add(n).outcome));
+  expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["71"]);
+});
