@@ -88,13 +88,16 @@ func TestAnotherNodeTakesOverARepair(t *testing.T) {
 func TestANewSlotWhoseTailerIsNotYetHeardIsNoFaultOfTheNode(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.current()
-	w.loseSlot(dropSlot)
-	tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
-	must(t, err)
-	defer tail.Close()
-	await(t, "the dead tailer to be missed", func() bool { return !n.config.Log.HearsTailer() })
-	if (&ticker{Follower: n.Follower, epoch: n.state().epoch}).examineStall(t.Context()); n.Outdated() != "" {
-		t.Error(n.Outdated())
+	watcher := &ticker{Follower: n.Follower, epoch: n.state().epoch}
+	for loss := 1; loss <= 2; loss++ {
+		w.loseSlot(dropSlot)
+		tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
+		must(t, err)
+		await(t, "the dead tailer to be missed", func() bool { return !n.config.Log.HearsTailer() })
+		if watcher.examineStall(t.Context()); n.Outdated() != "" {
+			t.Errorf("after loss %d: %s", loss, n.Outdated())
+		}
+		tail.Close()
 	}
 }
 

@@ -51,8 +51,12 @@ func (t *ticker) examineStall(ctx context.Context) {
 	case uint64(version) < now.Confirmed && !heard && !t.config.Log.HearsTailer():
 		// A new slot starts further on, a moment before its tailer is heard. So that one must be seen to move.
 		moved := t.unheardAt > uint64(version) && now.Confirmed > t.unheardAt
+		since := uint64(version)
+		if moved {
+			since = t.unheardAt // it may be yet another slot
+		}
 		t.unheardAt = now.Confirmed
-		if gap, err := t.config.Upstream.GapAfter(ctx, t.epoch, uint64(version)); !moved && (gap || err != nil) {
+		if gap, err := t.config.Upstream.GapAfter(ctx, t.epoch, since); gap || err != nil && !moved {
 			return
 		}
 		t.outdated.Store(&finding{version, "a tailer that it does not hear is delivering commits: " +
