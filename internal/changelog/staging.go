@@ -141,7 +141,9 @@ func (a *staging) follow(s *staged, stager Stager) error {
 			return nil
 		}
 		reply, err := a.log.fetch(a.ctx, s.address, fetchRequest{from: position{run: s.name, parts: parts.taken}}.encode())
-		if failures++; err != nil && (claimed != nil || failures >= stageTries && time.Since(answered) > stagePatience) {
+		// Commits wait for a claimed stage, but one late reply of a living tailer costs less than doing it all again.
+		onlyLate := failures == 0 && errors.Is(err, context.DeadlineExceeded) && a.log.HearsTailer()
+		if failures++; err != nil && (claimed != nil && !onlyLate || failures >= stageTries && time.Since(answered) > stagePatience) {
 			return err
 		} else if err != nil {
 			timer.Reset(retryPause)
