@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/levada-sync/levada/internal/query/traced"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // RoomGate decides whether one user may be in the room of one row: the row must meet its table's read rule and room rule.
@@ -35,7 +36,7 @@ func (u *User) RoomGate(table string, key Values) (RoomGate, error) {
 			return RoomGate{}, fmt.Errorf("a room of %s is named by the row's primary key alone, in which %s is a valid %s",
 				t.Name, t.Columns[column].Name, t.Type(column).Name)
 		}
-		name, tests = t.Type(column).AppendJoinKey(name, value), append(tests, equalTo(column, single(value)))
+		name, tests = appendRoomName(name, &t.Columns[column], value), append(tests, equalTo(column, single(value)))
 	}
 	where := combine(And, append(tests, rules.bindRead(t, c.binder()), c.binder().bindRule(rules.rooms[t.ID]))...)
 	gate := RoomGate{Room: string(name)}
@@ -44,6 +45,15 @@ func (u *User) RoomGate(table string, key Values) (RoomGate, error) {
 		gate.Form = &closeForms(forms, c.trace.Finish())[0]
 	}
 	return gate, nil
+}
+
+// appendRoomName adds one column of the key. Nodes follow a migration at different times, so a name must not stand for
+// another row under another schema, as the position of an enum's label would.
+func appendRoomName(name []byte, column *row.Column, value row.Cell) []byte {
+	if name = append(append(name, column.Name...), 0); column.Type.Kind == row.Enum {
+		return append(append(name, value...), 0)
+	}
+	return column.Type.AppendJoinKey(name, value)
 }
 
 func errNoRooms(table string) error {

@@ -16,7 +16,8 @@ import (
 
 // RoomGate watches whether a group's user may be in one room. It is a task of its own, so no patch ever waits for it.
 //
-// Invariant: it admits only by the group's present claims, the latest schema, and the rows at the end of some commit.
+// Invariant: it admits only by the group's present claims, the latest schema, and the rows at the end of some commit,
+// and only while those claims have a session.
 type RoomGate struct {
 	task  sched.Task
 	group *Group
@@ -58,7 +59,7 @@ func (r *RoomGate) giveUp() {
 	tell("", errRoomUnknown)
 }
 
-// reviewRooms follows the group's first patch, which shows that it has a session, and each change of its claims or of the schema.
+// reviewRooms follows the group's first patch, and each change of its claims, its session or the schema.
 func (g *Group) reviewRooms(newClaims bool) {
 	for _, r := range g.rooms {
 		r.newClaims = r.newClaims || newClaims
@@ -102,6 +103,8 @@ func (r *RoomGate) Start() sched.Step {
 	h := r.group.hub
 	switch latest := h.schemas.Latest; {
 	case r.tell == nil || h.Err() != nil || r.group.state != live || latest.Outdated():
+	case r.group.session.is(sessionEnded):
+		r.tell("", errRoomForbidden)
 	case r.schema != latest || r.newClaims:
 		r.newClaims = false
 		return &roomStep{of: r, schema: latest, claims: r.group.claims}
@@ -125,9 +128,14 @@ func (r *RoomGate) tellFact() {
 		r.tell("", nil)
 	case gate.View == nil || gate.Fact() != query.Holds:
 		r.tell("", errRoomForbidden)
+	case !r.group.hasSession():
+		r.tell("", nil)
 	default:
 		span := views.Span(0)
 		span.Narrow(gate.View)
+		if s := r.group.session; s != nil && s.gate[0].View != nil {
+			span.Narrow(s.gate[0].View)
+		}
 		if _, committed := views.Whole(span); committed && (!r.lagging || span.Slowest == nil) {
 			r.tell(r.room, nil)
 		} else {

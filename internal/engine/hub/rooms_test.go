@@ -76,3 +76,35 @@ func TestAUserWhoseRoomsFillTheNodeLosesThem(t *testing.T) {
 	atMost(t, "bytes", n.Memory(), limit)
 	n.expect("its first room", last(first), "unavailable")
 }
+
+func TestARoomNeedsASession(t *testing.T) {
+	n := newNodeOf(t, `{"task": {"read": ["project", "=", {"auth": "project"}], "room": true},
+		"notice": {"session": {"while": ["id", "=", {"auth": "login"}]}}}`, trackerTables())
+	n.commit(n.op(row.Insert, "task", 1, 7, 0), n.op(row.Insert, "notice", 1, 0))
+	token := func(login, project string) query.Values {
+		return query.Values{"sub": []byte("1"), "login": []byte(login), "project": []byte(project)}
+	}
+	enter := func(claims query.Values) (*device, *[]string) {
+		d := n.connect(1)
+		d.group.Refresh(claims)
+		told := d.watchRoom(1)
+		n.wait(time.Second)
+		return d, told
+	}
+	_, inside := enter(token("1", "7"))
+	outsider, outside := enter(token("1", "8"))
+	n.expect("at first", []string{last(inside), last(outside)}, []string{"in", "forbidden"})
+
+	n.commit(n.op(row.Insert, "notice", 2, 0))
+	n.stuck = hydrations
+	outsider.group.Refresh(token("2", "7"))
+	n.wait(time.Second)
+	n.expect("with a token that may have been revoked", last(outside), "doubt")
+	n.unstick()
+	n.wait(time.Second)
+	n.expect("once that has been checked", last(outside), "in")
+
+	n.commit(n.op(row.Delete, "notice", 1))
+	n.wait(farewell / 2)
+	n.expect("when one session has ended", []string{last(inside), last(outside)}, []string{"forbidden", "in"})
+}

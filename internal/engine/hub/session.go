@@ -50,6 +50,7 @@ func (g *Group) bindSession() {
 	defer old.release(h) // afterwards, so that a gate which stays the same is not hydrated again
 	g.session = nil
 	g.patcher.slots.forgetSession()
+	g.reviewRooms(false)
 	if !ruled {
 		g.patcher.sendSoon()
 		return
@@ -92,17 +93,20 @@ func (s *session) release(h *Hub) {
 	}
 }
 
+func (s *session) fact() (_ query.Fact, ready bool, err error) {
+	if ready, _, err = inspect(s.gate[:]); ready && s.gate[0].View != nil {
+		return s.gate[0].Fact(), true, err
+	}
+	return query.Nothing, ready, err
+}
+
 func (g *Group) reviewSession() {
 	s := g.session
 	if s == nil || !s.bound || s.state == sessionEnded {
 		return
 	}
-	ready, _, err := inspect(s.gate[:])
-	fact := query.Nothing
-	if ready && s.gate[0].View != nil {
-		fact = s.gate[0].Fact()
-	}
-	switch {
+	was := s.state
+	switch fact, ready, err := s.fact(); {
 	case err != nil && !errors.Is(err, registry.ErrRetired):
 		g.fail(sessionInDoubt(err))
 	case !ready:
@@ -121,6 +125,19 @@ func (g *Group) reviewSession() {
 		g.patcher.slots.assignTo(ofSession, s.gate[:])
 		g.patcher.sendSoon()
 	}
+	if s.state != was {
+		g.reviewRooms(false)
+	}
+}
+
+// hasSession reports that the group needs none, or has one under the latest schema, even if it has news to review.
+func (g *Group) hasSession() bool {
+	s, latest := g.session, g.hub.schemas.Latest
+	if s == nil {
+		return !latest.Compiler.HasSessionRule(g.claims)
+	}
+	fact, ready, _ := s.fact()
+	return s.state == sessionHolds && s.schema == latest && ready && fact == s.want
 }
 
 func sessionInDoubt(err error) *protocol.Error {
