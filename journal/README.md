@@ -679,6 +679,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1120](1120-a-large-commit-was-blamed-for-a-later-grant.md) The lab blamed a large commit for a later grant
 - [1141](1141-fetching-a-copy.md) Fetching a copy at the speed that is to spare
 - [1142](1142-a-forked-copy-is-a-draft.md) A forked copy is a draft
+- [1145](1145-trying-a-resumed-copy.md) Trying a resumed copy, and one run for a table
 - [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
 - [1161](1161-a-large-replica.md) A large replica in a browser
 - [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction

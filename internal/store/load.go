@@ -48,7 +48,7 @@ type loadedTable struct {
 type buildTask struct {
 	Table uint32
 	extsort.Range
-	Whole bool // its table fits in one run, into which the compactor will merge this
+	Whole bool // it is all of its table
 
 	built *builtRun
 }
@@ -208,8 +208,8 @@ func (l *Loader) Commit(ctx context.Context) (err error) {
 	return nil
 }
 
-// plan cuts the tables into tasks, the largest first. Each run costs every scan a seek, so it cuts a table only as far as
-// the bound on a run's size calls for, or to keep all cores busy to the end.
+// plan cuts the tables into tasks, the largest first. Each run costs every scan a seek, so it cuts only a table that is too
+// large for one, and that only as far as its size calls for, or to keep all cores busy to the end.
 func (l *Loader) plan() error {
 	const entryBytes, mostForCores = 24, 8
 	sizes, total := make([]int, len(l.tables)), 0
@@ -224,7 +224,11 @@ func (l *Loader) plan() error {
 		if size == 0 {
 			continue
 		}
-		for _, r := range l.tables[id].Ranges(max(1+size/fullRun, min((size+share/2)/share, mostForCores))) {
+		ranges := 1 + size/fullRun
+		if ranges > 1 {
+			ranges = max(ranges, min((size+share/2)/share, mostForCores))
+		}
+		for _, r := range l.tables[id].Ranges(ranges) {
 			l.tasks = append(l.tasks, &buildTask{Table: uint32(id), Range: r, Whole: size < fullRun})
 		}
 	}

@@ -15,7 +15,7 @@ func TestALoadGoesOnAfterAnyInterruption(t *testing.T) {
 		w := newWorld(3*seed + 2)
 		w.long = false
 		tune := w.tuning()
-		tune.spillBytes = 16 << 10
+		tune.spillBytes, tune.largestRun = 16<<10, 128<<10
 		s, _ := openLoaded(t, w, tune, 0)
 		must(t, s.Wipe())
 		table, pieces := w.origin.Epoch.Schema.Tables[plainTable], make([][]row.Row, 30)
@@ -72,7 +72,28 @@ func TestALoadGoesOnAfterAnyInterruption(t *testing.T) {
 // buildOneRun goes as far as a Commit that is killed after its first task.
 func buildOneRun(t *testing.T, l *Loader) {
 	must(t, l.plan())
+	if len(l.tasks) < 2 {
+		t.Fatal("no task would be left")
+	}
 	r, err := l.runOf(t.Context(), 0)
 	must(t, err)
 	r.Close()
+}
+
+func TestALoadMakesOneRunOfATableThatFits(t *testing.T) {
+	w := newWorld(2)
+	tune := w.tuning()
+	tune.spillBytes, tune.largestRun = 16<<10, 1<<30
+	s, _ := openLoaded(t, w, tune, 0)
+	loader, err := s.Load(w.origin, w.version)
+	must(t, err)
+	sink := loader.Sink()
+	for id := range 3000 {
+		must(t, sink.Add(w.origin.Epoch.Schema.Tables[plainTable], plainRow(id, id%7, fmt.Sprintf("%100d", id))))
+	}
+	must(t, sink.Close())
+	must(t, loader.Commit(t.Context()))
+	if len(loader.tasks) != 1 {
+		t.Errorf("it made %d", len(loader.tasks))
+	}
 }
