@@ -140,3 +140,20 @@ func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 	}
 	f.want("SELECT count(*) FROM levada.ledger", "0")
 }
+
+func TestWritesThatWaitForAnotherHistoryOpenFewConnections(t *testing.T) {
+	f := newFixture(t)
+	w, real, node := f.followed()
+	f.settle(w, "c", time.Now(), event(1))
+	node.Store(real + 1)
+	began, before := time.Now(), w.pool.roundTrips.Load()
+	for range 200 {
+		if r := w.pool.run(t.Context(), attempt{statements: []statement{{sql: "SELECT 1"}}}); !errors.Is(r.err, errOtherHistory) {
+			t.Fatalf("got %+v", r)
+		}
+	}
+	// Each new connection is asked for its history. The writer's own chores may have begun a few at the same moment.
+	if asked, took := w.pool.roundTrips.Load()-before, time.Since(began); asked > 5+took.Milliseconds()/500 {
+		t.Errorf("%d connections were opened in %v", asked, took)
+	}
+}

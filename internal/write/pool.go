@@ -78,6 +78,8 @@ type result struct {
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
+	elsewhere elsewhere
+
 	config     *pgconn.Config
 	timeout    time.Duration // of an attempt
 	history    func() uint64 // as in Config
@@ -291,6 +293,9 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (*conn, e
 		c = nil
 	}
 	if c == nil {
+		if !p.elsewhere.mayLook(history) {
+			return nil, errOtherHistory
+		}
 		fresh, err := pgconn.ConnectConfig(ctx, p.config)
 		if err != nil {
 			return nil, err
