@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -75,6 +76,21 @@ func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// keepingLock runs a step that leaves the lock's session unused, and shows Postgres meanwhile that this process has not
+// frozen. A busy Postgres can take longer to open a few connections than that session may be idle.
+func keepingLock(ctx context.Context, lock *pgx.Conn, step func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- step() }()
+	for ticks := time.Tick(statusInterval); ; {
+		select {
+		case err := <-done:
+			return err
+		case <-ticks:
+			_ = lock.Ping(ctx) // the session's next use fails too
+		}
+	}
 }
 
 // unlockAll does not leave it to the end of the session, which Postgres gets to only after we have moved on.
@@ -230,12 +246,16 @@ func (c *slotClaim) crossFailover(ctx context.Context, e *epochRow) (whyNot stri
 
 // findBranch returns where the new timeline left the epoch's, if that was after everything known to be delivered.
 func (c *slotClaim) findBranch(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
-	replication, err := c.db.connectReplication(ctx, "control", nil)
-	if err != nil {
-		return 0, "", err
-	}
-	defer hangUp(replication)
-	history, err := pglogrepl.TimelineHistory(ctx, replication, e.nowTimeline)
+	var history pglogrepl.TimelineHistoryResult
+	err = keepingLock(ctx, c.conn, func() error {
+		replication, err := c.db.connectReplication(ctx, "control", nil)
+		if err != nil {
+			return err
+		}
+		defer hangUp(replication)
+		history, err = pglogrepl.TimelineHistory(ctx, replication, e.nowTimeline)
+		return err
+	})
 	if err != nil {
 		return 0, "", err
 	}

@@ -120,11 +120,16 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	if t.guard, err = t.db.openGuard(ctx, t.epoch, t.second); err != nil {
+	err = keepingLock(ctx, conn, func() (err error) {
+		if t.guard, err = t.db.openGuard(ctx, t.epoch, t.second); err != nil {
+			return err
+		}
+		if t.stream, err = t.openStream(ctx, s.Name, text); err != nil {
+			t.guard.close()
+		}
 		return err
-	}
-	if t.stream, err = t.openStream(ctx, s.Name, text); err != nil {
-		t.guard.close()
+	})
+	if err != nil {
 		return err
 	}
 	nameSQL := slotNameSQL
