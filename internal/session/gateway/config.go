@@ -117,7 +117,7 @@ func (l Limits) withDefaults() Limits {
 		Connections:      min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
 		SocketsPerUser:   cmp.Or(l.SocketsPerUser, 256),
 		SignedOutSockets: l.SignedOutSockets, Proxies: l.Proxies,
-		Loading:         cmp.Or(l.Loading, 32),
+		Loading:         cmp.Or(l.Loading, 96),
 		Waiting:         cmp.Or(l.Waiting, 16384),
 		WritesPerSecond: cmp.Or(l.WritesPerSecond, 20_000),
 	}
