@@ -2,6 +2,7 @@
  * Three tabs of one device, three equal nodes, traffic and faults. Random queries must give what SQL gives, also beneath
  * pending writes, and no stored write may be lost. The tables and columns have names that the client's build shortens.
  */
+import { resolve } from "node:path";
 import { fileURLToPath } from "node:url";
 import { setTimeout as sleep } from "node:timers/promises";
 import { build } from "esbuild";
@@ -124,7 +125,7 @@ function inSQL([verb, table, row]: Op): string {
 
 /** The page, with the client of another checkout. */
 async function scriptFrom(tree: string, entry: URL) {
-  const source = `${tree}/packages/client/src`;
+  const source = resolve(tree, "packages/client/src");
   const alias = { "@levada/client": `${source}/index.ts`, "@levada/client/aggregates": `${source}/aggregates.ts` };
   return (await build({ entryPoints: [fileURLToPath(entry)], bundle: true, write: false, alias })).outputFiles[0]!.text;
 }

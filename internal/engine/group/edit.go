@@ -23,6 +23,7 @@ func (m *Maker) replace(p *protocol.Patch, old, new rows.Row) {
 		return
 	}
 	m.edits, p.EditCount = m.edits.Append(new.Table(), m.edit), p.EditCount+1
+	m.Edited += len(cells)
 	// Everybody pays a share of the comparison, since a price must not tell whether another user came first.
 	const comparedPerCopied = 16
 	m.count(0, len(m.edit)+len(cells)/comparedPerCopied)

@@ -24,6 +24,8 @@ type Maker struct {
 	Pause func(rows, bytes int)
 	// Edits lets the next patch give a changed row as an edit of the one that the client holds.
 	Edits bool
+	// Edited grows by the whole length of each row that is given as an edit.
+	Edited int
 
 	changes table
 	search

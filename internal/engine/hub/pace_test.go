@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/storetest"
 )
 
 func TestOnAFullLinkChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
@@ -99,4 +100,29 @@ func TestABurstIsNotHeldButThoseThatFollowEachOtherAre(t *testing.T) {
 	n.changeOften(10)
 	n.wait(busyHold)
 	n.expect("patches for twenty changes in two holds", n.changeOften(20), 2*clients)
+}
+
+func TestEditsComeNoFasterThanAClientCanTakeTheirWholeRows(t *testing.T) {
+	for bytes, patches := range map[int]int{100_000: 30, 1_000_000: 4} {
+		doc := storetest.IntTable("doc", 1, []string{"id", "count", "body"})
+		doc.Columns[2].Type = row.Type{Kind: row.Bytes, Name: "bytea"}
+		n, body := newNodeOf(t, `{"doc": {"read": true}}`, append(trackerTables(), doc)), make(row.Cell, bytes)
+		put := func(kind row.OpKind, count int) {
+			op := n.op(kind, "doc", 1, count)
+			op.Row = op.Row.Append(body)
+			n.commit(op)
+		}
+		put(row.Insert, 0)
+		d := n.connect(0)
+		d.group.patcher.replica.edits = true
+		d.open(`{"from": "doc", "where": ["id", "=", {"param": "p"}]}`, 1)
+		n.wait(time.Second)
+		d.patches = 0
+		for i := range 30 {
+			put(row.Update, 1+i)
+			n.wait(4 * time.Millisecond)
+		}
+		n.wait(40 * time.Millisecond)
+		n.expect("patches for 30 changes in 120 ms, and whether it is current", []any{d.patches, d.isCurrent()}, []any{patches, true})
+	}
 }

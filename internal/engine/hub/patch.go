@@ -81,6 +81,7 @@ type patchStep struct {
 
 	sent    bool
 	bytes   int
+	edited  int // as in its Maker
 	failure *protocol.Error
 }
 
@@ -124,7 +125,7 @@ func (p *patchStep) Run(run *sched.Run) {
 		p.group.patcher.socket.Send(&announcement)
 	}
 	p.frame = patch.Append(p.frame[:0])
-	p.sent, p.bytes = true, len(p.frame)
+	p.sent, p.bytes, p.edited = true, len(p.frame), p.maker.Edited
 	p.group.patcher.socket.SendPatch(p.frame, p.burst)
 	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
 	for _, replaced := range p.sets.Replaced {
@@ -138,7 +139,7 @@ func (p *patchStep) addRows(migrates bool) {
 	if migrates {
 		kept = p.schema.Left.Kept(p.replica.schema)
 	}
-	p.maker.Edits = p.replica.edits && !migrates
+	p.maker.Edits, p.maker.Edited = p.replica.edits && !migrates, 0
 	emptied := func(t *row.Table) bool { return !t.Hidden && !kept(t.ID) }
 	switch held := p.arrival.held; {
 	case held != nil:
@@ -187,6 +188,9 @@ func (p *patchStep) Finish(err error) {
 		g.fail(p.failure)
 	case p.sent:
 		g.patcher.replica, g.state = p.replica, live
+		if p.edited > quicklyEdited {
+			g.patcher.timer.rest(h.now(), p.edited)
+		}
 		if len(p.patch.Queries) > 0 && len(g.patcher.news.endings) == 0 || p.patch.First {
 			g.drops.sentAllBut(g.queries.closed)
 		}

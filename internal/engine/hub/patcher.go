@@ -52,7 +52,7 @@ const busyRetry = 20 * time.Millisecond
 func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	t := &p.timer
 	t.prompt = t.prompt || !bulk
-	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now()); {
+	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now(), t.restsUntil); {
 	case t.due == 0:
 		t.burst = bulk && !p.awaitsPromptNews()
 		p.sendAt(at)

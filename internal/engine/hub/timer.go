@@ -15,6 +15,8 @@ type patchTimer struct {
 	heldSince time.Duration
 	// owedSince is when the oldest news that a lagSurvey has found came to the node, or 0.
 	owedSince time.Duration
+	// restsUntil is when a client should be done with the edits that it has been sent. Changes of rows wait for that.
+	restsUntil time.Duration
 
 	// burst says that all its news came to very many groups at once. Patches of other news may then pass this one.
 	burst bool
@@ -30,6 +32,19 @@ func (t *patchTimer) dueBy(at time.Duration) {
 	if at = max(at, 1); t.due == 0 || at < t.due {
 		t.due = at
 	}
+}
+
+// A client hashes and stores the whole of an edited row. Whole rows would fill its socket, and it would skip versions. Edits
+// never do, so they are sent no faster than a browser takes whole rows (journal/1165).
+const (
+	quicklyEdited = 256 << 10 // bytes in one patch
+	perEditedByte = 40 * time.Nanosecond
+	longestRest   = 500 * time.Millisecond
+)
+
+// rest notes that the client has been sent edits of rows that have so many bytes in all.
+func (t *patchTimer) rest(now time.Duration, edited int) {
+	t.restsUntil = min(max(t.restsUntil, now)+time.Duration(edited)*perEditedByte, now+longestRest)
 }
 
 // heldByView notes that the patch waits for a repair, and reports whether that wait has just begun.
