@@ -69,7 +69,7 @@ const visitor = {
   },
 
   "Program|BlockStatement": {
-    exit({ node }) {
+    exit({ node }, { file, opts }) {
       const [imports, functions, rest] = [[], [], []]; // functions come first, since declarations are hoisted
       for (const statement of node.body) {
         if (canBeArrow(statement)) functions.push(toArrow(statement));
@@ -77,6 +77,8 @@ const visitor = {
           functions.push(types.exportNamedDeclaration(toArrow(statement.declaration)));
         else (types.isImportDeclaration(statement) ? imports : rest).push(statement);
       }
+      const aliases = types.isProgram(node) && file.metadata.aliases;
+      if (aliases) imports.push(babel.template.ast(`import { ${[...aliases]} } from "${opts.builtinsPath}";`));
       node.body = [...imports, ...functions, ...rest];
     },
   },
@@ -102,14 +104,12 @@ for (const file of files) {
     sourcefile: relative(dirname(built), source),
     sourcemap: "inline",
   });
-  const { code, map, metadata } = babel.transformSync(plain.code, {
+  const { code, map } = babel.transformSync(plain.code, {
     configFile: false,
     babelrc: false,
     sourceMaps: true,
-    plugins: [{ visitor }],
+    plugins: [[{ visitor }, { builtinsPath: `./${relative(dirname(built), "dist/builtins.js")}` }]],
   });
-  const from = `./${relative(dirname(built), "dist/builtins.js")}`;
-  const aliases = metadata.aliases ? `import { ${[...metadata.aliases].join(", ")} } from "${from}";` : "";
-  writeIfChanged(built, `${code}\n${aliases}\n//# sourceMappingURL=${basename(built)}.map\n`);
+  writeIfChanged(built, `${code}\n//# sourceMappingURL=${basename(built)}.map\n`);
   writeIfChanged(`${built}.map`, JSON.stringify(map));
 }

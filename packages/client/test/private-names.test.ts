@@ -43,3 +43,9 @@ test("no field that is stored, or sent to a node or another tab, is renamed", ()
   expectKept(filesIn("test/stored", ".jsonl").map(read), /"(\w+)\\*":/g);
   expectKept(filesIn("../../protocol", ".go").map(read), /json:"(\w+)/g);
 });
+
+test("a built module has its imports first, since TypeScript leaves each in its place when it makes CommonJS", () => {
+  const modules = ["dist", "dist/replica", "dist/sync"].flatMap((folder) => filesIn(folder, ".js"));
+  expect(modules.length).toBeGreaterThan(20);
+  expect(modules.filter((path) => /^(export )?(const|class) .*^import /ms.test(read(path)))).toEqual([]);
+});
