@@ -682,6 +682,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1145](1145-trying-a-resumed-copy.md) Trying a resumed copy, and one run for a table
 - [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
 - [1161](1161-a-large-replica.md) A large replica in a browser
+- [1165](1165-trying-large-replicas-and-edits.md) Trying large replicas, edits and the shortened build
 - [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction
 - [1155](1155-where-sharing-was-unsafe.md) Where sharing a transaction was unsafe
 - [1100](1100-what-a-crowd-waits-for.md) What a crowd waits for
