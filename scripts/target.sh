@@ -25,7 +25,7 @@ list() { echo "$2" | xargs printf "$1," | sed 's/,$//'; }
 addresses() { list %s "$(for host in $NODES; do for n in $slots; do echo "$host:77$n$1"; done; done)"; }
 upstream() { echo "postgres://$1@$DB,$STANDBY/app?target_session_attrs=read-write"; }
 await() { until "$@" >/dev/null 2>&1; do sleep 0.2; done; }
-gone() { ! kill -0 "$1" || grep -q '^State:.Z' "/proc/$1/status"; }
+gone() { ! grep -q '^State:.[^Z]' "/proc/$1"/task/*/status; }
 is_ready() { curl -fsk "https://$HOST:77${1}0/ready"; }
 
 start() {
