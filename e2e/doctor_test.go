@@ -35,7 +35,7 @@ func TestDoctorFindsWhatKeepsTheBackendFromSaving(t *testing.T) {
 		fmt.Fprint(out, `{"outcome": "done"}`)
 	}))
 	defer backend.Close()
-	w := start(t, openTables("CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE shop LOGIN PASSWORD 'shop'", "t").
+	w := start(t, openTables("CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE shop LOGIN PASSWORD 'shop'; GRANT ALL ON t TO shop", "t").
 		but(`"tables"`, fmt.Sprintf(`"mutators": {"url": %q, "secret": %q}, "tables"`, backend.URL, secret)), devcluster.Options{})
 	doctor := func(code int, want ...string) string {
 		t.Helper()
@@ -52,10 +52,10 @@ func TestDoctorFindsWhatKeepsTheBackendFromSaving(t *testing.T) {
 	w.must(err)
 	defer conn.Close(w.ctx())
 	conns <- conn
-	w.exec(strings.Join(find(doctor(1, "503", "TO shop;"), `(GRANT .*;)`), ""))
+	w.exec(strings.Join(find(doctor(1, "503", "TO shop;"), `(GRANT USAGE .* TO shop)`), ""))
 	doctor(0, "may record its writes")
 	w.exec("REVOKE EXECUTE ON FUNCTION levada.report FROM shop")
-	doctor(1, "returns a value", "TO shop;")
+	doctor(0, "lacks its grants", "TO shop;")
 }
 
 func TestInitAndDoctorNoticeFractionalKeys(t *testing.T) {

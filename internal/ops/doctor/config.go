@@ -45,9 +45,6 @@ func (d *doctor) checkConfig(ctx context.Context) {
 	if c.Auth.JWKSURL != "" {
 		d.checkKeys(ctx, c.Auth.JWKSURL)
 	}
-	if c.Mutators.URL != "" {
-		d.checkBackend(ctx)
-	}
 }
 
 func (d *doctor) checkKeys(ctx context.Context, url string) {

@@ -52,7 +52,7 @@ func Run(ctx context.Context, options Options, out io.Writer) bool {
 		name  string
 		check func(context.Context)
 	}{
-		{"Configuration", d.checkConfig}, {"Postgres", d.checkPostgres},
+		{"Configuration", d.checkConfig}, {"Postgres", d.checkPostgres}, {"Backend", d.checkBackend},
 		{"Log", d.checkLog}, {"Machine", d.checkMachine},
 	} {
 		fmt.Fprintln(out, part.name)
