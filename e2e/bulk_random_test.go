@@ -84,8 +84,15 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	sessions, err := pgxpool.NewWithConfig(w.Context(), config)
 	w.must(err)
 	defer sessions.Close()
+	seconds := slices.DeleteFunc(slices.Clone(w.Tailers), func(p *devcluster.Process) bool { return p == w.Holder() })
+	for _, second := range seconds {
+		second.Kill() // or it could speak for a late holder, and its commits have no stage
+	}
 	(&job{w: w, sessions: sessions}).transact(slices.Repeat([]string{"UPDATE plain SET v = v + 1"}, 4)...)
 	w.until("each node has staged the first large commit", func() bool { return w.stat("staged_commits") == int64(len(w.Nodes)) })
+	for _, second := range seconds {
+		w.restart(second)
+	}
 	for round := range *bulkRounds {
 		var all sync.WaitGroup
 		begin := func(work func(*job)) {
