@@ -689,3 +689,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1130](1130-a-copy-on-disk.md) A copy on disk
 - [1131](1131-a-billion-rows-on-paper.md) A billion rows, on paper
 - [1121](1121-why-a-bystander-waited.md) Why a client waited beside a large change
+- [1191](1191-three-equal-processes.md) Three equal processes

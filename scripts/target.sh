@@ -18,6 +18,7 @@ shift 2
 : "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${LOAD_PROCESSES:=14}"
 mkdir -p "$KEYS" "$WORK" "$REPORTS"
 workload=examples/tallyboard/workload
+writers=16 # each has eight connections, since a direct write takes several round trips
 slots=$(seq 0 $((NODES_EACH - 1)))
 
 # list joins words with commas, each in a format.
@@ -98,10 +99,10 @@ restart)
 	;;
 monitor) start monitor "$BIN/levada-lab" monitor --observer "$OBSERVER:7800" --name "$HOST" "$@" ;;
 clients) for n in $(seq "$1"); do start "clients$n" "$BIN/levada-lab" clients --observer "$OBSERVER:7800"; done ;;
-writers) start writers "$BIN/levada-lab" writers --observer "$OBSERVER:7800" ;;
+writers) for n in $(seq $writers); do start "writers$n" "$BIN/levada-lab" writers --observer "$OBSERVER:7800"; done ;;
 observe)
 	start "$1" "$BIN/levada-lab" observe --workload $workload --scale "$SCALE" --bounds target --secret "$secret" \
-		--load-processes "$LOAD_PROCESSES" --dir "$WORK/$1" --json "$REPORTS/$1.json" --nodes-ca "$KEYS/cert.pem" \
+		--load-processes "$LOAD_PROCESSES" --writers $writers --dir "$WORK/$1" --json "$REPORTS/$1.json" --nodes-ca "$KEYS/cert.pem" \
 		--upstream "$(upstream postgres)" --standby "postgres://postgres@$STANDBY/app" --replay "postgres://postgres@$OBSERVER/app" \
 		--addrs "$(addresses 0)" --admins "$(addresses 1)" "${@:2}"
 	;;

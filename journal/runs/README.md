@@ -24,4 +24,4 @@ if the commit is `unknown`. Where a cited run has no report, the citing page say
 
 [`alternating.txt`](alternating.txt) has the figures of 18 alternating runs of `18a7216` and `1d4d339` on the slice, Quaydesk and the small install, with their command. Their reports were not kept.
 
-`full-failover.txt`, `full-rolling-restart.txt` and `full-old.txt` are the progress logs of runs that ended without a valid report.
+`target-failovers.txt`, `full-failover.txt`, `full-rolling-restart.txt` and `full-old.txt` are the progress logs of runs that ended without a valid report.
