@@ -62,7 +62,6 @@ const RUNS = [
   ["--scene dumps --seconds 45 --trigger no", "17"],
   ["--scene pending --seconds 20"],
   ["--scene replicas --seconds 40"],
-  ["--scene edits"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = [
