@@ -65,4 +65,7 @@ So the time still depends on the host. In the second run the node loaded only 30
 
 With the machine's load at 150, `lab/ceilings/overload.sh` **missed its bound:** 33,500 deliveries a second at twice the load, and 19,500 at three times, with 37,900 misses and no wrong answer.
 We then ran three times the load side by side on this change, on its parent and on `e95ef162`. All three fell over 30 s behind, and had 64,000, 86,000 and 113,000 misses. So this change is not the cause.
-But on a core that slow, a node delivers almost nothing until half of its clients have left. We did not find why, and have no run on a quiet machine.
+But on a core that slow, a node delivers almost nothing until half of its clients have left. We did not find why.
+
+Later, `50401006` ran on eight to ten cores that nothing else used. It made 32,900 deliveries a second at twice the load. At three times, two runs made 14,400 and 27,000, with 60,000 and 29,500 misses.
+**So the bound is missed there too,** and the one good run of [1053](1053-overload-attacks-and-upgrades.md) does not stand. Runs of earlier commits beside the second did not end in time to be compared.

@@ -495,3 +495,8 @@ One run, with four failovers to an asynchronous standby, on a busy machine. It h
 
 Two runs. The first broke no promise, but failed its new test of coverage: of 24 callers' 5,107 mutators, only 32 shared a commit with another user's, since so few callers seldom queue.
 With 96 callers and the same seed, 275 did, and all held through six faults. The machine's load was 99.
+
+## Seed 830108, at `50401006`
+
+On a machine that did nothing else, all 31 runs held, with 900,008 states and 342 faults.
+We had added the scene `edits` as a 32nd run. It could not start, since it takes fixed ports, and we took it out again. Run alone on the same build, it held, and so did `presence`.
