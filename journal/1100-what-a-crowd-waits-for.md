@@ -68,4 +68,16 @@ We then ran three times the load side by side on this change, on its parent and 
 But on a core that slow, a node delivers almost nothing until half of its clients have left. We did not find why.
 
 Later, `50401006` ran on eight to ten cores that nothing else used. It made 32,900 deliveries a second at twice the load. At three times, two runs made 14,400 and 27,000, with 60,000 and 29,500 misses.
-**So the bound is missed there too,** and the one good run of [1053](1053-overload-attacks-and-upgrades.md) does not stand. Runs of earlier commits beside the second did not end in time to be compared.
+**So the bound is missed there too,** and the one good run of [1053](1053-overload-attacks-and-upgrades.md) does not stand. Three more ran beside the second, and were stopped before their check. By their logs, the same build with 32 turns had 33,000 misses, `e95ef162` had 22,200, and 0.1.0 had 5,800. **So under overload we are now worse than 0.1.0.**
+
+## In turn with 0.1.0
+
+The full crash ran three times on half of a 32-core VM, with the slice on the other half. The host was busy in both third runs.
+
+| | `ee4c080f` | `50401006` |
+|---|--:|--:|
+| seconds until the last client is current | 18.0; 15.8; 27.0 | 14.8; 24.2; 26.3 |
+| the others' p99, ms | 1,838; 3,371; 6,889 | 412; 664; 1,448 |
+| the nodes' busy cores, of 3 | 2.61; 2.60; 2.64 | 2.78; 2.82; 2.80 |
+
+So the crash is no longer three times as slow as in 0.1.0, but it is no faster. The survivor's steady work still takes 7% more, and leaves the crowd almost nothing.
