@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/mutator"
@@ -34,9 +35,19 @@ func (d *doctor) checkBackend(ctx context.Context) {
 		d.warn("the backend rejected a write that it had not claimed: have it call levada.claim first (docs/writes.md)")
 	case err == nil:
 		d.ok("the mutators' backend takes the secret, and may record its writes")
-	case d.postgres == nil || d.postgres.Database == "":
-		d.warn("%v: once a node has started, give the backend's role its grants (docs/deploying.md), and check again", err)
+	case !d.isInstalled(ctx):
+		d.warn("%v: once a node of this release has started, give the backend's role its grants (docs/deploying.md), and check again", err)
 	default:
 		d.fail("every mutator would wait, since %v: let the backend reach this database, and give its role any grants named above", err)
 	}
+}
+
+// isInstalled reports whether Postgres has this release's functions. An earlier release's may not read the probe's ticket.
+func (d *doctor) isInstalled(ctx context.Context) bool {
+	db, err := upstream.New(d.Upstream, nil, silent)
+	if err != nil || d.postgres == nil || d.postgres.Database == "" {
+		return false
+	}
+	outdated, err := db.Outdated(ctx)
+	return err == nil && outdated == ""
 }
