@@ -38,23 +38,39 @@ func (db *DB) connectCommitter(ctx context.Context, purpose string) (_ *committe
 
 // commit returns a position up to which the standbys have the WAL: the end of the WAL just before this commit. It ignores
 // the position that pg_logical_emit_message returns, which is reported to be an unrelated one on Aurora.
-func (c *committer) commit(ctx context.Context, prefix string) (safe uint64, err error) {
+//
+// The queries in after run once the commit has returned, in the same round trip.
+func (c *committer) commit(ctx context.Context, prefix string, after ...*pgx.QueuedQuery) (safe uint64, err error) {
+	var batch pgx.Batch
+	batch.Queue("begin")
+	batch.Queue("select pg_current_wal_insert_lsn() - '0/0' from pg_logical_emit_message(true, $1, '')", prefix).
+		QueryRow(func(r pgx.Row) error { return r.Scan(&safe) })
+	batch.Queue("commit")
+	batch.QueuedQueries = append(batch.QueuedQueries, after...)
 	c.warned = nil
-	err = c.conn.QueryRow(ctx, "select pg_current_wal_insert_lsn() - '0/0' from pg_logical_emit_message(true, $1, '')", prefix).Scan(&safe)
+	err = c.conn.SendBatch(ctx, &batch).Close()
 	if err = cmp.Or(err, c.warned); err != nil {
 		return 0, err
 	}
 	return safe, nil
 }
 
-// hasStandbys reports whether commits wait for synchronous standbys, and fails if a tailer could count as one.
-func hasStandbys(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	var names string
-	if err := conn.QueryRow(ctx, "select current_setting('synchronous_standby_names')").Scan(&names); err != nil {
-		return false, err
-	}
-	if countsAsStandby(names) {
-		return false, setupError(standbyProblem(names))
-	}
-	return names != "", nil
+// askForStandbys finds whether commits wait for synchronous standbys, and fails if a tailer could count as one.
+func askForStandbys(batch *pgx.Batch, synchronous *bool) {
+	batch.Queue("select current_setting('synchronous_standby_names')").QueryRow(func(r pgx.Row) error {
+		var names string
+		if err := r.Scan(&names); err != nil {
+			return err
+		} else if countsAsStandby(names) {
+			return setupError(standbyProblem(names))
+		}
+		*synchronous = names != ""
+		return nil
+	})
+}
+
+func checkStandbyNames(ctx context.Context, conn *pgx.Conn) error {
+	var batch pgx.Batch
+	askForStandbys(&batch, new(bool))
+	return conn.SendBatch(ctx, &batch).Close()
 }

@@ -116,7 +116,7 @@ func (g *guard) beat(ctx context.Context) error {
 func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
 	recorded := g.epoch.awaited
 	return repeat(ctx, watchInterval, func() error {
-		_, err := hasStandbys(ctx, g.watcher)
+		err := checkStandbyNames(ctx, g.watcher)
 		if err != nil {
 			return err
 		}
@@ -203,12 +203,12 @@ func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 func (g *guard) replicated(ctx context.Context) (uint64, error) {
 	var barrier uint64
 	if last := g.standbys.Load(); last.Synchronous {
-		safe, err := g.barriers.commit(ctx, barrierPrefix)
-		if err != nil {
-			return 0, err
-		}
 		// The barrier also returns when a cluster manager gives up on the standby, and empties the setting.
-		switch still, err := hasStandbys(ctx, g.barriers.conn); {
+		var after pgx.Batch
+		var still bool
+		askForStandbys(&after, &still)
+		g.askForTriggers(&after, new(bool)) // which spares checkTriggers a round trip
+		switch safe, err := g.barriers.commit(ctx, barrierPrefix, after.QueuedQueries...); {
 		case err != nil || still && !last.AwaitsByPosition():
 			return safe, err
 		case still:
@@ -238,19 +238,31 @@ func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
 	for !g.checked.shows(xid) {
 		time.Sleep(time.Until(g.lastCheck.Add(barrierGap)))
 		g.lastCheck = time.Now()
+		var batch pgx.Batch
 		var unchanged bool
-		err := g.barriers.conn.QueryRow(ctx, `select pg_snapshot_xmax(now)::xid,
-				array(select pg_snapshot_xip(now)::xid),
-				coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
-					from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
-			from pg_current_snapshot() now`, g.epoch.ID).Scan(&g.checked.next, &g.checked.open, &unchanged)
-		if err != nil {
+		g.askForTriggers(&batch, &unchanged)
+		if err := g.barriers.conn.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		} else if !unchanged {
 			return ended("the event trigger changed, or %s", replaced)
 		}
 	}
 	return nil
+}
+
+// askForTriggers finds whether the event triggers are as the epoch began with them, and if so moves checked on.
+func (g *guard) askForTriggers(batch *pgx.Batch, unchanged *bool) {
+	batch.Queue(`select pg_snapshot_xmax(now)::xid, array(select pg_snapshot_xip(now)::xid),
+			coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
+				from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
+		from pg_current_snapshot() now`, g.epoch.ID).QueryRow(func(r pgx.Row) error {
+		var now snapshot
+		err := r.Scan(&now.next, &now.open, unchanged)
+		if err == nil && *unchanged {
+			g.checked = now
+		}
+		return err
+	})
 }
 
 // awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.

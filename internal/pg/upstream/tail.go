@@ -88,7 +88,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if err := db.keepBackends(ctx, conn); err != nil {
 		return nil, err
 	}
-	if _, err := hasStandbys(ctx, conn); err != nil { // before a commit that could wait for a tailer
+	if err := checkStandbyNames(ctx, conn); err != nil { // before a commit that could wait for a tailer
 		return nil, err
 	}
 	t := &Tail{db: db, options: options}
