@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -58,7 +59,8 @@ func (c *Capture) crossFailover(ctx context.Context, conn *pgconn.PgConn, timeli
 	}
 	var left int32
 	var high, low uint64
-	_, err = fmt.Sscanf(string(history.Content), "%d %X/%X", &left, &high, &low)
+	branches := strings.Split(strings.TrimSpace(string(history.Content)), "\n") // one line for each promotion so far
+	_, err = fmt.Sscanf(branches[len(branches)-1], "%d %X/%X", &left, &high, &low)
 	if err != nil || left != c.system.Timeline || timeline != left+1 || high<<32|low < c.safe {
 		return gap{errors.New("the database was failed over to one that lacks captured commits")}
 	}
