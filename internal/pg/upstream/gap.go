@@ -203,10 +203,11 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	b := &Base{Schema: schema, History: e.history}
 	var forked, shared bool
 	var revisions [][]byte
+	// Once Postgres is known to have the copy's version, the marks of its earlier runs hold for the copy too.
 	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
 			coalesce(bool_or(history = $2 and number = -1 and position < $1), false),
 			coalesce(bool_or(history = $2 and position >= $1), false),
-			coalesce(max(horizon::text::int8) filter (where history = $2 and position <= $1
+			coalesce(max(horizon::text::int8) filter (where position <= $1
 				and horizon::text::int8 > `+oldestHorizonSQL+`), 0)
 		from levada.mark`, version, history).Scan(&revisions, &forked, &shared, &b.horizon)
 	switch {

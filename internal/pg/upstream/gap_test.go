@@ -83,6 +83,21 @@ func TestOnlyACopyThatSharesAMarkIsRepaired(t *testing.T) {
 	f.wantNewEpoch(TailOptions{})
 }
 
+// After a restart, the first commits that a tailer gives are from before its first mark.
+func TestACopyFromBeforeTheFirstMarkOfARunIsRepaired(t *testing.T) {
+	t.Parallel()
+	f, server := followServer(t, localpg.Options{})
+	f.catchUp()
+	version := f.version
+	f.tail.Close()
+	f.must(server.Restart(f.ctx))
+	f.retail(TailOptions{})
+	f.loseSlot()
+	f.retail(TailOptions{})
+	_, err := f.db.FindBase(f.ctx, f.tail.Epoch().ID, version, f.tail.History(), f.schema)
+	f.must(err)
+}
+
 // The tailer may know of less than some node has.
 func TestACopyFromPastAFailoversBranchEndsTheEpoch(t *testing.T) {
 	t.Parallel()
