@@ -132,7 +132,8 @@ func (s *Script) leastSeconds() (seconds int) {
 	return seconds
 }
 
-// inTurn gives each fault the time that it needs, and an equal part of what is left over.
+// inTurn gives each fault the time that it needs, and an equal part of what is left over. One that is judged as if
+// it were alone begins only once the nodes have recovered from the last. Judge bounds how long that may take.
 func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
 	spare := (stage.length - time.Duration(s.leastSeconds())*time.Second) / time.Duration(len(s.faults))
 	for i, f := range s.faults {
@@ -143,6 +144,9 @@ func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
 		}
 		if err := turn.At(ctx, 1); err != nil {
 			return err
+		}
+		if !s.laps {
+			s.ledger.watchers.Wait()
 		}
 	}
 	return nil
