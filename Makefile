@@ -1,7 +1,8 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build packages prepare dev release lint known mutants soak check upgrade browser docs postgres programs
-.PHONY: test test-ts test-e2e test-huge test-upstream test-timed test-go test-release race race-upstream race-timed race-go race-lab race-write
+.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-release
+.PHONY: race prepare-race race-upstream race-timed race-store race-go race-lab race-write race-follow
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -25,14 +26,27 @@ dev: build postgres node_modules
 
 # Builds and installs what the stages share. Stages that run side by side are told that it is done, so that none
 # replaces a file that another is using.
+COMPILE_TESTS = go list -tags invariants -test -export
 prepare:
 ifndef PREPARED
 	@$(MAKE) --no-print-directory -j 3 build packages programs
-	go build -tags invariants ./...
+	$(COMPILE_TESTS) ./... >/dev/null
 endif
-STAGES = PREPARED=1 go run ./lab/stages
+HAS_CC = command -v "$$(go env CC)"
+prepare-race:
+	@$(HAS_CC) >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
+	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
+	CGO_ENABLED=1 $(COMPILE_TESTS) -race ./cmd/levada-lab $(UPSTREAM) $$($(CONCURRENT)) >/dev/null
 
-# Many tests mostly wait, so several run at once even on two cores.
+# Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
+# timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
+STAGES = test-e2e:7 test-ts:6 race-timed:4 test-busy:4 race-store:3 known:4 race-upstream:4 \
+	test-lab:4 test-upstream:4 test-timed:3 test-release:3 race-lab:4 race-write:2 race-follow:3 race-go:3 test-go:3 \
+	test-huge:3 lint:2 upgrade:2
+RACE_STAGES = $(filter race-%,$(STAGES))
+SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
+
+# Many tests mostly wait, so several run at once even on two cores. On more, they leave room.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 at_least = $(shell echo $$(($(2) > $(1) ? $(2) : $(1))))
 
@@ -47,40 +61,51 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
 UPSTREAM = ./internal/pg/upstream
 TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write.*)$$
-OTHERS = go list ./... | grep -Ev '/e2e$$|/pg/upstream$$'
+BUSY = /(lab/oracle|internal/(engine/(hub|group)|ivm|ivm/.*|store))$$
+OTHERS = go list ./... | grep -Ev '/(e2e|pg/upstream|cmd/levada-lab)$$'
+ROOMY = -parallel $(call at_least,2,$(CORES) / 4)
+SHARDED = scripts/shard.sh $(call at_least,3,$(CORES) * 3 / 4)
 
-# Each number is a stage's share of the cores. With 0, it takes those of the first stage to end.
+# What .ci/run does.
+ci:
+	@$(MAKE) --no-print-directory -j 2 prepare $$($(HAS_CC) >/dev/null && echo prepare-race)
+	@$(HAS_CC) >/dev/null || echo "NOT TESTED: make race, as the race detector needs a C compiler"
+	@$(SIDE_BY_SIDE) $(if $(shell $(HAS_CC)),$(STAGES),$(filter-out $(RACE_STAGES),$(STAGES)))
+
 test: prepare
-	@$(STAGES) test-e2e:5 test-go:4 test-ts:4 test-upstream:2 test-timed:0 test-huge:0
+	@$(SIDE_BY_SIDE) $(filter-out test-release:%,$(filter test-%,$(STAGES)))
 test-ts: prepare
-	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) + 1)
+	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) - 1)
+test-busy: prepare
+	$(TEST_ENV) $(GO_TEST) -p $(CORES) ./lab/oracle ./internal/engine/hub ./internal/store $$($(OTHERS) | grep -E '$(BUSY)')
 test-go: prepare
-	$(TEST_ENV) $(GO_TEST) -p $(call at_least,3,$(CORES)) ./cmd/levada-lab ./lab/oracle ./internal/engine/hub \
-		$$($(OTHERS) | grep -Ev '$(TIMED)')
+	$(TEST_ENV) $(GO_TEST) -p $(call at_least,2,$(CORES) / 2) $$($(OTHERS) | grep -Ev '$(TIMED)|$(BUSY)')
+test-lab: prepare
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,3,$(CORES)) ./cmd/levada-lab
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 test-e2e: prepare
-	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,12,3 * $(CORES)) ./e2e -skip '$(HUGE)'
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,6,2 * $(CORES)) ./e2e -skip '$(HUGE)'
 # In these Postgres prints gigabytes, for which it needs a whole core.
 HUGE = ^TestA(Value|Row)ThatIsTooLong
 test-huge: prepare
 	$(TEST_ENV) $(GO_TEST) ./e2e -run '$(HUGE)'
 test-upstream: prepare
-	$(TEST_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) $(UPSTREAM)
+	$(TEST_ENV) $(SHARDED) $(GO_TEST) $(ROOMY) $(UPSTREAM)
 test-timed: prepare
-	$(TEST_ENV) $(GO_TEST) -p $(call at_least,3,$(CORES)) $$($(OTHERS) | grep -E '$(TIMED)')
+	$(TEST_ENV) $(GO_TEST) -p $(call at_least,2,$(CORES) * 3 / 4) $(ROOMY) ./internal/write $$($(OTHERS) | grep -E '$(TIMED)')
 
 # The race detector, on the packages that have goroutines, and on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
 SEQUENTIAL = /(lab/oracle|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
 CONCURRENT = $(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev '$(SEQUENTIAL)'
 RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENABLED=1 GORACE=halt_on_error=1
-race: prepare
-	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
-	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
-	@$(STAGES) race-timed:3 race-upstream:3 race-go:2 race-follow:0 race-lab:0 race-write:0
+race: prepare prepare-race
+	@$(SIDE_BY_SIDE) $(RACE_STAGES)
+race-store:
+	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race ./internal/store
 race-go:
-	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,3,$(CORES)) ./internal/store $$($(CONCURRENT) | grep -Ev '$(TIMED)')
+	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|/internal/store$$')
 # The detector makes these busy too, so each gets a core.
 race-timed:
 	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
@@ -91,7 +116,7 @@ race-write:
 race-follow:
 	$(RACE_ENV) $(GO_TEST) -race ./internal/follow
 race-upstream:
-	$(RACE_ENV) scripts/shard.sh $(call at_least,3,$(CORES)) $(GO_TEST) -race $(UPSTREAM)
+	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race $(ROOMY) $(UPSTREAM)
 race-lab:
 	$(RACE_ENV) $(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 

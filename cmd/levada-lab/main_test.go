@@ -3,13 +3,11 @@ package main
 import (
 	"bufio"
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,10 +35,6 @@ func TestMain(m *testing.M) {
 		go endWithParent()
 		main()
 		return
-	}
-	// A run mostly waits, so even two cores have room for five.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(5, runtime.GOMAXPROCS(0)))); err != nil {
-		panic(err)
 	}
 	os.Exit(m.Run())
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"os"
 	"regexp"
 	"runtime"
@@ -9,47 +8,6 @@ import (
 	"strconv"
 	"strings"
 )
-
-// leastCores is what the tests' timeouts are made for.
-const leastCores = 2
-
-// atOnce is how many of the first stages have room: the share of each must round to leastCores or more.
-func atOnce(cores int, weights []int) int {
-	sum := 0
-	for i, weight := range weights {
-		sum += weight
-		share := float64(cores*slices.Min(weights[:i+1])) / float64(max(sum, 1))
-		if i > 0 && (math.Round(share) < leastCores || cores < leastCores*(i+1)) {
-			return i
-		}
-	}
-	return len(weights)
-}
-
-// divide gives separate cores to the stages that begin at once, in proportion to their weights.
-func divide(cores, weights []int) [][]int {
-	counts := make([]int, atOnce(len(cores), weights))
-	if len(counts) == 0 {
-		return nil
-	}
-	for given := range cores {
-		neediest := given % len(counts)
-		if given >= leastCores*len(counts) {
-			neediest = 0
-			for i := range counts {
-				if counts[i]*weights[neediest] < counts[neediest]*weights[i] {
-					neediest = i
-				}
-			}
-		}
-		counts[neediest]++
-	}
-	shares := make([][]int, len(counts))
-	for i, count := range counts {
-		shares[i], cores = cores[:count], cores[count:]
-	}
-	return shares
-}
 
 // allowedCores returns those of this process's affinity mask, but no more than a container's quota pays for.
 func allowedCores() []int {
@@ -81,4 +39,17 @@ func formatCores(cores []int) string {
 		names = append(names, strconv.Itoa(core))
 	}
 	return strings.Join(names, ",")
+}
+
+// idleSeconds is how long some cores have had nothing to do since the machine started. Only Linux tells.
+func idleSeconds(cores []int) (sum float64) {
+	const ticksPerSecond = 100
+	stat, _ := os.ReadFile("/proc/stat")
+	for _, line := range regexp.MustCompile(`cpu(\d+)(?: \d+){3} (\d+)`).FindAllStringSubmatch(string(stat), -1) {
+		core, _ := strconv.Atoi(line[1])
+		if ticks, _ := strconv.ParseFloat(line[2], 64); slices.Contains(cores, core) {
+			sum += ticks / ticksPerSecond
+		}
+	}
+	return sum
 }

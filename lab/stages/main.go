@@ -1,13 +1,13 @@
 // Command stages runs targets of the Makefile side by side, each on cores of its own, so that a stage that is busy
 // cannot make another miss a timeout.
 //
-//	stages TARGET:WEIGHT...
+//	stages TARGET:CORES...
 //
-// The cores that this process may use are shared out by weight. If there are too few for all the stages, the later ones
-// wait for the cores of one that ends, so name the longest first. A stage of weight 0, and any after it, always waits.
+// A stage begins once as many cores are free as it asks for, or all that this process may use if those are fewer.
+// Of the stages that fit, the first begins, so name the longest first.
 //
-// Every stage runs, whichever fails. The output of one that passes is printed as it ends, then come the times of all,
-// and last the output of those that failed. bin/stages has each output as it grows.
+// Every stage runs, whichever fails. The output of one that passes is printed as it ends. Then come the times of all,
+// with how busy their cores were, and last the output of those that failed. bin/stages has each output as it grows.
 package main
 
 import (
@@ -16,21 +16,24 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 )
 
 const outputDir = "bin/stages"
 
-// stage belongs to the goroutine that runs it, until all have ended.
+// stage belongs to the goroutine that runs it, until it has ended.
 type stage struct {
 	target string
-	weight int
+	needs  int
 
 	cores  []int
+	began  time.Time
 	took   time.Duration
+	idle   float64 // seconds, of all its cores together
 	output []byte
 	err    error
 }
@@ -44,81 +47,96 @@ func main() {
 
 func run(out io.Writer, cores []int, args []string) error {
 	var stages []*stage
-	var weights []int
 	for _, arg := range args {
 		target, number, _ := strings.Cut(arg, ":")
-		weight, err := strconv.Atoi(number)
-		if err != nil || weight < 0 {
-			return fmt.Errorf("%q is no stage: write a target of the Makefile and its weight, as in lint:2", arg)
+		needs, err := strconv.Atoi(number)
+		if err != nil || needs < 1 {
+			return fmt.Errorf("%q is no stage: write a target of the Makefile and its cores, as in lint:2", arg)
 		}
-		stages, weights = append(stages, &stage{target: target, weight: weight}), append(weights, weight)
+		stages = append(stages, &stage{target: target, needs: min(needs, len(cores))})
 	}
 	if err := os.MkdirAll(outputDir, 0o755); err != nil {
 		return err
 	}
 
-	shares := divide(cores, weights)
-	waiting := make(chan *stage, len(stages))
-	for _, s := range stages[len(shares):] {
-		waiting <- s
+	began, ended := time.Now(), make(chan *stage)
+	pool := pool{free: cores, waiting: slices.Clone(stages)}
+	for range stages {
+		for _, s := range pool.admit() {
+			fmt.Fprintf(out, "=== make %s begins on %d cores\n", s.target, len(s.cores))
+			go func() { s.err = s.run(); ended <- s }()
+		}
+		s := <-ended
+		if pool.release(s); s.err == nil {
+			fmt.Fprintf(out, "=== make %s passed\n%s", s.target, s.output)
+		} else {
+			fmt.Fprintf(out, "=== make %s FAILED; its output comes last, and is in %s\n", s.target, outputDir)
+		}
 	}
-	close(waiting)
-	var running sync.WaitGroup
-	var printing sync.Mutex
-	say := func(format string, args ...any) {
-		printing.Lock()
-		defer printing.Unlock()
-		fmt.Fprintf(out, format, args...)
-	}
-	began := time.Now()
-	for i, share := range shares {
-		running.Go(func() {
-			for s := stages[i]; s != nil; s = <-waiting {
-				say("=== make %s begins on %d cores\n", s.target, len(share))
-				if s.err = s.runOn(share); s.err == nil {
-					say("=== make %s passed\n%s", s.target, s.output)
-				} else {
-					say("=== make %s FAILED; its output comes last, and is in %s\n", s.target, outputDir)
-				}
-			}
-		})
-	}
-	running.Wait()
-	return report(out, stages, time.Since(began))
+	return report(out, stages, began)
 }
 
-func (s *stage) runOn(cores []int) error {
+// pool has the cores that no stage holds, and the stages that have yet to begin.
+type pool struct {
+	free    []int
+	waiting []*stage
+}
+
+// admit gives cores to each waiting stage that now fits, and returns those.
+func (p *pool) admit() (admitted []*stage) {
+	for _, s := range p.waiting {
+		if s.needs <= len(p.free) {
+			s.cores, p.free = p.free[:s.needs], p.free[s.needs:]
+			admitted = append(admitted, s)
+		}
+	}
+	p.waiting = slices.DeleteFunc(p.waiting, func(s *stage) bool { return s.cores != nil })
+	return admitted
+}
+
+func (p *pool) release(s *stage) {
+	p.free = slices.Concat(p.free, s.cores)
+	slices.Sort(p.free)
+}
+
+func (s *stage) run() error {
 	// A pipe would keep the stage waiting for any server that a test has left behind.
 	log, err := os.Create(filepath.Join(outputDir, s.target+".txt"))
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	words := []string{"make", "--no-print-directory", s.target, fmt.Sprint("CORES=", len(cores))}
+	words := []string{"make", "--no-print-directory", s.target, fmt.Sprint("CORES=", len(s.cores))}
 	if _, err := exec.LookPath("taskset"); err == nil { // macOS cannot keep a process to some cores
-		words = append([]string{"taskset", "-c", formatCores(cores)}, words...)
+		words = append([]string{"taskset", "-c", formatCores(s.cores)}, words...)
 	}
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
-	began := time.Now()
+	s.began = time.Now()
+	idle := idleSeconds(s.cores)
 	failure := cmd.Run()
-	s.cores, s.took = cores, time.Since(began)
+	s.took, s.idle = time.Since(s.began), idleSeconds(s.cores)-idle
 	if s.output, err = os.ReadFile(log.Name()); err != nil {
 		return err
 	}
 	return failure
 }
 
-func report(out io.Writer, stages []*stage, took time.Duration) error {
+func report(out io.Writer, stages []*stage, began time.Time) error {
 	var failed []string
 	for _, s := range stages {
 		verdict := "passed"
 		if s.err != nil {
 			verdict, failed = "FAILED", append(failed, s.target)
 		}
-		fmt.Fprintf(out, "%-14s %7v on %2d cores  %s\n", s.target, s.took.Round(time.Second), len(s.cores), verdict)
+		fmt.Fprintf(out, "%-14s at %6v, for %6v on %2d cores", s.target, s.began.Sub(began).Round(time.Second),
+			s.took.Round(time.Second), len(s.cores))
+		if runtime.GOOS == "linux" {
+			fmt.Fprintf(out, ", %3.0f%% busy", 100-100*s.idle/s.took.Seconds()/float64(len(s.cores)))
+		}
+		fmt.Fprintf(out, "  %s\n", verdict)
 	}
-	fmt.Fprintf(out, "%-14s %7v\n", "together", took.Round(time.Second))
+	fmt.Fprintf(out, "together %v\n", time.Since(began).Round(time.Second))
 	for _, s := range stages {
 		if s.err != nil {
 			fmt.Fprintf(out, "=== make %s FAILED: %v\n%s", s.target, s.err, s.output)

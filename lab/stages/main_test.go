@@ -7,23 +7,27 @@ import (
 	"testing"
 )
 
-func TestCoresAreSharedByWeightAndNeverTwice(t *testing.T) {
-	for cores, want := range map[string]string{
-		"5":         "5",
-		"0-1":       "0,1",
-		"0-2":       "0,1,2",
-		"2-3,8,10":  "2,3 8,10",
-		"0-6":       "0,1,2,3 4,5,6",
-		"0-5,10-15": "0,1,2,3,4,5 10,11,12,13 14,15",
-	} {
+func TestAStageWaitsForAllItsCoresAndSharesNone(t *testing.T) {
+	a, b, c, d := &stage{target: "a", needs: 3}, &stage{target: "b", needs: 4}, &stage{target: "c", needs: 2},
+		&stage{target: "d", needs: 3}
+	p := pool{free: parseCores("0-3,8,10"), waiting: []*stage{a, b, c, d}}
+	admits := func(want string) {
+		t.Helper()
 		var got []string
-		for _, share := range divide(parseCores(cores), []int{3, 2, 1, 0}) {
-			got = append(got, formatCores(share))
+		for _, s := range p.admit() {
+			got = append(got, s.target+":"+formatCores(s.cores))
 		}
 		if strings.Join(got, " ") != want {
-			t.Errorf("%s are shared as %q, want %q", cores, got, want)
+			t.Fatalf("%q began, want %q", got, want)
 		}
 	}
+	admits("a:0,1,2 c:3,8")
+	p.release(a)
+	admits("b:0,1,2,10")
+	p.release(c)
+	admits("")
+	p.release(b)
+	admits("d:0,1,2")
 }
 
 func TestEveryStageRunsAndAFailureComesLast(t *testing.T) {
@@ -33,11 +37,11 @@ func TestEveryStageRunsAndAFailureComesLast(t *testing.T) {
 		t.Fatal(err)
 	}
 	var out strings.Builder
-	err := run(&out, allowedCores()[:1], []string{"bad:1", "good:1"})
+	err := run(&out, allowedCores()[:1], []string{"bad:1", "good:4"})
 	if err == nil || err.Error() != "FAILED: bad" {
 		t.Errorf("the error is %v", err)
 	}
-	if !regexp.MustCompile(`(?s)fine on 1\n.*bad +\d+s .*FAILED\ngood +\d+s .*passed\n.*the reason`).MatchString(out.String()) {
+	if !regexp.MustCompile(`(?s)fine on 1\n.*bad .* \d+s .*FAILED\ngood .* \d+s .*passed\n.*the reason`).MatchString(out.String()) {
 		t.Errorf("the output is:\n%s", &out)
 	}
 }
