@@ -11,15 +11,18 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -39,13 +42,15 @@ type stage struct {
 }
 
 func main() {
-	if err := run(os.Stdout, allowedCores(), os.Args[1:]); err != nil {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	if err := run(ctx, os.Stdout, allowedCores(), os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func run(out io.Writer, cores []int, args []string) error {
+func run(ctx context.Context, out io.Writer, cores []int, args []string) error {
 	var stages []*stage
 	for _, arg := range args {
 		target, number, _ := strings.Cut(arg, ":")
@@ -64,7 +69,7 @@ func run(out io.Writer, cores []int, args []string) error {
 	for range stages {
 		for _, s := range pool.admit() {
 			fmt.Fprintf(out, "=== make %s begins on %d cores\n", s.target, len(s.cores))
-			go func() { s.err = s.run(); ended <- s }()
+			go func() { s.err = s.run(ctx); ended <- s }()
 		}
 		s := <-ended
 		if pool.release(s); s.err == nil {
@@ -99,7 +104,7 @@ func (p *pool) release(s *stage) {
 	slices.Sort(p.free)
 }
 
-func (s *stage) run() error {
+func (s *stage) run(ctx context.Context) error {
 	// A pipe would keep the stage waiting for any server that a test has left behind.
 	log, err := os.Create(filepath.Join(outputDir, s.target+".txt"))
 	if err != nil {
@@ -110,7 +115,11 @@ func (s *stage) run() error {
 	if _, err := exec.LookPath("taskset"); err == nil { // macOS cannot keep a process to some cores
 		words = append([]string{"taskset", "-c", formatCores(s.cores)}, words...)
 	}
-	cmd := exec.Command(words[0], words[1:]...)
+	cmd := exec.CommandContext(ctx, words[0], words[1:]...)
+	// Linux may share a core out by session, and spreads a session's share over all the cores that it uses. In one
+	// session, the stages would get almost nothing beside a Postgres backend, which has its own.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	cmd.Stdout, cmd.Stderr = log, log
 	s.began = time.Now()
 	idle := idleSeconds(s.cores)

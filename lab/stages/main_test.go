@@ -37,7 +37,7 @@ func TestEveryStageRunsAndAFailureComesLast(t *testing.T) {
 		t.Fatal(err)
 	}
 	var out strings.Builder
-	err := run(&out, allowedCores()[:1], []string{"bad:1", "good:4"})
+	err := run(t.Context(), &out, allowedCores()[:1], []string{"bad:1", "good:4"})
 	if err == nil || err.Error() != "FAILED: bad" {
 		t.Errorf("the error is %v", err)
 	}

@@ -22,7 +22,8 @@ func startChild(cmd *exec.Cmd, cpus []int) error {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 		}
 	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// Linux may share a core out by session, and each Postgres backend has its own. See journal/1201.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd.Start()
 }
 
