@@ -38,7 +38,7 @@ func applyCommand() *cobra.Command {
 				return err
 			}
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
-			db.PollForMigrations = c.PollForMigrations
+			db.Installation.PollForMigrations = c.PollForMigrations
 			changed, err := db.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
 			switch {
 			case err != nil:

@@ -163,7 +163,7 @@ func (d *dev) startDatabase(ctx context.Context) (*project.PrivateDatabase, erro
 // refuseIfInUse protects a database that another Levada serves. Rules are stored in Postgres, so each save would change
 // them for that installation's users too.
 func refuseIfInUse(ctx context.Context, db *upstream.DB) error {
-	err := db.Alone(ctx, time.Second, func() error { return nil })
+	err := db.Installation.Alone(ctx, time.Second, func() error { return nil })
 	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
 		return fmt.Errorf("another Levada%s is serving this database, and levada dev would change its rules: "+
 			"stop it, or use a database of your own", slotHolder(ctx, db))

@@ -46,7 +46,7 @@ func uninstall(ctx context.Context, shared node.Shared, records string) error {
 	if err != nil {
 		return err
 	}
-	err = db.Uninstall(ctx, func(database string) error {
+	err = db.Installation.Uninstall(ctx, func(database string) error {
 		if shared.Log == "" {
 			return nil
 		}

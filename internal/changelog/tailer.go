@@ -186,7 +186,7 @@ func (t *tailer) checkLog(ctx context.Context) error {
 }
 
 func (t *tailer) identify(ctx context.Context) error {
-	identity, err := t.Upstream.Identity(ctx)
+	identity, err := t.Upstream.Installation.Identity(ctx)
 	if err == nil {
 		t.database = identity.Database
 	}

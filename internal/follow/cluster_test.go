@@ -344,7 +344,7 @@ func TestCheckpointOverTLS(t *testing.T) {
 func TestCheckpointNeedsBothSecrets(t *testing.T) {
 	w := newWorld(t, 1)
 	source := w.current().checkpointServer
-	identity, err := database(w.url).Identity(t.Context())
+	identity, err := database(w.url).Installation.Identity(t.Context())
 	must(t, err)
 	for authorization, want := range map[string]int{
 		"": http.StatusUnauthorized,

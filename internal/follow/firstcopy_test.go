@@ -17,7 +17,7 @@ func (w *world) alsoSync(ddl string) {
 	pgtest.Exec(w.t, w.url, ddl)
 	db, err := upstream.New(w.url, []upstream.Table{{Name: "item"}, {Name: "extra"}}, nil)
 	must(w.t, err)
-	_, err = db.Apply(w.t.Context(), func(*row.Schema) error { return nil })
+	_, err = db.Installation.Apply(w.t.Context(), func(*row.Schema) error { return nil })
 	must(w.t, err)
 }
 

@@ -45,7 +45,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	db, ours := f.config.Upstream, f.copy.Origin()
 	var identity upstream.Identity
 	identify := func(ctx context.Context) (err error) {
-		identity, err = db.Identity(ctx)
+		identity, err = db.Installation.Identity(ctx)
 		return err
 	}
 	if err := f.retry(ctx, identify); err != nil {
@@ -66,7 +66,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			}
 			current.origin.Epoch, err = db.CurrentEpoch(ctx)
 			if had := ours.Epoch.Schema; err == nil && had != nil && !bytes.Equal(had.Stored, current.origin.Epoch.Schema.Stored) {
-				err = db.CloseIfGoneBack(ctx, ours.Database, had)
+				err = db.Installation.CloseIfGoneBack(ctx, ours.Database, had)
 			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.

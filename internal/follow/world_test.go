@@ -44,7 +44,7 @@ type world struct {
 
 func install(t testing.TB, url string) *world {
 	pgtest.Exec(t, url, schema)
-	_, err := database(url).Install(t.Context())
+	_, err := database(url).Installation.Install(t.Context())
 	must(t, err)
 	return &world{t: t, url: url}
 }

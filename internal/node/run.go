@@ -74,15 +74,15 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
 	text, _ := os.ReadFile(note)              // a new folder has none
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
-		n.db.Remember(database)
+		n.db.Installation.Remember(database)
 	}
 	lastStart := filepath.Join(o.Data, "started")
 	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
-		n.db.LastStart = kept
+		n.db.Installation.LastStart = kept
 	}
-	n.db.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
+	n.db.Installation.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
 	ours := n.follower.Database()
-	n.db.Had, n.db.Known = n.follower.Schema(), func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
+	n.db.Installation.Had, n.db.Installation.Known = n.follower.Schema(), func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		_ = os.WriteFile(note, []byte(now), 0o600) // without it, such a restore only needs the folder to be emptied
 	}
 	if o.Log == "" {
-		_ = os.WriteFile(lastStart, n.db.LastStart, 0o600) // without it, Postgres's note counts
+		_ = os.WriteFile(lastStart, n.db.Installation.LastStart, 0o600) // without it, Postgres's note counts
 	}
 	close(n.installed)
 	n.secret.Store(&identity.Secret)
@@ -129,7 +129,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
-	db.MayInstall, db.Known = func(database string) error { return log.Check(ctx, database) }, log.Database
+	db.Installation.MayInstall, db.Installation.Known = func(database string) error { return log.Check(ctx, database) }, log.Database
 	if _, err = s.install(ctx, db, nil); err == nil {
 		logging, stop := context.WithCancel(ctx)
 		defer stop()
@@ -150,8 +150,8 @@ func (s Shared) database() (*upstream.DB, error) {
 	if s.BackfillRate > 0 {
 		db.BackfillRate = s.BackfillRate
 	}
-	db.AppliesFile = s.Log == ""
-	db.PollForMigrations = s.Config.PollForMigrations
+	db.Installation.AppliesFile = s.Log == ""
+	db.Installation.PollForMigrations = s.Config.PollForMigrations
 	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
 	return db, nil
 }
@@ -165,10 +165,10 @@ func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.Tail
 
 // upgradeAgain follows a restore of Postgres's files from before an upgrade of Levada.
 func (s Shared) upgradeAgain(ctx context.Context, db *upstream.DB) error {
-	if outdated, err := db.Outdated(ctx); outdated == "" {
+	if outdated, err := db.Installation.Outdated(ctx); outdated == "" {
 		return err
 	}
-	if _, err := db.Install(ctx); err != nil {
+	if _, err := db.Installation.Install(ctx); err != nil {
 		return err
 	}
 	s.Logger.Warn("the schema levada was an earlier release's, as after a restore; upgraded it again")
@@ -197,7 +197,7 @@ func (s Shared) install(
 ) (upstream.Identity, error) {
 	for warned := ""; ; {
 		var identity upstream.Identity
-		outdated, err := db.Outdated(ctx)
+		outdated, err := db.Installation.Outdated(ctx)
 		if outdated != "" && check != nil {
 			if err := check(ctx, outdated); err != nil {
 				return identity, err
@@ -206,7 +206,7 @@ func (s Shared) install(
 		if outdated != "" && s.Log == "" {
 			identity, err = s.upgradeAlone(ctx, db)
 		} else if err == nil {
-			identity, err = db.Install(ctx)
+			identity, err = db.Installation.Install(ctx)
 		}
 		if err == nil && check != nil {
 			if err := check(ctx, identity.Database); err != nil {
@@ -217,13 +217,13 @@ func (s Shared) install(
 			err = s.configure(ctx, db, identity)
 		}
 		if err == nil && s.Log == "" {
-			err = db.NoteStart(ctx)
+			err = db.Installation.NoteStart(ctx)
 		}
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
 		if err == nil {
-			db.Remember(identity.Database)
+			db.Installation.Remember(identity.Database)
 		}
 		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) ||
 			errors.Is(err, errNotAlone) || errors.Is(err, follow.ErrWrongDatabase) || errors.Is(err, changelog.ErrWrongLog) {
@@ -246,7 +246,7 @@ var errNotAlone = errors.New("another process is serving this database under oth
 
 // alone makes a change if no other process serves the database.
 func alone(ctx context.Context, db *upstream.DB, change func() error) error {
-	err := db.Alone(ctx, predecessorPatience, change)
+	err := db.Installation.Alone(ctx, predecessorPatience, change)
 	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
 		return fmt.Errorf("%w (%w)", errNotAlone, err)
 	}
@@ -257,8 +257,8 @@ func alone(ctx context.Context, db *upstream.DB, change func() error) error {
 // must not still be serving, and this node must not then exit over a mistake in its file.
 func (s Shared) upgradeAlone(ctx context.Context, db *upstream.DB) (identity upstream.Identity, _ error) {
 	err := alone(ctx, db, func() (err error) {
-		if err = db.CheckBeforeUpgrade(ctx, s.checkRules); err == nil {
-			identity, err = db.Install(ctx)
+		if err = db.Installation.CheckBeforeUpgrade(ctx, s.checkRules); err == nil {
+			identity, err = db.Installation.Install(ctx)
 		}
 		return err
 	})
@@ -295,10 +295,10 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 // applyFile does nothing once Postgres has gone back to earlier rules. Nobody may have judged the file against the
 // restored data, even if it has changed.
 func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string) error {
-	if err := db.CloseIfGoneBack(ctx, database, db.Had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
+	if err := db.Installation.CloseIfGoneBack(ctx, database, db.Installation.Had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
 		return err
 	}
-	closed, err := db.Closed(ctx)
+	closed, err := db.Installation.Closed(ctx)
 	if err != nil {
 		return err
 	}
@@ -307,7 +307,7 @@ func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string)
 			"closed", closed)
 		return nil
 	}
-	changed, err := db.Apply(ctx, s.checkRules)
+	changed, err := db.Installation.Apply(ctx, s.checkRules)
 	if err == nil {
 		s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
 	}

@@ -185,11 +185,11 @@ func adviseOnPositions(ctx context.Context, url string, tables []table) (notes [
 	if err != nil {
 		return nil
 	}
-	catalog, err := db.Describe(ctx)
+	catalog, err := db.Wanted.Describe(ctx)
 	if err != nil {
 		return nil
 	}
-	positions, _ := db.Positions(ctx, catalog.Schema)
+	positions, _ := db.Wanted.Positions(ctx, catalog.Schema)
 	for _, p := range positions {
 		notes = append(notes, p.String()+".")
 	}
@@ -246,7 +246,7 @@ func readCatalog(ctx context.Context, url string, tables []upstream.Table) (*ups
 	if err != nil {
 		return nil, err
 	}
-	return db.Describe(ctx)
+	return db.Wanted.Describe(ctx)
 }
 
 var (

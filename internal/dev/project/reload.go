@@ -210,7 +210,7 @@ func (r *Reloader) apply(ctx context.Context) error {
 	if err := db.CheckInstalled(ctx); err != nil { // only the node or resume may install
 		return fmt.Errorf("waiting for a reset or a restore to end: %w", err)
 	}
-	changed, err := db.Apply(ctx, c.CheckRules)
+	changed, err := db.Installation.Apply(ctx, c.CheckRules)
 	if len(changed) > 0 {
 		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
 	}

@@ -26,7 +26,7 @@ func TestAReloaderLeavesInstallingToTheNode(t *testing.T) {
 	}
 	node, err := upstream.New(url, []upstream.Table{{Name: "item"}}, quiet)
 	if err == nil {
-		_, err = node.Install(t.Context())
+		_, err = node.Installation.Install(t.Context())
 	}
 	if err == nil {
 		err = r.apply(t.Context())

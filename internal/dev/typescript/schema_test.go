@@ -35,7 +35,7 @@ func TestSchema(t *testing.T) {
 		}},
 	}, nil))
 
-	got := must(Schema(must(db.Describe(t.Context())), nil))
+	got := must(Schema(must(db.Wanted.Describe(t.Context())), nil))
 	// An old ICU lacks some capitals, which the module then lists.
 	anyICU := regexp.MustCompile(`fold: "full [^"]+"`).ReplaceAll(got, []byte(`fold: "full"`))
 	if *rewrite {
@@ -44,12 +44,12 @@ func TestSchema(t *testing.T) {
 	if string(anyICU) != string(must(os.ReadFile("testdata/shop.ts"))) {
 		t.Errorf("it differs from testdata/shop.ts; if that is meant, run with -rewrite:\n%s", got)
 	}
-	if _, err := db.Identity(t.Context()); !errors.Is(err, upstream.ErrSetup) {
+	if _, err := db.Installation.Identity(t.Context()); !errors.Is(err, upstream.ErrSetup) {
 		t.Errorf("describing the database installed Levada in it: %v", err)
 	}
 
-	must(db.Install(t.Context()))
-	if again := must(Schema(must(db.Describe(t.Context())), nil)); string(again) != string(got) {
+	must(db.Installation.Install(t.Context()))
+	if again := must(Schema(must(db.Wanted.Describe(t.Context())), nil)); string(again) != string(got) {
 		t.Errorf("once Levada is installed, it is:\n%s", again)
 	}
 }

@@ -67,7 +67,7 @@ func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
 	r.db, err = upstream.New(r.url, tables, slog.New(slog.DiscardHandler))
 	r.must(err)
 	r.db.FailoverMayLoseWrites = true
-	_, err = r.db.Install(t.Context())
+	_, err = r.db.Installation.Install(t.Context())
 	r.must(err)
 	r.retail()
 	r.copy, err = store.Open(t.TempDir())

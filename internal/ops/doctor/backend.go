@@ -48,6 +48,6 @@ func (d *doctor) isInstalled(ctx context.Context) bool {
 	if err != nil || d.postgres == nil || d.postgres.Database == "" {
 		return false
 	}
-	outdated, err := db.Outdated(ctx)
+	outdated, err := db.Installation.Outdated(ctx)
 	return err == nil && outdated == ""
 }

@@ -25,7 +25,7 @@ func (d *doctor) checkSelects(ctx context.Context, db *upstream.DB, schema *row.
 			}
 			seen[c] = true
 			// This is only advice, so a table that is locked just now is passed over.
-			if size, err := db.MeanSize(ctx, t.Name, c.Name); err == nil && size >= longColumn {
+			if size, err := db.Wanted.MeanSize(ctx, t.Name, c.Name); err == nil && size >= longColumn {
 				d.warn("queries.%s does not select %s.%s, but is sent it with every row, at about %s each: "+
 					`add {"columns": [%[3]q]} to rules.%[2]s.families`, instance.Name, t.Name, c.Name, admin.Bytes(int64(size)))
 			}

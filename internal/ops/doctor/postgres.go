@@ -25,7 +25,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	}
 	db, err := upstream.New(d.Upstream, tables, silent)
 	if err == nil {
-		db.PollForMigrations = d.config != nil && d.config.PollForMigrations
+		db.Installation.PollForMigrations = d.config != nil && d.config.PollForMigrations
 		d.postgres, err = db.Examine(ctx)
 	}
 	switch {
@@ -84,7 +84,7 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
 			d.checkProbes(e.Schema)
 			d.checkSelects(ctx, db, e.Schema)
-			positions, _ := db.Positions(ctx, e.Schema) // it is only advice
+			positions, _ := db.Wanted.Positions(ctx, e.Schema) // it is only advice
 			for _, p := range positions {
 				d.warn("%v", p)
 			}

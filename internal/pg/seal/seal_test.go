@@ -19,7 +19,7 @@ func TestEachStepOfARestoreIsReadAndOnlyRenewEndsIt(t *testing.T) {
 	ctx, url := t.Context(), pgtest.Database(t, item)
 	db, err := upstream.New(url, []upstream.Table{{Name: "item", Rules: []byte(`{"write": true}`)}}, nil)
 	if err == nil {
-		_, err = db.Apply(ctx, func(*row.Schema) error { return nil })
+		_, err = db.Installation.Apply(ctx, func(*row.Schema) error { return nil })
 	}
 	if err != nil {
 		t.Fatal(err)

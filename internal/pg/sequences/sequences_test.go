@@ -51,7 +51,7 @@ func TestASequenceIsMovedPastTheIDsThatAKilledNodeHadSeen(t *testing.T) {
 			db, err := upstream.New(url, []upstream.Table{{Name: "item"}}, nil)
 			must(err)
 			var schema *row.Schema
-			_, err = db.Apply(ctx, func(s *row.Schema) error { schema = s; return nil })
+			_, err = db.Installation.Apply(ctx, func(s *row.Schema) error { schema = s; return nil })
 			must(err)
 
 			killed, err := Open(path)

@@ -14,9 +14,9 @@ var ErrInUse = errors.New("a node is still connected")
 
 // Alone runs a change that would harm any other Levada on this database. It waits up to patience for those to leave,
 // and then fails with ErrSlotBusy or ErrInUse. No tailer can take the slot while the change runs.
-func (db *DB) Alone(ctx context.Context, patience time.Duration, change func() error) error {
+func (in *Installation) Alone(ctx context.Context, patience time.Duration, change func() error) error {
 	for end := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		conn, err := db.lockAlone(ctx)
+		conn, err := in.connector.lockAlone(ctx)
 		if err == nil {
 			defer unlockAll(conn)
 			return change()
@@ -29,8 +29,8 @@ func (db *DB) Alone(ctx context.Context, patience time.Duration, change func() e
 
 // lockAlone is lockSlot, and also fails if a node is connected: a cluster goes on serving while it has no tailer. The
 // sessions of a node that has just stopped take a moment to end.
-func (db *DB) lockAlone(ctx context.Context) (*pgx.Conn, error) {
-	conn, err := db.lockSlot(ctx)
+func (c *connector) lockAlone(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := c.lockSlot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -64,13 +64,13 @@ func TestAnUpgradeMakesNobodyWaitForADump(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
 	defer cancel()
-	if _, err := f.db.Install(ctx); sqlState(err) != lockNotAvailable {
+	if _, err := f.db.Installation.Install(ctx); sqlState(err) != lockNotAvailable {
 		t.Fatalf("the upgrade did not give up its place in the queue for the lock: %v", err)
 	}
 	_, err = dump.Exec(f.ctx, "commit")
 	f.must(err)
 	for { // as a node does
-		if _, err = f.db.Install(ctx); sqlState(err) != lockNotAvailable {
+		if _, err = f.db.Installation.Install(ctx); sqlState(err) != lockNotAvailable {
 			break
 		}
 	}
@@ -102,7 +102,7 @@ func TestAnUpgradeGetsPastSlowWritesThatOverlap(t *testing.T) {
 	}
 	f.awaitSQL("count(*) = 4 from pg_stat_activity where state = 'active' and query like '%pg_sleep(1)'")
 	f.await("the schema has been upgraded", func() bool { // as a node does
-		_, err := f.db.Install(f.ctx)
+		_, err := f.db.Installation.Install(f.ctx)
 		if sqlState(err) != lockNotAvailable {
 			f.must(err)
 		}

@@ -25,9 +25,9 @@ type committer struct {
 	warned error
 }
 
-func (db *DB) connectCommitter(ctx context.Context, purpose string) (_ *committer, err error) {
+func (k *connector) connectCommitter(ctx context.Context, purpose string) (_ *committer, err error) {
 	c := &committer{}
-	config := db.configure(purpose, settings{"client_min_messages": "warning"})
+	config := k.configure(purpose, settings{"client_min_messages": "warning"})
 	// A commit whose wait for the standbys is cancelled succeeds, with only a warning.
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		c.warned = fmt.Errorf("a commit may not have reached the standbys: %s", notice.Message)

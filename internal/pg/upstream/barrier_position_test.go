@@ -20,7 +20,7 @@ func TestThePositionThatAMessageClaimsIsIgnored(t *testing.T) {
 	copyAndFill(t, url)
 
 	f := newFixture(t, url, nil)
-	c, err := f.db.connectCommitter(f.ctx, "test")
+	c, err := f.db.connector.connectCommitter(f.ctx, "test")
 	f.must(err)
 	defer hangUp(c.conn)
 	const endSQL = "select pg_current_wal_insert_lsn() - '0/0'"

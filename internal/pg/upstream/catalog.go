@@ -118,8 +118,8 @@ func readShapes(ctx context.Context, conn *pgx.Conn, sources []wantedTable) (not
 }
 
 // describe reads the catalog, and fails unless all that the configuration asks for can be synced.
-func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
-	wanted, err := withKeptOrder(ctx, conn, db.sources)
+func (w *Wanted) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
+	wanted, err := withKeptOrder(ctx, conn, w.sources)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error
 		d.tables, tables = append(d.tables, n.Shape), append(tables, r.table)
 		all = slices.Concat(all, r.fatal, r.mistakes)
 		for _, problem := range r.leftOut {
-			db.log.Warn(problem)
+			w.log.Warn(problem)
 		}
 		for _, leaf := range n.Shape.Leaves {
 			if other, taken := owners[leaf.OID]; taken {

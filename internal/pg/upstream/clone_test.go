@@ -13,13 +13,13 @@ func TestALaterConfigurationOfAClonedServerClosesTheOriginalsTableUntilAnApply(t
 	clone := pgtest.Standby(t, production, "clone", localpg.Options{})
 	f.must(clone.Promote(f.ctx))
 	staging := newFixture(t, clone.URL("postgres"), []Table{{Name: "t", Columns: []string{"id"}}})
-	_, err := staging.db.Apply(f.ctx, anySchema)
+	_, err := staging.db.Installation.Apply(f.ctx, anySchema)
 	f.must(err)
 	staging.retail(TailOptions{})
 	had := staging.tail.state.Load().schema
-	f.wantError(f.db.CloseIfGoneBack(f.ctx, ask[string](f, "select database from levada.meta"), had), ErrEpochEnded)
+	f.wantError(f.db.Installation.CloseIfGoneBack(f.ctx, ask[string](f, "select database from levada.meta"), had), ErrEpochEnded)
 	f.wantClosed("t")
-	_, err = f.db.Apply(f.ctx, anySchema)
+	_, err = f.db.Installation.Apply(f.ctx, anySchema)
 	f.must(err)
 	f.wantClosed()
 }

@@ -120,7 +120,7 @@ func (n *note) columns() TableColumns {
 // ReadColumns says what would become of each column if db's tables were applied now. It changes nothing, and unlike
 // Describe it accepts a configuration that does not fit the catalog.
 func ReadColumns(ctx context.Context, db *DB) (tables []TableColumns, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}
@@ -128,7 +128,7 @@ func ReadColumns(ctx context.Context, db *DB) (tables []TableColumns, _ error) {
 	if err := installForNow(ctx, conn); err != nil {
 		return nil, err
 	}
-	notes, _, err := readShapes(ctx, conn, db.sources)
+	notes, _, err := readShapes(ctx, conn, db.Wanted.sources)
 	return appColumns(notes), err
 }
 

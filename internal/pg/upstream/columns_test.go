@@ -21,7 +21,7 @@ func (f *fixture) applyT(settings string) {
 	if t != nil {
 		tables = append(tables, *t)
 	}
-	_, err := newFixture(f, f.url, tables).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := newFixture(f, f.url, tables).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 }
 

@@ -126,7 +126,7 @@ func (c *copier) close() {
 // takeSnapshot uses a temporary slot, the one way to tie a snapshot to a position. The slot goes with its connection,
 // as soon as the workers have the snapshot, so a long copy keeps no WAL back.
 func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
-	control, err := c.db.connectCommitter(ctx, "copy")
+	control, err := c.db.connector.connectCommitter(ctx, "copy")
 	if err != nil {
 		return 0, err
 	}
@@ -134,7 +134,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if _, err := c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
-	exporter, err := c.db.connectReplication(ctx, "copy", copySettings)
+	exporter, err := c.db.connector.connectReplication(ctx, "copy", copySettings)
 	if err != nil {
 		return 0, err
 	}
@@ -221,7 +221,7 @@ func (c *copier) findState(ctx context.Context, outside *pgx.Conn, polled bool, 
 }
 
 func (c *copier) addWorker(ctx context.Context, snapshot string) error {
-	config := c.db.configure("copy", copySettings)
+	config := c.db.connector.configure("copy", copySettings)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		both := watchIO(r, w)
 		return pgproto3.NewFrontend(stream.TrimCopy(both), both)
@@ -296,7 +296,7 @@ func (c *copier) report(more Progress) {
 // TryLockCopy takes the lock that lets one node copy at a time, or returns ErrCopyBusy at once. It only spares
 // Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
 func (db *DB) TryLockCopy(ctx context.Context) (unlock func(), err error) {
-	conn, err := db.connect(ctx, "copy", settings{"idle_session_timeout": "10s"})
+	conn, err := db.connector.connect(ctx, "copy", settings{"idle_session_timeout": "10s"})
 	if err != nil {
 		return nil, err
 	}

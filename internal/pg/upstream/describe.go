@@ -26,13 +26,13 @@ type ForeignKey struct {
 }
 
 // Describe reads the catalog. It changes nothing, and needs neither replication nor an installation.
-func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (w *Wanted) Describe(ctx context.Context) (*Catalog, error) {
+	conn, err := w.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	described, err := db.describeUninstalled(ctx, conn)
+	described, err := w.describeUninstalled(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
@@ -40,11 +40,11 @@ func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
 }
 
 // describeUninstalled is describe for a database in which nothing may be installed yet. See installForNow.
-func (db *DB) describeUninstalled(ctx context.Context, conn *pgx.Conn) (*description, error) {
+func (w *Wanted) describeUninstalled(ctx context.Context, conn *pgx.Conn) (*description, error) {
 	if err := installForNow(ctx, conn); err != nil {
 		return nil, err
 	}
-	return db.describe(ctx, conn)
+	return w.describe(ctx, conn)
 }
 
 // installForNow makes the functions that read a table's shape, if need be, in a transaction that it leaves open for the

@@ -35,7 +35,7 @@ func (d *detour) begin(xid uint32, cause error) error {
 // Unstage is for a caller that cannot keep a stage, and must close the Tail. The next Tail gives that transaction only if
 // it commits. It returns ErrRestart.
 func (t *Tail) Unstage(stage uint64, cause error) error {
-	return t.db.detour.begin(uint32(stage), cause)
+	return t.db.past.detour.begin(uint32(stage), cause)
 }
 
 func (d *detour) active() bool {
@@ -83,7 +83,7 @@ func (r *slotReader) checkSubtransactions(tx *stream.Transaction) error {
 		if err != nil {
 			return err
 		} else if !kept {
-			return r.db.detour.begin(tx.XID, errUnreportedAbort)
+			return r.db.past.detour.begin(tx.XID, errUnreportedAbort)
 		}
 	}
 	return nil

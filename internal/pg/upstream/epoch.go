@@ -78,7 +78,7 @@ func latestState(ctx context.Context, conn *pgx.Conn, epoch string) (*state, err
 
 // CurrentEpoch returns the epoch that Postgres is in, or ErrNoEpoch. Each call makes a connection.
 func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return row.Epoch{}, err
 	}
@@ -103,7 +103,7 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 
 // MintedWithin reports whether an epoch is known to have begun from nothing within some time.
 func (db *DB) MintedWithin(ctx context.Context, epoch string, d time.Duration) bool {
-	return db.says(ctx, "select minted > now() - $2::interval from levada.epoch where id = $1", epoch, d)
+	return db.connector.says(ctx, "select minted > now() - $2::interval from levada.epoch where id = $1", epoch, d)
 }
 
 const (
@@ -114,7 +114,7 @@ const (
 
 // Copied reports whether this database began as a copy of another. If it has had an epoch of its own since, it names that.
 func (db *DB) Copied(ctx context.Context) (copied bool, ownEpoch string, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return false, "", err
 	}
@@ -150,7 +150,7 @@ func (db *DB) checkEpoch(ctx context.Context, conn *pgx.Conn, id string) (*epoch
 // Tail or a Copy. If Postgres has not, it was put back to an older state of its disk, and CheckVersion ends the epoch.
 // The error is ErrEpochEnded, or ErrNoEpoch while the outcome of a failover is unknown.
 func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) error {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) er
 
 // ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
 func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return 0, err
 	}

@@ -137,7 +137,7 @@ func TestPublishingNeverBreaksTheAppsUpdates(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t, simpleTable, `alter table t add secret text,
 		add twice int generated always as (2 * id) stored, replica identity full`),
 		[]Table{{Name: "t", Columns: []string{"id", "v"}}})
-	if _, err := f.db.Install(f.ctx); err != nil {
+	if _, err := f.db.Installation.Install(f.ctx); err != nil {
 		f.wantError(err, ErrSetup, "REPLICA IDENTITY DEFAULT")
 		f.exec("alter table t replica identity default")
 	}
@@ -151,7 +151,7 @@ func TestPublishingNeverBreaksTheAppsUpdates(t *testing.T) {
 // Minting waits for open transactions, and the stream will not have the notes that they make.
 func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t, migrated), migratedTables)
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	const waiting = "count(*) = 1 from pg_replication_slots where database = current_database()"
 	open := pgtest.Connect(t, f.url)

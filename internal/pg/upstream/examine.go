@@ -23,7 +23,7 @@ type Slot struct {
 
 // Slots returns every slot of the server.
 func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
 // CheckTables fails with ErrSetup if a table of the stored configuration cannot be synced, or could not in a new epoch.
 // It leaves out those that Closed names.
 func (db *DB) CheckTables(ctx context.Context) error {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return err
 	}
@@ -88,12 +88,12 @@ type Examination struct {
 
 // Examine fails where Install would, but changes nothing: what it must install to look, it rolls back.
 func (db *DB) Examine(ctx context.Context) (*Examination, error) {
-	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "2s"})
+	conn, err := db.connector.connect(ctx, "control", settings{"lock_timeout": "2s"})
 	if err != nil {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn) // which rolls back
-	if err := db.checkServer(ctx, conn); err != nil {
+	if err := db.connector.checkServer(ctx, conn); err != nil {
 		return nil, err
 	}
 	e := new(Examination)
@@ -109,20 +109,20 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	if err != nil {
 		return nil, explainOwnership(err)
 	}
-	described, err := db.describeUninstalled(ctx, conn)
+	described, err := db.Wanted.describeUninstalled(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
-	if version == 0 && !db.PollForMigrations {
+	if version == 0 && !db.Installation.PollForMigrations {
 		if err := requireTriggers(ctx, conn); err != nil {
 			return nil, err
 		}
 	}
-	if e.TriggerAdvice, err = adviseOnTriggers(ctx, conn, db.PollForMigrations); err != nil {
+	if e.TriggerAdvice, err = adviseOnTriggers(ctx, conn, db.Installation.PollForMigrations); err != nil {
 		return nil, err
 	}
 	e.Schema = described.schema
-	outside, err := db.connect(ctx, "control", nil) // of the transaction, which a failure to plan would end
+	outside, err := db.connector.connect(ctx, "control", nil) // of the transaction, which a failure to plan would end
 	if err != nil {
 		return nil, err
 	}

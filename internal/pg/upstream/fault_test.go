@@ -123,7 +123,7 @@ func TestATailEndsWhenAFirewallForgetsOneOfItsConnections(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
 	f.db.silence = time.Hour
-	f.db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+	f.db.connector.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return &forgetful{Conn: conn}, err
 	})
@@ -146,7 +146,7 @@ func TestAFillGoesOnAfterAFirewallHasForgottenItsConnection(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable, "insert into t select generate_series(100, 200)"), tables("t"))
 	f.tail.Close()
-	f.db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+	f.db.connector.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return &forgetful{Conn: conn}, err
 	})

@@ -17,11 +17,11 @@ func itemReadBy(rule string) []Table {
 func TestAFirstEpochKeepsTheRulesThatAreStoredWhileItBegins(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, pgtest.Database(t, sealedDDL), itemReadBy("true"))
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	applying, err := pgtest.Connect(t, f.url).Begin(f.ctx)
 	f.must(err)
-	_, err = storeTables(f.ctx, applying.Conn(), newFixture(t, f.url, itemReadBy("false")).db.sources)
+	_, err = storeTables(f.ctx, applying.Conn(), newFixture(t, f.url, itemReadBy("false")).db.Wanted.sources)
 	f.must(err)
 
 	minted := make(chan error, 1)
@@ -43,10 +43,10 @@ func TestAFirstEpochKeepsTheRulesThatAreStoredWhileItBegins(t *testing.T) {
 func TestATailerStoresNoRulesOfItsOwnAfterARestore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, pgtest.Database(t, sealedDDL), itemReadBy("true"))
-	conn, err := f.db.lockSlot(f.ctx)
+	conn, err := f.db.connector.lockSlot(f.ctx)
 	f.must(err)
 	defer unlockAll(conn)
-	f.must(f.db.runInstall(f.ctx, conn, resuming))
+	f.must(f.db.Installation.runInstall(f.ctx, conn, resuming))
 	_, err = (&slotClaim{db: f.db, conn: conn}).epoch(f.ctx)
 	f.wantError(err, seal.ErrBroken)
 	if ask[bool](f, "select exists (table levada.synced)") {

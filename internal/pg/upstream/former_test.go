@@ -21,7 +21,7 @@ func TestAFormerPrimaryThatComesBackIsNotFollowed(t *testing.T) {
 		return newFixture(t, strings.Replace(old.URL("postgres"), fmt.Sprintf(":%d/", old.Port()), hosts, 1), tables("t"))
 	}
 	reaches := func(f *fixture, want *localpg.Server) bool {
-		conn, err := f.db.connect(f.ctx, "control", nil)
+		conn, err := f.db.connector.connect(f.ctx, "control", nil)
 		f.must(err)
 		defer hangUp(conn)
 		return strings.HasSuffix(conn.PgConn().Conn().RemoteAddr().String(), fmt.Sprint(":", want.Port()))
@@ -31,7 +31,7 @@ func TestAFormerPrimaryThatComesBackIsNotFollowed(t *testing.T) {
 		t.Fatal("went over to a standby that has only been split off")
 	}
 	old.Kill()
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	f.retail(TailOptions{})
 	if f.must(old.Restart(f.ctx)); !reaches(f, next) {

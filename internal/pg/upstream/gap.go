@@ -164,7 +164,7 @@ const replaceMarkSQL = `on conflict (number) do update
 
 // GapAfter reports whether a slot was lost after a version. It fails as CheckVersion does unless the epoch is current.
 func (db *DB) GapAfter(ctx context.Context, epoch string, version uint64) (bool, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return false, err
 	}
@@ -191,7 +191,7 @@ type Base struct {
 // FindBase takes a copy's version and schema, and a run of Postgres that had that version, or 0. It returns ErrNoRepair
 // unless a slot was lost since, and the marks show what the copy has. If the copy has what the epoch has left behind, it ends that.
 func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint64, schema *row.Schema) (*Base, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func TestTheTriggerGoesWhenNoGeneratedColumnIsWanted(t *testing.T) {
 	f := follow(t, pgtest.Database(t, withGenerated), tables("t"))
 	f.awaitSQL(hasTrigger)
 	without := newFixture(t, f.url, []Table{{Name: "t", Exclude: []string{"words", "due"}}})
-	_, err := without.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := without.db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	f.verify()
 	f.awaitSQL("not " + hasTrigger)
@@ -86,7 +86,7 @@ func TestAUniqueIndexServesAsTheKey(t *testing.T) {
 		insert into t values (null, 1, 'x', 0); insert into whole values (1, 0); insert into parted values (1, 0);
 		insert into later values ('10.0.0.1', 0)`), tables("t", "whole", "parted"))
 	more := newFixture(t, f.url, tables("t", "whole", "parted", "later"))
-	_, err := more.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := more.db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	f.verify()
 	for name, want := range map[string]string{"t": "b a", "whole": "a", "parted": "a", "later": "a"} {

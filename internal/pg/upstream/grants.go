@@ -10,7 +10,7 @@ import (
 // MissingGrants returns a warning for each role that could be a mutator backend's, since it may log in and write a synced
 // table, but could run no mutator. Postgres cannot say which role the backend uses. Before the first start there are none.
 func MissingGrants(ctx context.Context, db *DB) ([]Need, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ type guard struct {
 
 func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *guard, err error) {
 	g := &guard{db: db, epoch: epoch, second: second}
-	if g.watcher, err = db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
+	if g.watcher, err = db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
@@ -59,7 +59,7 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		return nil, err
 	}
 	if !second {
-		if g.reconciler, err = db.connect(ctx, "control", reconcilerSettings); err != nil {
+		if g.reconciler, err = db.connector.connect(ctx, "control", reconcilerSettings); err != nil {
 			g.close()
 			return nil, err
 		}
@@ -74,7 +74,7 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		committers = append(committers, &g.beats)
 	}
 	for _, c := range committers {
-		if *c, err = db.connectCommitter(ctx, "control"); err != nil {
+		if *c, err = db.connector.connectCommitter(ctx, "control"); err != nil {
 			g.close()
 			return nil, err
 		}
@@ -160,11 +160,11 @@ var errMoved = errors.New("the upstream's address now leads to another Postgres 
 //
 // Of several hosts, a new connection may reach a former primary that has come back by mistake. That one is not followed.
 func (g *guard) watchAddress(ctx context.Context) error {
-	several := pghosts.Several(&g.db.config.Config)
+	several := pghosts.Several(&g.db.connector.config.Config)
 	return repeat(ctx, addressInterval, func() error {
 		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 		defer cancel()
-		conn, err := g.db.connect(ctx, "control", nil)
+		conn, err := g.db.connector.connect(ctx, "control", nil)
 		if err != nil {
 			return nil // which shows no other server
 		}

@@ -72,7 +72,7 @@ func newFixture(t testing.TB, url string, tables []Table) *fixture {
 	var err error
 	f.db, err = New(url, tables, slog.New(slog.DiscardHandler))
 	f.must(err)
-	f.db.PollForMigrations = true // a test chooses by its role
+	f.db.Installation.PollForMigrations = true // a test chooses by its role
 	return f
 }
 
@@ -87,7 +87,7 @@ func follow(t testing.TB, url string, tables []Table) *fixture {
 
 func (f *fixture) install() {
 	f.Helper()
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	f.retail(TailOptions{})
 }

@@ -8,7 +8,7 @@ func TestTheAppsUpdatesWorkAfterAnUpgradeToPostgres18(t *testing.T) {
 	identity := ask[string](f, `select case relreplident when 'f' then 'full' else 'using index t_id_key' end
 		from pg_class where oid = 't'::regclass`)
 	restored := newFixture(t, onPostgres(t, "18", ddl, "alter table t replica identity "+identity, "create publication levada for table t"), nil)
-	conn, err := restored.db.connect(f.ctx, "test", nil)
+	conn, err := restored.db.connector.connect(f.ctx, "test", nil)
 	f.must(err)
 	defer hangUp(conn)
 	if _, err := conn.Exec(f.ctx, "update public.t set n = 2"); err != nil {

@@ -28,7 +28,7 @@ func TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity(t *testing.T) 
 			}
 
 			f.tail.Close()
-			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+			f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
 			if !ask[bool](f, "select bool_and(relreplident = 'd') from pg_class where relname in ('t1', 't2')") {
 				t.Fatal("uninstalling left a replica identity")
 			}
@@ -85,7 +85,7 @@ func TestUninstallingLeavesAnIdentityThatTheAppChoseLater(t *testing.T) {
 	f := follow(t, pgtest.Database(t, "create table t (id int not null unique)"), tables("t"))
 	f.exec("alter table t replica identity using index t_id_key")
 	f.tail.Close()
-	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
 	if !ask[bool](f, "select relreplident = 'i' from pg_class where oid = 't'::regclass") {
 		t.Fatal("the app's replica identity is gone")
 	}

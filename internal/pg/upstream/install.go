@@ -101,38 +101,38 @@ type Identity struct {
 
 // Install makes the schema levada if it is missing. Any number of processes may run it at once. It publishes nothing and
 // replaces no configuration, so a process with another one cannot disturb a running tailer.
-func (db *DB) Install(ctx context.Context) (Identity, error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) Install(ctx context.Context) (Identity, error) {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return Identity{}, explainConnect(err)
 	}
 	defer hangUp(conn)
-	if err := db.checkServer(ctx, conn); err != nil {
+	if err := in.connector.checkServer(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := db.install(ctx, conn, starting); err != nil {
+	if err := in.install(ctx, conn, starting); err != nil {
 		return Identity{}, err
 	}
-	identity, err := db.identify(ctx, conn)
+	identity, err := in.identify(ctx, conn)
 	if err != nil {
 		return Identity{}, err
 	}
 	var stored bool
-	if stored, identity.Differs, err = db.compareStored(ctx, conn); err == nil {
-		err = conn.QueryRow(ctx, "select "+restartedSQL, db.sources, db.LastStart).Scan(&identity.Restarted)
+	if stored, identity.Differs, err = in.wanted.compareStored(ctx, conn); err == nil {
+		err = conn.QueryRow(ctx, "select "+restartedSQL, in.wanted.sources, in.LastStart).Scan(&identity.Restarted)
 	}
 	if err != nil {
 		return Identity{}, err
 	}
-	if advice, err := adviseOnTriggers(ctx, conn, db.PollForMigrations); err != nil {
+	if advice, err := adviseOnTriggers(ctx, conn, in.PollForMigrations); err != nil {
 		return Identity{}, err
 	} else if advice != "" {
-		db.log.Warn(advice)
+		in.log.Warn(advice)
 	}
 	if stored { // whatever migrations have done to its tables since must not keep a node from starting
 		return identity, nil
 	}
-	described, err := db.describe(ctx, conn)
+	described, err := in.wanted.describe(ctx, conn)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -141,8 +141,8 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 }
 
 // compareStored says whether Postgres has a configuration, and whether that is another than this process's.
-func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, _ error) {
-	tables, err := withKeptOrder(ctx, conn, db.sources)
+func (w *Wanted) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differs bool, _ error) {
+	tables, err := withKeptOrder(ctx, conn, w.sources)
 	if err != nil {
 		return false, false, err
 	}
@@ -155,8 +155,8 @@ func (db *DB) compareStored(ctx context.Context, conn *pgx.Conn) (stored, differ
 
 // CheckBeforeUpgrade fails if Apply would refuse this process's tables and rules, unless they are the stored ones, which
 // need no Apply. It changes nothing.
-func (db *DB) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) error) error {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) error) error {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return explainConnect(err)
 	}
@@ -164,10 +164,10 @@ func (db *DB) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) er
 	if err := installForNow(ctx, conn); err != nil {
 		return err
 	}
-	if stored, differs, err := db.compareStored(ctx, conn); err != nil || stored && !differs {
+	if stored, differs, err := in.wanted.compareStored(ctx, conn); err != nil || stored && !differs {
 		return err
 	}
-	described, err := db.describe(ctx, conn)
+	described, err := in.wanted.describe(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -176,13 +176,13 @@ func (db *DB) CheckBeforeUpgrade(ctx context.Context, check func(*row.Schema) er
 
 // Apply stores this process's tables and rules in Postgres, if they fit the catalog and check accepts their schema.
 // Every node takes them up at that commit. It returns the names of the tables for which anything changed.
-func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed []string, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error) (changed []string, err error) {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	described, err := db.describeUninstalled(ctx, conn) // so that a mistake installs and upgrades nothing
+	described, err := in.wanted.describeUninstalled(ctx, conn) // so that a mistake installs and upgrades nothing
 	if err == nil {
 		err = check(described.schema)
 	}
@@ -190,7 +190,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		_, err = conn.Exec(ctx, "rollback")
 	}
 	if err == nil {
-		err = db.install(ctx, conn, applying)
+		err = in.install(ctx, conn, applying)
 	}
 	if err == nil {
 		err = setIdentities(ctx, conn, described.notes)
@@ -198,7 +198,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 	if err != nil {
 		return nil, err
 	}
-	return storeTables(ctx, conn, db.sources)
+	return storeTables(ctx, conn, in.wanted.sources)
 }
 
 func explainConnect(err error) error {
@@ -217,18 +217,18 @@ const (
 	resuming // after a restore
 )
 
-func (db *DB) install(ctx context.Context, conn *pgx.Conn, why occasion) error {
-	if err := db.checkMayInstall(ctx, conn); err != nil {
+func (in *Installation) install(ctx context.Context, conn *pgx.Conn, why occasion) error {
+	if err := in.checkMayInstall(ctx, conn); err != nil {
 		return err
 	}
-	if err := db.outwaitLongJobs(ctx, conn); err != nil {
+	if err := in.outwaitLongJobs(ctx, conn); err != nil {
 		return err
 	}
-	return db.runInstall(ctx, conn, why)
+	return in.runInstall(ctx, conn, why)
 }
 
 // runInstall installs or upgrades, whatever the seal says.
-func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) error {
+func (in *Installation) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) error {
 	restored := why == resuming
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
@@ -245,8 +245,8 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) erro
 		if err == nil && version > 0 && version < firstRollingVersion {
 			err = checkEarlyBuildStopped(ctx, conn)
 		}
-		if err == nil && version == 0 && db.MayInstall != nil {
-			err = db.MayInstall(database)
+		if err == nil && version == 0 && in.MayInstall != nil {
+			err = in.MayInstall(database)
 		}
 		if err != nil || version >= installVersion {
 			return err
@@ -258,7 +258,7 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) erro
 			return err
 		}
 		// A database that a restore has left without the schema is no new installation, and goes on by polling.
-		if isNew := version == 0 && !restored; isNew && !db.PollForMigrations {
+		if isNew := version == 0 && !restored; isNew && !in.PollForMigrations {
 			if err := requireTriggers(ctx, conn); err != nil {
 				return err
 			}
@@ -273,7 +273,7 @@ func (db *DB) runInstall(ctx context.Context, conn *pgx.Conn, why occasion) erro
 		if err == nil && version == 0 {
 			err = seal.Begin(ctx, conn, restored)
 		} else if err == nil && version < firstOwnOrderVersion {
-			err = upgradeTextOrder(ctx, conn, db, why)
+			err = upgradeTextOrder(ctx, conn, in, why)
 		}
 		return err
 	})
@@ -312,8 +312,8 @@ func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
 
 // Outdated returns the Identity.Database of an installation that an earlier release made, and otherwise "". Install
 // and Apply would upgrade it, after which that release's processes can sync nothing.
-func (db *DB) Outdated(ctx context.Context) (database string, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) Outdated(ctx context.Context) (database string, _ error) {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return "", explainConnect(err)
 	}
@@ -351,13 +351,13 @@ func explainOwnership(err error) error {
 func newID() string { return strings.ToLower(rand.Text()[:20]) }
 
 // Identity returns what Install did, without checking or installing anything.
-func (db *DB) Identity(ctx context.Context) (Identity, error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) Identity(ctx context.Context) (Identity, error) {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return Identity{}, err
 	}
 	defer hangUp(conn)
-	return db.identify(ctx, conn)
+	return in.identify(ctx, conn)
 }
 
 func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {

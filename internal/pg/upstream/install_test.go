@@ -60,7 +60,7 @@ func TestInstallGivesTheFix(t *testing.T) {
 		"is not a table":                                 tables("view"),
 		"sync only one of them":                          tables("t", "t1"),
 	} {
-		_, err := newFixture(t, f.url, table).db.Install(f.ctx)
+		_, err := newFixture(t, f.url, table).db.Installation.Install(f.ctx)
 		f.wantError(err, ErrSetup, want)
 	}
 	_, err := newFixture(t, f.url, tables("keyless")).db.Tail(f.ctx, TailOptions{})
@@ -68,7 +68,7 @@ func TestInstallGivesTheFix(t *testing.T) {
 	f.exec("update keyless set v = 2") // fails if the table is published
 	f.awaitSQL("count(*) = 0 from pg_replication_slots where database = current_database()")
 
-	_, err = newFixture(t, strings.Replace(f.url, "/test", "/typo", 1), nil).db.Install(f.ctx)
+	_, err = newFixture(t, strings.Replace(f.url, "/test", "/typo", 1), nil).db.Installation.Install(f.ctx)
 	f.wantError(err, ErrSetup, "correct the upstream URL")
 }
 
@@ -79,7 +79,7 @@ func TestEachFixForAPrivilegeWorks(t *testing.T) {
 	powerless := asRole(t, admin.url, "create role ROLE_owner; alter table app.t owner to ROLE_owner")
 	f := newFixture(t, powerless, tables("app.t"))
 	var fixes []string
-	for _, err := f.db.Install(f.ctx); err != nil; _, err = f.db.Install(f.ctx) {
+	for _, err := f.db.Installation.Install(f.ctx); err != nil; _, err = f.db.Installation.Install(f.ctx) {
 		f.wantError(err, ErrSetup, ": run ")
 		if len(fixes) > 5 {
 			t.Fatalf("still failing after %q", fixes)
@@ -100,19 +100,19 @@ func TestInstallGivesTheFixForServerSettings(t *testing.T) {
 	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{
 		"wal_level": "replica", "max_replication_slots": "1", "synchronous_standby_names": "FIRST 1 (a, *)"}})
 	f := newFixture(t, server.URL("postgres"), nil)
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.wantError(err, ErrSetup, "SET wal_level = logical", "max_replication_slots", "list the real standbys by name")
 }
 
 func TestManyInstallAndTailAtOnce(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t, simpleTable), tables("t"))
-	_, err := f.db.Identity(f.ctx)
+	_, err := f.db.Installation.Identity(f.ctx)
 	f.wantError(err, ErrSetup)
 	var group sync.WaitGroup
 	identities, errs, tails := make([]Identity, 12), make([]error, 12), make([]*Tail, 12)
 	for i := range identities {
 		group.Go(func() {
-			if identities[i], errs[i] = f.db.Install(f.ctx); errs[i] == nil {
+			if identities[i], errs[i] = f.db.Installation.Install(f.ctx); errs[i] == nil {
 				tails[i], errs[i] = f.db.Tail(f.ctx, TailOptions{})
 			}
 		})
@@ -143,17 +143,17 @@ func TestManyInstallAndTailAtOnce(t *testing.T) {
 func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable, "create table u (id int primary key, a int)"), tables("t"))
-	first, err := f.db.Identity(f.ctx)
+	first, err := f.db.Installation.Identity(f.ctx)
 	f.must(err)
 	install := func(differs bool, tables ...Table) {
 		t.Helper()
 		f.db = newFixture(t, f.url, tables).db
-		got, err := f.db.Install(f.ctx)
+		got, err := f.db.Installation.Install(f.ctx)
 		f.must(err)
 		if got.Database != first.Database || string(got.Secret) != string(first.Secret) {
 			t.Fatalf("the identity was %+v, and is %+v", first, got)
 		}
-		changed, err := f.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+		changed, err := f.db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 		before := f.schema
 		f.must(err)
 		f.verify()
@@ -211,11 +211,11 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 
 func TestUninstallLeavesNothing(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	f.wantError(f.db.Uninstall(f.ctx, func(string) error { return nil }), ErrSlotBusy)
+	f.wantError(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }), ErrSlotBusy)
 	f.verify()
 	f.tail.Close()
-	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
-	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
 	f.awaitSQL(`not exists (select from pg_replication_slots where database = current_database()
 		union all select from pg_publication union all select from pg_event_trigger
 		union all select from pg_namespace where nspname = 'levada') and (select count(*) from t) = 2`)

@@ -29,7 +29,7 @@ func TestAMigrationWithAnOldSnapshotHidesWhatItCouldNotSee(t *testing.T) {
 			f := follow(t, pgtest.Database(t, isolated), tables("a", "p"))
 			old := f.open("set transaction isolation level repeatable read; select 1")
 			f.exec("create table p1 partition of p default; insert into p values (1)")
-			_, err := newFixture(t, f.url, tables("a", "p", "late")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+			_, err := newFixture(t, f.url, tables("a", "p", "late")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 			f.must(err)
 			f.verify()
 			f.tail.Close()

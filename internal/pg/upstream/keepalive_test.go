@@ -11,7 +11,7 @@ func TestPostgresWatchesEverySessionForAVanishedMachine(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, pgtest.Database(t), nil)
 	for purpose, want := range map[string]string{"control": "3 10 2 16000", "copy": "3 10 2", "tailer": "3 10 2"} {
-		conn, err := f.db.connect(f.ctx, purpose, nil)
+		conn, err := f.db.connector.connect(f.ctx, purpose, nil)
 		f.must(err)
 		defer hangUp(conn)
 		var got string

@@ -23,7 +23,7 @@ func TestATableKeepsItsKeyForAsLongAsAnIndexBacksIt(t *testing.T) {
 			} {
 				f.exec(step.migration, "select levada.note()")
 				f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
-				described, err := f.db.Describe(f.ctx)
+				described, err := f.db.Wanted.Describe(f.ctx)
 				f.must(err)
 				table, key := described.Schema.Table("t"), []string{}
 				for _, column := range table.Key {

@@ -24,7 +24,7 @@ func TestLoginsMayTakeTurnsToMint(t *testing.T) {
 	for _, login := range []string{second.String(), f.url} {
 		f.tail.Close()
 		f.db = newFixture(t, login, tables("t")).db
-		_, err := f.db.Install(f.ctx)
+		_, err := f.db.Installation.Install(f.ctx)
 		f.must(err)
 		f.exec("insert into levada.ended (reason) values ('a test')")
 		f.wantNewEpoch(TailOptions{})
@@ -41,7 +41,7 @@ func TestAPublicationOfAnotherRoleIsReportedWithItsFix(t *testing.T) {
 	fix := "ALTER PUBLICATION levada OWNER TO " + ask[string](f, "select current_user::text")
 	_, err := f.db.Examine(f.ctx)
 	f.wantError(err, ErrSetup, fix)
-	_, err = f.db.Install(f.ctx)
+	_, err = f.db.Installation.Install(f.ctx)
 	f.wantError(err, ErrSetup, fix)
 	admin.exec(fix)
 	f.install()
@@ -53,7 +53,7 @@ func TestAnUpgradeByAnotherLoginLeavesEverythingToTheOwner(t *testing.T) {
 	for _, login := range []string{second.String(), admin.url} {
 		f.tail.Close()
 		f.exec("update levada.meta set version = version - 1; drop sequence levada.confirmed cascade")
-		_, err := newFixture(t, login, tables("t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+		_, err := newFixture(t, login, tables("t")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 		f.must(err)
 		if others := ask[string](f, `select concat_ws(' ',
 			(select string_agg(relname, ' ') from pg_class
@@ -62,7 +62,7 @@ func TestAnUpgradeByAnotherLoginLeavesEverythingToTheOwner(t *testing.T) {
 				where pronamespace = 'levada'::regnamespace and pg_get_userbyid(proowner) <> current_user))`); others != "" {
 			t.Fatalf("another login owns %s", others)
 		}
-		_, err = f.db.Install(f.ctx)
+		_, err = f.db.Installation.Install(f.ctx)
 		f.must(err)
 		f.wantNewEpoch(TailOptions{})
 	}

@@ -17,13 +17,13 @@ const (
 
 // outwaitLongJobs puts off an upgrade for as long as the earlier release serves beside a long job. The upgrade ends the
 // epoch, and the next one's slot has to wait for every open transaction that has written, in any database.
-func (db *DB) outwaitLongJobs(ctx context.Context, conn *pgx.Conn) error {
+func (in *Installation) outwaitLongJobs(ctx context.Context, conn *pgx.Conn) error {
 	version, err := installedVersion(ctx, conn)
 	if err != nil || version < firstRollingVersion || version >= installVersion {
 		return err
 	}
 	for range mostJobWaits {
-		if long, err := db.outwaitOpenWriters(ctx, conn); err != nil || !long {
+		if long, err := in.outwaitOpenWriters(ctx, conn); err != nil || !long {
 			return err
 		}
 	}
@@ -31,7 +31,7 @@ func (db *DB) outwaitLongJobs(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // outwaitOpenWriters returns when the transactions that have written by now have ended, or no tailer holds a slot.
-func (db *DB) outwaitOpenWriters(ctx context.Context, conn *pgx.Conn) (long bool, _ error) {
+func (in *Installation) outwaitOpenWriters(ctx context.Context, conn *pgx.Conn) (long bool, _ error) {
 	var newest string
 	if err := conn.QueryRow(ctx, "select pg_current_xact_id()::text").Scan(&newest); err != nil {
 		return false, err
@@ -45,7 +45,7 @@ func (db *DB) outwaitOpenWriters(ctx context.Context, conn *pgx.Conn) (long bool
 		}
 		if !long && time.Since(began) > longJob {
 			long = true
-			db.log.Warn("the upgrade waits for a long transaction that has written, so that the earlier release can serve " +
+			in.log.Warn("the upgrade waits for a long transaction that has written, so that the earlier release can serve " +
 				"devices meanwhile; to find it, look for the oldest backend_xid in pg_stat_activity")
 		}
 		select {

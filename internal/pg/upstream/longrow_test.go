@@ -43,10 +43,10 @@ func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
 			}
 		}
 	}
-	f.db.metText.Store(true)
+	f.db.past.metText.Store(true)
 	f.retail(TailOptions{})
 	asText := firstCommit(func() (row.Transaction, error) { return f.tail.Next(f.ctx) })
-	f.db.metText.Store(false)
+	f.db.past.metText.Store(false)
 	f.retail(TailOptions{})
 	if firstCommit(f.step) != asText {
 		t.Fatal("the two tailers differ")

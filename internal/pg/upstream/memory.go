@@ -17,33 +17,33 @@ import (
 
 // Address says which database the URL names, without its credentials.
 func (db *DB) Address() string {
-	return fmt.Sprintf("%s:%d/%s", db.config.Host, db.config.Port, db.config.Database)
+	return fmt.Sprintf("%s:%d/%s", db.connector.config.Host, db.connector.config.Port, db.connector.config.Database)
 }
 
 // Remember gives the Identity.Database that this address has had.
-func (db *DB) Remember(database string) { db.remembered.Store(&database) }
+func (in *Installation) Remember(database string) { in.remembered.Store(&database) }
 
 // checkMayInstall fails if only levada resume may install or upgrade: the schema levada is from a dump, or is missing
 // from a database that has had it. No dump has a slot, so a slot shows the latter as well.
-func (db *DB) checkMayInstall(ctx context.Context, conn *pgx.Conn) error {
+func (in *Installation) checkMayInstall(ctx context.Context, conn *pgx.Conn) error {
 	var hasSlot bool // asked first, since another process may be installing
 	err := conn.QueryRow(ctx, "select exists (select from pg_replication_slots where slot_name = "+slotNameSQL+")").Scan(&hasSlot)
 	if err != nil {
 		return err
 	}
 	s, err := seal.Read(ctx, conn)
-	if err == nil && (s.Foreign() || !s.Installed && (hasSlot || db.remembered.Load() != nil)) {
+	if err == nil && (s.Foreign() || !s.Installed && (hasSlot || in.remembered.Load() != nil)) {
 		return s.Err()
 	}
 	return explainOwnership(err)
 }
 
 // identify is readIdentity for a process that goes on to use the database's name.
-func (db *DB) identify(ctx context.Context, conn *pgx.Conn) (Identity, error) {
+func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity, error) {
 	if err := checkInstalled(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := seal.Adopt(ctx, conn, *cmp.Or(db.remembered.Load(), new("")), db.Known); err != nil {
+	if err := seal.Adopt(ctx, conn, *cmp.Or(in.remembered.Load(), new("")), in.Known); err != nil {
 		return Identity{}, err
 	}
 	id, err := readIdentity(ctx, conn)
@@ -89,7 +89,7 @@ type backends struct {
 }
 
 // keepBackends notes those roles. If another ledger has come without any, it first grants them what they had.
-func (db *DB) keepBackends(ctx context.Context, conn *pgx.Conn) error {
+func (p *pastTails) keepBackends(ctx context.Context, conn *pgx.Conn) error {
 	var now backends
 	err := conn.QueryRow(ctx, `select 'levada.ledger'::regclass::oid, array(
 			select rolname::text from aclexplode(proacl) join pg_roles r on r.oid = grantee where grantee <> proowner)
@@ -97,7 +97,7 @@ func (db *DB) keepBackends(ctx context.Context, conn *pgx.Conn) error {
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	}
-	if was := db.backends.Load(); err == nil && was != nil && was.ledger != now.ledger && len(now.roles) == 0 {
+	if was := p.backends.Load(); err == nil && was != nil && was.ledger != now.ledger && len(now.roles) == 0 {
 		var grants string
 		err = conn.QueryRow(ctx, `select coalesce(string_agg(format('grant usage on schema levada to %I; '
 			'grant execute on function levada.claim(text), levada.report(text, text) to %1$I', rolname), '; '), '')
@@ -107,7 +107,7 @@ func (db *DB) keepBackends(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	if err == nil {
-		db.backends.Store(&now)
+		p.backends.Store(&now)
 	}
 	return err
 }

@@ -168,7 +168,7 @@ func TestAbsencesAreExplained(t *testing.T) {
 func TestAColumnThatIsNoLongerListedIsWithdrawn(t *testing.T) {
 	f := follow(t, pgtest.Database(t, migrated), migratedTables)
 	narrower := newFixture(f.TB, f.url, []Table{{Name: "m", Columns: []string{"id", "n"}}}).db
-	_, err := narrower.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := narrower.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	if f.verify(); !f.schema.Table("m").Lacks["v"].Withdrawn {
 		t.Fatal("it may still be sent under the old schema:", f.schema.Table("m").Lacks)
@@ -182,14 +182,14 @@ func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
 		wider := newFixture(f.TB, f.url, []Table{
 			{Name: "other", Rules: []byte(`{"read": true}`)}, {Name: "t", Columns: []string{"id", "part"}},
 		}).db
-		identity, err := wider.Install(f.ctx)
+		identity, err := wider.Installation.Install(f.ctx)
 		f.must(err)
 		f.db = wider
 		f.wantSameEpoch()
 		if !identity.Differs || f.schema.Number != 0 {
 			f.Fatal("starting with another configuration should only be noticed")
 		}
-		changed, err := wider.Apply(f.ctx, func(*row.Schema) error { return nil })
+		changed, err := wider.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 		f.must(err)
 		f.verify()
 		got := fmt.Sprint(changed, columnsOf(f.schema.Table("t")), string(f.schema.Rules), len(f.copy), f.schema.Lacks)
@@ -197,7 +197,7 @@ func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
 			f.Fatal(got)
 		}
 		f.awaitSQL("not exists (select from pg_publication_rel where prrelid = 'm'::regclass)")
-		if identity, err = wider.Install(f.ctx); err != nil || identity.Differs {
+		if identity, err = wider.Installation.Install(f.ctx); err != nil || identity.Differs {
 			f.Fatal("it still differs", err)
 		}
 	})

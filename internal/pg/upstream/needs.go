@@ -44,12 +44,12 @@ func NeedKinds() (kinds []string) {
 
 // Needs returns all that Levada is waiting to be told. With an error, it returns what it found all the same.
 func (db *DB) Needs(ctx context.Context) (needs []Need, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}
 	defer hangUp(conn)
-	if s, err := seal.Read(ctx, conn); err == nil && (s.Foreign() || !s.Installed && errors.Is(db.checkMayInstall(ctx, conn), seal.ErrBroken)) {
+	if s, err := seal.Read(ctx, conn); err == nil && (s.Foreign() || !s.Installed && errors.Is(db.Installation.checkMayInstall(ctx, conn), seal.ErrBroken)) {
 		return sealNeed(s), nil
 	}
 	if version, err := installedVersion(ctx, conn); err != nil || version != installVersion {

@@ -7,7 +7,7 @@ import (
 
 // History returns what Tail.History would now.
 func (db *DB) History(ctx context.Context) (history uint64, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return 0, err
 	}
@@ -26,7 +26,7 @@ type Moment struct {
 
 // Now returns the present Moment. It needs nothing that Install makes.
 func (db *DB) Now(ctx context.Context) (m Moment, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return m, err
 	}

@@ -12,7 +12,7 @@ func TestAnOldSnapshotMayDropTheKeyOfATableThatWasListedSince(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, isolated+"; create table t (id int not null); create unique index by_id on t (id)"), tables("a"))
 	old := f.open("set transaction isolation level repeatable read; select 1")
-	_, err := newFixture(t, f.url, tables("a", "t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := newFixture(t, f.url, tables("a", "t")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	f.verify()
 	f.tail.Close()

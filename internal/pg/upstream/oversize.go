@@ -154,7 +154,7 @@ func (c *copier) hideOversized(ctx context.Context, p part, cause error) error {
 	if p.table.Hidden {
 		return errRowTooLong // the next copy succeeds once the backfill has come to that row
 	}
-	conn, err := c.db.connect(ctx, "copy", copySettings)
+	conn, err := c.db.connector.connect(ctx, "copy", copySettings)
 	if err != nil {
 		return err
 	}
@@ -226,7 +226,7 @@ func (o Obstacle) String() string {
 
 // Obstacles returns the rows that the current epoch's backfills are waiting at.
 func (db *DB) Obstacles(ctx context.Context) (obstacles []Obstacle, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func copyAndFill(t *testing.T, url string, statements ...string) {
 	if f.verify(); f.schema.Table("t").Birth != birth {
 		t.Fatal("an insert had the table filled again")
 	}
-	_, err := newFixture(t, f.url, tables("t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := newFixture(t, f.url, tables("t")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	if f.verify(); !strings.Contains(columnsOf(f.schema.Table("t")), "z") {
 		t.Fatalf("%q are served", columnsOf(f.schema.Table("t")))
@@ -147,7 +147,7 @@ func TestTheBackfillOfALargeTableWithoutAPlanAsksForTheFunctionsPath(t *testing.
 		"insert into t select n, repeat('x', 1800) from generate_series(301, 10000) n"), []Table{{Name: "t", Exclude: []string{"z"}}})
 	f.verify()
 	other := newFixture(t, f.url, tables("t"))
-	_, err := other.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := other.db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	obeyPlanlessNeed(other)
 	if f.verify(); !strings.Contains(columnsOf(f.schema.Table("t")), "z") {
@@ -191,7 +191,7 @@ func TestABackfillWithoutAPlanMissesNoWriteBesideIt(t *testing.T) {
 			update t set z = z + 1 where id = n + 1; delete from t where id = n + 2; update t set id = -id where id = n + 3;
 			n := n + 3; commit; perform pg_sleep(0.001); end loop; end $$`)
 	})
-	_, err := newFixture(t, f.url, tables("t")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := newFixture(t, f.url, tables("t")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	for err == nil && !strings.Contains(columnsOf(f.schema.Table("t")), "z") {
 		_, err = f.step()
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // checkServer reports everything about the server and the role that would stop a tailer or a copy.
-func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
+func (c *connector) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	var version, slots, senders int
 	var role, database, walLevel, standbys, walKept string
 	var mayCreate, mayIdentify, othersPublication bool
@@ -51,13 +51,13 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 		problems.add("%s", standbyProblem(standbys))
 	}
 	// Hosted services grant replication in ways of their own, so only trying tells.
-	if replication, err := db.connectReplication(ctx, "control", nil); err == nil {
+	if replication, err := c.connectReplication(ctx, "control", nil); err == nil {
 		hangUp(replication)
 	} else if sqlState(err) == insufficientPrivilege {
 		problems.add("this role may not replicate: run ALTER ROLE %s REPLICATION", role)
 	}
 	if walKept == "-1" {
-		db.log.Warn("if every tailer stops, the slot keeps WAL until the disk is full; bound it with " +
+		c.log.Warn("if every tailer stops, the slot keeps WAL until the disk is full; bound it with " +
 			"ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare")
 	}
 	return setupError(problems...)

@@ -50,7 +50,7 @@ func (r *slotReader) take(message []byte) error {
 	event, tx, err := r.open.Take(message)
 	switch {
 	case errors.Is(err, stream.ErrNoRoom):
-		return r.db.detour.begin(tx.XID, err)
+		return r.db.past.detour.begin(tx.XID, err)
 	case err != nil:
 		return err
 	case event == stream.Changed:
@@ -106,7 +106,7 @@ func (r *slotReader) decode(message []byte) error {
 	if errors.Is(err, ErrEpochEnded) && !r.second {
 		return r.endEpoch(err)
 	} else if errors.Is(err, errNeedsText) {
-		r.db.metText.Store(true)
+		r.db.past.metText.Store(true)
 	}
 	if err == nil && c.state != nil { // whoever learns of it goes on to ask Postgres, and must find it there
 		err = r.guard.awaitVisible(r.running, r.decoder.xid)

@@ -55,12 +55,12 @@ const reasonGoneBack = "Postgres has gone back to earlier tables or rules, so th
 
 // CloseIfGoneBack takes a schema that a node has had from the database of that identity. If Postgres has gone back to an
 // earlier configuration, it closes the tables that differ. That ends the epoch, and the error is then ErrEpochEnded.
-func (db *DB) CloseIfGoneBack(ctx context.Context, database string, had *row.Schema) error {
+func (in *Installation) CloseIfGoneBack(ctx context.Context, database string, had *row.Schema) error {
 	var c configuration
 	if had == nil || json.Unmarshal(had.Stored, &c) != nil { // an earlier release made the schema
 		return nil
 	}
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (db *DB) CloseIfGoneBack(ctx context.Context, database string, had *row.Sch
 	if err != nil || !differs {
 		return err
 	}
-	db.log.Warn(reasonGoneBack + "; run levada apply with the file that is right for the data as it now is")
+	in.log.Warn(reasonGoneBack + "; run levada apply with the file that is right for the data as it now is")
 	return ended(reasonGoneBack)
 }
 
@@ -130,8 +130,8 @@ func (c *configuration) closeDiffering(ctx context.Context, conn *pgx.Conn) (dif
 }
 
 // Closed returns the names of the tables that are closed until a levada apply.
-func (db *DB) Closed(ctx context.Context) (names []string, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+func (in *Installation) Closed(ctx context.Context) (names []string, _ error) {
+	conn, err := in.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -157,15 +157,15 @@ func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 
 // NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.
 // A restore takes that note back, so it also becomes LastStart, for the caller to keep.
-func (db *DB) NoteStart(ctx context.Context) error {
-	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
+func (in *Installation) NoteStart(ctx context.Context) error {
+	conn, err := in.connector.connect(ctx, "control", settings{"synchronous_commit": "local"})
 	if err != nil {
 		return err
 	}
 	defer hangUp(conn)
 	return conn.QueryRow(ctx, `update levada.applied
 		set started_with = jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb)
-		returning started_with`, db.sources).Scan(&db.LastStart)
+		returning started_with`, in.wanted.sources).Scan(&in.LastStart)
 }
 
 // restartedSQL says whether the last start was with the tables $1, by the later of Postgres's note and the note $2.
@@ -176,12 +176,12 @@ const restartedSQL = `(select coalesce(note->'tables' = $1, false)
 func (db *DB) ApplyDurably(
 	ctx context.Context, check func(*row.Schema) error, patience time.Duration,
 ) (changed []string, err error) {
-	conn, err := db.connect(ctx, "control", nil) // beforehand, so that it cannot be to the next primary
+	conn, err := db.connector.connect(ctx, "control", nil) // beforehand, so that it cannot be to the next primary
 	if err != nil {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	if changed, err = db.Apply(ctx, check); err != nil {
+	if changed, err = db.Installation.Apply(ctx, check); err != nil {
 		return nil, err
 	}
 	var position uint64

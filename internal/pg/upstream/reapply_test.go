@@ -32,7 +32,7 @@ func TestAnApplyIsNotReportedWhileAFailoverCouldTakeItBack(t *testing.T) {
 
 func (f *fixture) wantClosed(want ...string) {
 	f.Helper()
-	closed, err := f.db.Closed(f.ctx)
+	closed, err := f.db.Installation.Closed(f.ctx)
 	if f.must(err); !slices.Equal(closed, want) {
 		f.Fatalf("%q are closed, and not %q", closed, want)
 	}
@@ -43,9 +43,9 @@ func TestTheLaterNoteOfAStartCounts(t *testing.T) {
 	f := followRestorable(t)
 	other, err := New(f.url, tables("item", "report.item"), nil)
 	f.must(err)
-	f.must(f.db.NoteStart(f.ctx))
-	f.must(other.NoteStart(f.ctx))
-	identity, err := f.db.Install(f.ctx)
+	f.must(f.db.Installation.NoteStart(f.ctx))
+	f.must(other.Installation.NoteStart(f.ctx))
+	identity, err := f.db.Installation.Install(f.ctx)
 	if f.must(err); identity.Restarted {
 		t.Error("it went by its own, earlier note")
 	}
@@ -55,7 +55,7 @@ func TestTheLaterNoteOfAStartCounts(t *testing.T) {
 func (f *fixture) applyOther() (database string, had *row.Schema) {
 	other, err := New(f.url, tables("item", "report.item"), nil)
 	f.must(err)
-	_, err = other.Apply(f.ctx, anySchema)
+	_, err = other.Installation.Apply(f.ctx, anySchema)
 	f.must(err)
 	return ask[string](f, "select database from levada.meta"), f.schema
 }
@@ -63,15 +63,15 @@ func (f *fixture) applyOther() (database string, had *row.Schema) {
 func TestOnlyALaterConfigurationOfTheSameDatabaseClosesTables(t *testing.T) {
 	f := followRestorable(t)
 	database, first := f.applyOther()
-	f.must(f.db.CloseIfGoneBack(f.ctx, database, first))
+	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, first))
 
 	f.exec("update levada.applied set at = 0") // as in a backup of an earlier release
-	f.must(f.db.CloseIfGoneBack(f.ctx, "another", first))
+	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, "another", first))
 	f.wantClosed()
-	if err := f.db.CloseIfGoneBack(f.ctx, database, first); !errors.Is(err, ErrEpochEnded) {
+	if err := f.db.Installation.CloseIfGoneBack(f.ctx, database, first); !errors.Is(err, ErrEpochEnded) {
 		t.Fatalf("the epoch goes on: %v", err)
 	}
-	f.must(f.db.CloseIfGoneBack(f.ctx, database, first))
+	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, first))
 	f.wantNewEpoch(TailOptions{})
 	if f.wantClosed("report.item"); !f.schema.Table("report.item").Closed || f.schema.Table("item").Closed {
 		t.Error("the schema says otherwise")
@@ -90,7 +90,7 @@ func TestATableThatTheBackupDidNotSyncIsStoredWithoutItsRules(t *testing.T) {
 	stored, err := json.Marshal(c)
 	f.must(err)
 	f.exec("create table person (id int primary key, password text)", "update levada.applied set at = 0")
-	if err := f.db.CloseIfGoneBack(f.ctx, database, &row.Schema{Stored: stored}); !errors.Is(err, ErrEpochEnded) {
+	if err := f.db.Installation.CloseIfGoneBack(f.ctx, database, &row.Schema{Stored: stored}); !errors.Is(err, ErrEpochEnded) {
 		t.Fatalf("the epoch goes on: %v", err)
 	}
 	f.wantClosed("person", "report.item")
@@ -116,9 +116,9 @@ func TestADumpOfTheLastReleaseClosesTablesToo(t *testing.T) {
 			f.must(err)
 			f.tail.Close()
 			f.exec(restore)
-			_, err = f.db.Install(f.ctx)
+			_, err = f.db.Installation.Install(f.ctx)
 			f.must(err)
-			if err := f.db.CloseIfGoneBack(f.ctx, database, &row.Schema{Stored: stored}); !errors.Is(err, ErrEpochEnded) {
+			if err := f.db.Installation.CloseIfGoneBack(f.ctx, database, &row.Schema{Stored: stored}); !errors.Is(err, ErrEpochEnded) {
 				t.Fatalf("nothing was closed: %v", err)
 			}
 			f.wantClosed("item", "report.item")
@@ -138,13 +138,13 @@ func TestALaterConfigurationOfACopyClosesNothingInTheOriginal(t *testing.T) {
 		return &row.Schema{Stored: stored}
 	}
 	before := appliedElsewhere()
-	f.must(f.db.CloseIfGoneBack(f.ctx, database, before))
+	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, before))
 
 	f.exec("update levada.epoch set system_id = 'as in a dump'")
 	f.wantNewEpoch(TailOptions{})
-	f.must(f.db.CloseIfGoneBack(f.ctx, database, appliedElsewhere()))
+	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, appliedElsewhere()))
 	f.wantClosed()
-	if err := f.db.CloseIfGoneBack(f.ctx, database, before); !errors.Is(err, ErrEpochEnded) {
+	if err := f.db.Installation.CloseIfGoneBack(f.ctx, database, before); !errors.Is(err, ErrEpochEnded) {
 		t.Fatalf("the epoch goes on: %v", err)
 	}
 	f.wantClosed("item", "report.item")

@@ -112,7 +112,7 @@ func (r *reconciler) compare(s *state) error {
 	}
 	r.compared = time.Now()
 	_, err := r.conn.Exec(r.running, "select levada.note()")
-	return cmp.Or(err, r.db.keepBackends(r.running, r.conn))
+	return cmp.Or(err, r.db.past.keepBackends(r.running, r.conn))
 }
 
 // nextNote returns from when an entry needs another note, in Unix seconds.

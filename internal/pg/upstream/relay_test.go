@@ -10,7 +10,7 @@ import (
 func relayed(t *testing.T) (f, admin *fixture) {
 	f, admin = deployment(t, pgtest.Database(t))
 	admin.setup()
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	return f, admin
 }

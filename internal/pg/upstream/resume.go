@@ -30,7 +30,7 @@ type Resumption struct {
 // Resume installs what is missing, applies the DB's tables and rules, and renews the seal. It reports whether the client
 // ids have expired. It refuses a database that plainly is not whole yet, and may be run again after any failure.
 func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return false, explainConnect(err)
 	}
@@ -44,7 +44,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	case r.Migrated && (found.NewLedger || !found.Installed):
 		return false, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
 	}
-	described, err := db.describeUninstalled(ctx, conn)
+	described, err := db.Wanted.describeUninstalled(ctx, conn)
 	if err == nil {
 		err = r.CheckRules(described.schema)
 	}
@@ -54,7 +54,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	if _, err := conn.Exec(ctx, "rollback"); err != nil {
 		return false, err
 	}
-	if err := db.runInstall(ctx, conn, resuming); err != nil {
+	if err := db.Installation.runInstall(ctx, conn, resuming); err != nil {
 		return false, err
 	}
 	if err := r.InstallLedger(ctx); err != nil {
@@ -74,7 +74,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		// A ledger that came with the tables knows by itself which writes are lost.
 		kept := found.Installed && !found.Moved && !found.NewLedger
 		expired = r.RowsOnly || !r.Migrated && kept && (now.Unsealed || len(now.Replaced) > 0)
-		if _, err := storeTables(ctx, conn, db.sources); err != nil || r.Migrated && !now.Stopped() {
+		if _, err := storeTables(ctx, conn, db.Wanted.sources); err != nil || r.Migrated && !now.Stopped() {
 			return err
 		}
 		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
@@ -91,7 +91,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 
 // WithConn lends a connection to the app's database, with Levada's settings.
 func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return err
 	}

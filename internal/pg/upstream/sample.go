@@ -15,24 +15,24 @@ import (
 // What a table's first rows show serves only as advice.
 
 // sample runs a query on some columns of the first rows of a synced table.
-func (db *DB) sample(ctx context.Context, conn *pgx.Conn, what, table string, columns ...string) pgx.Row {
+func (w *Wanted) sample(ctx context.Context, conn *pgx.Conn, what, table string, columns ...string) pgx.Row {
 	var quoted []string
 	for _, column := range columns {
 		quoted = append(quoted, pgx.Identifier{column}.Sanitize())
 	}
-	from := db.sources[slices.IndexFunc(db.sources, func(s wantedTable) bool { return s.Name == table })].quoted()
+	from := w.sources[slices.IndexFunc(w.sources, func(s wantedTable) bool { return s.Name == table })].quoted()
 	return conn.QueryRow(ctx, fmt.Sprintf("select %s from (select %s from %s limit 200) t", what, strings.Join(quoted, ", "), from))
 }
 
 // MeanSize returns how many bytes Postgres stores for a column of a synced table, on average over the first rows.
-func (db *DB) MeanSize(ctx context.Context, table, column string) (bytes int, err error) {
-	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "2s"})
+func (w *Wanted) MeanSize(ctx context.Context, table, column string) (bytes int, err error) {
+	conn, err := w.connector.connect(ctx, "control", settings{"lock_timeout": "2s"})
 	if err != nil {
 		return 0, explainConnect(err)
 	}
 	defer hangUp(conn)
 	mean := "coalesce(avg(coalesce(pg_column_size(" + pgx.Identifier{column}.Sanitize() + "), 0)), 0)::int"
-	err = db.sample(ctx, conn, mean, table, column).Scan(&bytes)
+	err = w.sample(ctx, conn, mean, table, column).Scan(&bytes)
 	return bytes, err
 }
 
@@ -58,8 +58,8 @@ var (
 )
 
 // Positions returns the columns of fractional keys that would sort wrongly. It passes over a table that cannot be read now.
-func (db *DB) Positions(ctx context.Context, schema *row.Schema) (found []Position, _ error) {
-	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "100ms"})
+func (w *Wanted) Positions(ctx context.Context, schema *row.Schema) (found []Position, _ error) {
+	conn, err := w.connector.connect(ctx, "control", settings{"lock_timeout": "100ms"})
 	if err != nil {
 		return nil, explainConnect(err)
 	}
@@ -73,7 +73,7 @@ func (db *DB) Positions(ctx context.Context, schema *row.Schema) (found []Positi
 			}
 		}
 		var values [][]string
-		if len(columns) == 0 || db.sample(ctx, conn, "to_jsonb(array["+strings.Join(lists, ", ")+"])", t.Name, columns...).Scan(&values) != nil {
+		if len(columns) == 0 || w.sample(ctx, conn, "to_jsonb(array["+strings.Join(lists, ", ")+"])", t.Name, columns...).Scan(&values) != nil {
 			continue
 		}
 		for i, column := range columns {

@@ -181,7 +181,7 @@ func TestRetiringATableStopsNoOtherWriteAndNeedsOnlyAnApply(t *testing.T) {
 				if f.must(err); len(needs) != 1 || needs[0].Command != "levada apply" {
 					t.Errorf("the operator is told %v", needs)
 				}
-				_, err = newFixture(t, f.url, sealedTables()[1:]).db.Apply(f.ctx, anySchema)
+				_, err = newFixture(t, f.url, sealedTables()[1:]).db.Installation.Apply(f.ctx, anySchema)
 				if f.must(err); f.writesWait() || f.rejectionsWait() {
 					t.Error("writes still wait")
 				}
@@ -224,7 +224,7 @@ func TestEveryTableThatARestoreReplacesIsClosedAndLeftAlone(t *testing.T) {
 		t.Run(fmt.Sprint("triggered ", triggered), func(t *testing.T) {
 			f := followSealed(t, triggered)
 			f.exec(replaceItem, replaceRate)
-			_, err := f.db.Apply(f.ctx, anySchema)
+			_, err := f.db.Installation.Apply(f.ctx, anySchema)
 			f.must(err)
 			f.awaitClosed("item")
 			f.awaitClosed("rate")
@@ -320,13 +320,13 @@ func TestAnUpgradeSealsWhatTheNotesHold(t *testing.T) {
 	secret := ask[string](f, secretSQL)
 	for _, meanwhile := range []string{"select", replaceItem} {
 		f.exec(earlier, meanwhile)
-		_, err := f.db.Install(f.ctx)
+		_, err := f.db.Installation.Install(f.ctx)
 		if f.must(err); f.writesWait() != (meanwhile == replaceItem) || ask[string](f, secretSQL) != secret {
 			t.Errorf("after %q, the upgrade has made the wrong seal or another secret", meanwhile)
 		}
 	}
 	f.exec(earlier, replaceLedger)
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.wantError(err, seal.ErrBroken)
 	f.wantResumed(Resumption{}, false)
 }

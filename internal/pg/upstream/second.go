@@ -26,7 +26,7 @@ var (
 // It reads a temporary copy of the slot, which Postgres drops with the connection, so however its holder ends it keeps
 // no WAL. It mints and ends no epoch, and commits no heartbeat.
 func (db *DB) SecondTail(ctx context.Context, options TailOptions) (_ *Tail, err error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, err
 	}

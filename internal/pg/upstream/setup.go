@@ -18,7 +18,7 @@ const (
 
 // Setup installs the event triggers, given the database as its administrator. See package relay.
 func Setup(ctx context.Context, admin *DB) error {
-	conn, err := admin.connect(ctx, "control", settings{"lock_timeout": "10s"})
+	conn, err := admin.connector.connect(ctx, "control", settings{"lock_timeout": "10s"})
 	if err != nil {
 		return explainConnect(err)
 	}
@@ -41,7 +41,7 @@ func TrySetup(ctx context.Context, db *DB) (triggered bool, _ error) {
 	if err := Setup(ctx, db); !errors.Is(err, relay.ErrNotAllowed) && !errors.Is(err, relay.ErrOutdated) {
 		return err == nil, err
 	}
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return false, err
 	}
@@ -52,7 +52,7 @@ func TrySetup(ctx context.Context, db *DB) (triggered bool, _ error) {
 
 // UndoSetup follows Uninstall. It reports whether anything is left that only an administrator may remove.
 func UndoSetup(ctx context.Context, db *DB) (left bool, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return false, err
 	}

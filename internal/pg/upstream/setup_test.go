@@ -12,7 +12,7 @@ import (
 // deployment is a database with nothing installed, as a role that has not chosen to poll, and as a superuser.
 func deployment(t *testing.T, superuser string) (f, admin *fixture) {
 	f = newFixture(t, asRole(t, superuser, grantEnough), migratedTables)
-	f.db.PollForMigrations = false
+	f.db.Installation.PollForMigrations = false
 	f.exec(migrated)
 	return f, newFixture(t, superuser, nil)
 }
@@ -52,8 +52,8 @@ func (f *fixture) wantAdvice(words string) {
 func TestANewInstallationNeedsTriggersOrTheChoiceToPoll(t *testing.T) {
 	t.Parallel()
 	f, _ := deployment(t, pgtest.Database(t))
-	_, installing := f.db.Install(f.ctx)
-	_, applying := f.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, installing := f.db.Installation.Install(f.ctx)
+	_, applying := f.db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	_, examining := f.db.Examine(f.ctx)
 	for _, err := range []error{installing, applying, examining} {
 		f.wantError(err, ErrSetup, "levada setup", "poll_for_migrations")
@@ -85,7 +85,7 @@ func TestAfterSetupLevadasOwnRoleInstallsUpgradesAndUninstalls(t *testing.T) {
 			f.startWith(true)
 
 			f.tail.Close()
-			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+			f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
 			admin.exec("create table after_the_end ()")
 			for _, remover := range []*fixture{f, admin} {
 				if left, err := UndoSetup(f.ctx, remover.db); err != nil || left != (remover == f) {
@@ -112,7 +112,7 @@ func TestAnInstallationPollsWheneverItHasNoWorkingTriggers(t *testing.T) {
 			t.Parallel()
 			f, admin := deployment(t, pgtest.Database(t))
 			admin.setup()
-			_, err := f.db.Install(f.ctx)
+			_, err := f.db.Installation.Install(f.ctx)
 			f.must(err)
 			admin.exec(loss, "update levada.meta set version = version - 1")
 			f.startWith(false)
@@ -132,8 +132,8 @@ func TestAnInstallationPollsWheneverItHasNoWorkingTriggers(t *testing.T) {
 func TestSetupReplacesTriggersThatCallLevadasFunctionDirectly(t *testing.T) {
 	t.Parallel()
 	f, admin := deployment(t, pgtest.Database(t))
-	f.db.PollForMigrations = true
-	_, err := f.db.Install(f.ctx)
+	f.db.Installation.PollForMigrations = true
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	admin.exec("create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl()")
 	f.wantAdvice("act as whoever migrates")

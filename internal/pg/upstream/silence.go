@@ -30,7 +30,7 @@ func Connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return db.connect(ctx, "control", nil)
+	return db.connector.connect(ctx, "control", nil)
 }
 
 // watchedConn is a connection that can tell any goroutine for how long its user has been waiting.
@@ -101,13 +101,13 @@ const abandonedOrBlockedSQL = abandonedSQL + ` or exists (select from pg_stat_ac
 
 // watchConn closes any connection that has been dropped without a word, as during a start or a copy. It waits once more
 // after Postgres has answered, since a copy that it cuts must begin again. It returns once the connection is closed.
-func (db *DB) watchConn(conn *watchedConn, pid uint32, patience time.Duration) {
+func (c *connector) watchConn(conn *watchedConn, pid uint32, patience time.Duration) {
 	for ; !conn.closed.Load(); time.Sleep(patience / 10) {
 		since := conn.waitingSince.Load()
 		if since == 0 || time.Since(time.Unix(0, since)) < patience {
 			continue
 		}
-		abandoned := db.says(context.Background(), abandonedOrBlockedSQL, pid, false)
+		abandoned := c.says(context.Background(), abandonedOrBlockedSQL, pid, false)
 		time.Sleep(patience / 2) // for what has just been sent, and so that a Postgres that is at work is seldom asked
 		if abandoned && conn.waitingSince.Load() == since {
 			conn.silent.Store(true)
@@ -135,7 +135,7 @@ func (t *Tail) watchForSilence() func() error {
 				if since == 0 || time.Since(time.Unix(0, since)) < suspectAfter {
 					continue
 				}
-				if asked = time.Now(); t.db.says(t.running, abandonedSQL, pid, pid == t.stream.PID) && conn.waitingSince.Load() == since {
+				if asked = time.Now(); t.db.connector.says(t.running, abandonedSQL, pid, pid == t.stream.PID) && conn.waitingSince.Load() == since {
 					t.fail(errSilent)
 					_ = conn.Close() // or the Tail would wait for Postgres to hang up
 					return errSilent
@@ -147,10 +147,10 @@ func (t *Tail) watchForSilence() func() error {
 }
 
 // says asks a question on a new connection. It is false unless Postgres soon says yes.
-func (db *DB) says(ctx context.Context, question string, args ...any) (yes bool) {
+func (c *connector) says(ctx context.Context, question string, args ...any) (yes bool) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := c.connect(ctx, "control", nil)
 	if err != nil {
 		return false
 	}

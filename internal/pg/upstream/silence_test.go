@@ -31,7 +31,7 @@ func (c *hookedConn) Close() error {
 func followHooked(t *testing.T, write func(c *hookedConn, data []byte) (int, error)) *fixture {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
-	f.db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+	f.db.connector.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return &hookedConn{Conn: conn, write: write, closed: make(chan struct{})}, err
 	})

@@ -24,7 +24,7 @@ func TestASilentConnectionOfACopyIsGivenUpWithinFiveSeconds(t *testing.T) {
 		return c.Conn.Write(data)
 	}
 	db := newFixture(t, f.url, tables("t")).db
-	db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+	db.connector.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		return &hookedConn{Conn: conn, write: swallow, closed: make(chan struct{})}, err
 	})

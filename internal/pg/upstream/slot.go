@@ -41,7 +41,7 @@ func (*BusyError) Unwrap() error { return ErrSlotBusy }
 
 // EvictHolder ends the stream of the slot's holder if the slot is still confirmed only so far. It returns how far it is.
 func (db *DB) EvictHolder(ctx context.Context, ifAt uint64) (confirmed uint64, evicted bool, _ error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return 0, false, err
 	}
@@ -54,8 +54,8 @@ func (db *DB) EvictHolder(ctx context.Context, ifAt uint64) (confirmed uint64, e
 
 // lockSlot returns a session that alone may drop, make or take the slot, which nobody holds. Only a streaming
 // connection can hold a slot, so this lock covers the steps before; Postgres takes it from a process that freezes.
-func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
-	conn, err := db.connect(ctx, "control",
+func (c *connector) lockSlot(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := c.connect(ctx, "control",
 		settings{"idle_session_timeout": holderTimeout, "idle_in_transaction_session_timeout": holderTimeout})
 	if err != nil {
 		return nil, err
@@ -248,7 +248,7 @@ func (c *slotClaim) crossFailover(ctx context.Context, e *epochRow) (whyNot stri
 func (c *slotClaim) findBranch(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
 	var history pglogrepl.TimelineHistoryResult
 	err = keepingLock(ctx, c.conn, func() error {
-		replication, err := c.db.connectReplication(ctx, "control", nil)
+		replication, err := c.db.connector.connectReplication(ctx, "control", nil)
 		if err != nil {
 			return err
 		}
@@ -388,7 +388,7 @@ func (c *slotClaim) publishFirst(ctx context.Context) ([]note, error) {
 	if err := checkInstalled(ctx, c.conn); err != nil {
 		return nil, err
 	}
-	described, err := c.db.describe(ctx, c.conn)
+	described, err := c.db.Wanted.describe(ctx, c.conn)
 	if err != nil {
 		return nil, err
 	}
@@ -401,7 +401,7 @@ func (c *slotClaim) publishFirst(ctx context.Context) ([]note, error) {
 	if err := publishTables(ctx, c.conn, described.notes); err != nil {
 		return nil, err
 	}
-	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources); err != nil {
+	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.Wanted.sources); err != nil {
 		return nil, err
 	}
 	notes, err := readNotes(ctx, c.conn)

@@ -20,7 +20,7 @@ func TestTheSlotIsTakenThoughALoginOutlastsTheLocksTimeout(t *testing.T) {
 	slow, err := New(f.url, tables("t"), f.db.log)
 	f.must(err)
 	dawdle := sync.OnceFunc(func() { time.Sleep(timeout + time.Second) })
-	slow.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+	slow.connector.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		shown, err := conn.Exec(ctx, "show idle_session_timeout").ReadAll()
 		if err == nil && string(shown[0].Rows[0][0]) == "0" { // so it is not the lock's own
 			dawdle()

@@ -14,7 +14,7 @@ import (
 // Install to have run, and upgrades nothing. Unless words is nil it also records what it sees, so that a replica which
 // the operator is shown as awaited stays so, though no tailer has seen it.
 func (db *DB) Standbys(ctx context.Context, words map[failover.Word][]string) (*failover.Standbys, error) {
-	conn, err := db.connect(ctx, "control", settings{"synchronous_commit": "local"})
+	conn, err := db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"})
 	if err != nil {
 		return nil, explainConnect(err)
 	}

@@ -26,15 +26,15 @@ const (
 
 // openStream takes the slot, or for a second Tail a copy of it.
 func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.Conn, error) {
-	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.db.silence << min(t.db.silences.Load(), mostDoublings)}
+	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.db.silence << min(t.db.past.silences.Load(), mostDoublings)}
 	if t.second {
 		options.Pause = secondPause
 	}
 	session := settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout}
-	if options.Streaming = !t.db.detour.active(); options.Streaming {
+	if options.Streaming = !t.db.past.detour.active(); options.Streaming {
 		session["logical_decoding_work_mem"] = streamAfter
 	}
-	config := t.db.configureReplication("tailer", session)
+	config := t.db.connector.configureReplication("tailer", session)
 	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return watchIO(r, w) })
 	if err != nil {
 		return nil, err

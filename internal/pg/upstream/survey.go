@@ -22,7 +22,7 @@ type Candidate struct {
 // Survey says what could be synced of the named tables, or without names of every table in the schema public. It
 // ignores the tables that the DB was made with, and changes nothing.
 func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}
@@ -64,7 +64,7 @@ func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
 // PublicTables returns the OIDs of the app's tables in the schema public, by name. It leaves out partitions, and the
 // tables of extensions.
 func (db *DB) PublicTables(ctx context.Context) (map[string]int64, error) {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
 	}
@@ -81,18 +81,18 @@ func publicTables(ctx context.Context, conn *pgx.Conn) (oids map[string]int64, e
 
 // CheckServer reports all that the server or the role lacks for syncing, with the fixes. It changes nothing.
 func (db *DB) CheckServer(ctx context.Context) error {
-	conn, err := db.connect(ctx, "control", nil)
+	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
 		return explainConnect(err)
 	}
 	defer hangUp(conn)
-	return db.checkServer(ctx, conn)
+	return db.connector.checkServer(ctx, conn)
 }
 
 // DropSlot lets Postgres remove the WAL that a stopped installation has not read. The next tailer makes another slot.
 // It fails with ErrSlotBusy while a tailer runs.
 func (db *DB) DropSlot(ctx context.Context) error {
-	conn, err := db.lockSlot(ctx)
+	conn, err := db.connector.lockSlot(ctx)
 	if err != nil {
 		return err
 	}

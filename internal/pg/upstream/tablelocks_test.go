@@ -19,7 +19,7 @@ func TestAMintHoldsNoTableWhileItWaitsForAnother(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, pgtest.Database(t, ddl, "create table z (id int primary key)"), tables("a", "z"))
-			_, err := f.db.Install(f.ctx)
+			_, err := f.db.Installation.Install(f.ctx)
 			f.must(err)
 			app := f.open("lock table z in share update exclusive mode")
 			minted := make(chan error, 1)
@@ -46,7 +46,7 @@ func TestAMintHoldsNoTableWhileItWaitsForAnother(t *testing.T) {
 func mintBehind(t *testing.T, ddl ...string) (f *fixture, holder *pgx.Conn, finish func()) {
 	ddl = append(ddl, "create table a (id int primary key)", "create table z (id int primary key)")
 	f = newFixture(t, pgtest.Database(t, ddl...), tables("a", "z"))
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	holder = f.open("lock table z in share update exclusive mode")
 	minted := make(chan error, 1)
@@ -90,7 +90,7 @@ func TestAMintWaitsOnceForEachTableAndHoldsNoOtherMeanwhile(t *testing.T) {
 func TestAMintDoesNotPublishATableThatLostItsKeyWhileItWaited(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, pgtest.Database(t, "create table a (id int primary key); create table z (id int primary key)"), tables("a", "z"))
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	first, second := f.open("lock table a"), f.open("lock table z")
 	minted := make(chan error, 1)

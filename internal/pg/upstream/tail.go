@@ -77,15 +77,15 @@ type Tail struct {
 // Tail takes the slot, or returns ErrSlotBusy at once. If the last epoch cannot go on it mints one, which waits for
 // the transactions then open in Postgres. The context bounds only this call.
 func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
-	conn, err := db.lockSlot(ctx)
+	conn, err := db.connector.lockSlot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer unlockAll(conn)
 	if err := checkInstalled(ctx, conn); err != nil {
-		return nil, errors.Join(err, dropLeftPublication(ctx, conn, db.publication.Load()))
+		return nil, errors.Join(err, dropLeftPublication(ctx, conn, db.past.publication.Load()))
 	}
-	if err := db.keepBackends(ctx, conn); err != nil {
+	if err := db.past.keepBackends(ctx, conn); err != nil {
 		return nil, err
 	}
 	if err := checkStandbyNames(ctx, conn); err != nil { // before a commit that could wait for a tailer
@@ -95,7 +95,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if t.epoch, err = (&slotClaim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
 	}
-	db.publication.Store(t.epoch.publication)
+	db.past.publication.Store(t.epoch.publication)
 	if err := t.takeSlot(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	text, err := t.db.streamsText(ctx, conn)
+	text, err := t.db.past.streamsText(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (t *Tail) watchConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	if err := t.recordConfirmed(ctx, conn); err != nil || t.stream.Streaming {
 		return err
 	}
-	return t.db.detour.check(ctx, conn, t.confirmed.Load())
+	return t.db.past.detour.check(ctx, conn, t.confirmed.Load())
 }
 
 // recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whyLost.
@@ -240,7 +240,7 @@ func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 func (t *Tail) recordLast() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	if conn, err := t.db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
+	if conn, err := t.db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
 		defer hangUp(conn)
 		_ = t.recordConfirmed(ctx, conn)
 	}
@@ -254,9 +254,9 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 	if _, position, ok := stream.ReadEnding(message); ok {
 		t.ending = position
 	}
-	if t.stream.Between() && t.ending > t.db.furthest.Load() { // a commit has passed that no stream got through before
-		t.db.furthest.Store(t.ending)
-		t.db.silences.Store(0)
+	if t.stream.Between() && t.ending > t.db.past.furthest.Load() { // a commit has passed that no stream got through before
+		t.db.past.furthest.Store(t.ending)
+		t.db.past.silences.Store(0)
 	}
 	return message, nil
 }
@@ -265,19 +265,19 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 // it, so it has its own connection.
 func (t *Tail) streamFailed(ctx context.Context, err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		t.db.silences.Add(1)
-	} else if sqlState(err) == undefinedFunction && !t.db.metText.Swap(true) {
+		t.db.past.silences.Add(1)
+	} else if sqlState(err) == undefinedFunction && !t.db.past.metText.Swap(true) {
 		// An array or a composite type has a binary form even if its parts have none, and Postgres encodes every column.
 		return errors.Join(errNeedsText, err)
 	}
 	reason := whyUnreadable(err)
 	if xid := t.stream.Block(); reason != "" && xid != 0 && !lacksWAL(err) {
-		return t.db.detour.begin(xid, err)
+		return t.db.past.detour.begin(xid, err)
 	}
 	if reason == "" || t.second {
 		return err
 	}
-	conn, failure := t.db.connect(ctx, "control", nil)
+	conn, failure := t.db.connector.connect(ctx, "control", nil)
 	if failure != nil {
 		return errors.Join(err, failure)
 	}

@@ -34,10 +34,10 @@ var errNeedsText = errors.New("a column has been added whose type is synced as t
 
 // streamsText reports whether the next stream should be text. It goes by the latest notes, and an older note that the
 // stream has yet to pass can prove it wrong.
-func (db *DB) streamsText(ctx context.Context, conn *pgx.Conn) (bool, error) {
+func (p *pastTails) streamsText(ctx context.Context, conn *pgx.Conn) (bool, error) {
 	rows, _ := conn.Query(ctx, "select note from levada.synced")
 	notes, err := pgx.CollectRows(rows, pgx.RowTo[note])
-	return db.metText.Load() || slices.ContainsFunc(notes, func(n note) bool {
+	return p.metText.Load() || slices.ContainsFunc(notes, func(n note) bool {
 		return n.Wanted != nil && slices.ContainsFunc(n.read(nil).table.Columns, func(c row.Column) bool {
 			return needsText(&c.Type) && !c.Generated
 		})

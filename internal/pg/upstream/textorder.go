@@ -19,13 +19,13 @@ const firstOwnOrderVersion = 27
 
 // upgradeTextOrder keeps the sorted lists of an earlier installation working: each stored table that had Levada's order
 // now asks for it. Its note says "kept_order", so that a file which is as old cannot take that back.
-func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, db *DB, why occasion) error {
+func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, in *Installation, why occasion) error {
 	lacking, badRule, err := judgeStoredOrder(ctx, conn)
 	if err != nil {
 		return err
 	}
 	if why != resuming { // which ends the epoch, and checks the rules that it stores
-		if err := refuseRulesOnOrder(ctx, conn, db, why, badRule); err != nil {
+		if err := refuseRulesOnOrder(ctx, conn, in, why, badRule); err != nil {
 			return err
 		}
 		if err := endEpochOfAnotherOrder(ctx, conn); err != nil {
@@ -40,13 +40,13 @@ func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, db *DB, why occasion)
 
 // refuseRulesOnOrder undoes the upgrade if a rule that is to be in force depends on the order of text. badRule is that
 // of the stored configuration, which the caller's file may be about to replace.
-func refuseRulesOnOrder(ctx context.Context, conn *pgx.Conn, db *DB, why occasion, badRule error) error {
+func refuseRulesOnOrder(ctx context.Context, conn *pgx.Conn, in *Installation, why occasion, badRule error) error {
 	var restarted bool
-	if err := conn.QueryRow(ctx, "select "+restartedSQL, db.sources, db.LastStart).Scan(&restarted); err != nil {
+	if err := conn.QueryRow(ctx, "select "+restartedSQL, in.wanted.sources, in.LastStart).Scan(&restarted); err != nil {
 		return err
 	}
-	if why == applying || db.AppliesFile && !restarted {
-		notes, _, err := readShapes(ctx, conn, db.sources)
+	if why == applying || in.AppliesFile && !restarted {
+		notes, _, err := readShapes(ctx, conn, in.wanted.sources)
 		if err != nil {
 			return err
 		}

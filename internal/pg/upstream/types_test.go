@@ -17,7 +17,7 @@ func describeTable(t *testing.T, url string) *row.Table {
 	if err != nil {
 		t.Fatal(err)
 	}
-	catalog, err := db.Describe(t.Context())
+	catalog, err := db.Wanted.Describe(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,8 +15,8 @@ import (
 // other scripts have made in it. It removes nothing while a tailer runs (ErrSlotBusy) or a node is connected, or if
 // anything else is in the schema or depends on it. Otherwise it begins by giving Identity.Database to first, unless
 // nothing is installed.
-func (db *DB) Uninstall(ctx context.Context, first func(database string) error, otherScripts ...string) error {
-	conn, err := db.lockAlone(ctx)
+func (in *Installation) Uninstall(ctx context.Context, first func(database string) error, otherScripts ...string) error {
+	conn, err := in.connector.lockAlone(ctx)
 	if err != nil {
 		return err
 	}

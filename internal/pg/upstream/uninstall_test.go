@@ -21,7 +21,7 @@ func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
 			reader := pgtest.Connect(t, f.url)
 			_, err := reader.Exec(f.ctx, "begin; table t")
 			f.must(err)
-			err = f.db.Uninstall(f.ctx, func(string) error { t.Error("the log was removed"); return nil })
+			err = f.db.Installation.Uninstall(f.ctx, func(string) error { t.Error("the log was removed"); return nil })
 			if err == nil || !strings.Contains(err.Error(), "try again once it has ended") {
 				t.Fatalf("beside a reader, got %v", err)
 			}
@@ -29,7 +29,7 @@ func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
 			f.tail.Close()
 			_, err = reader.Exec(f.ctx, "commit")
 			f.must(err)
-			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+			f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }))
 		})
 	}
 }
@@ -44,7 +44,7 @@ func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	ledger := ledgerSQL(t)
 	f.awaitSQL(`not exists (select from pg_stat_activity
 		where datname = current_database() and application_name like 'levada-%')`)
-	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }, string(ledger)))
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return nil }, string(ledger)))
 	if ask[bool](f, "select to_regnamespace('levada') is not null") {
 		t.Error("the schema is left")
 	}

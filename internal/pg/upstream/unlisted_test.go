@@ -33,7 +33,7 @@ func TestSyncNewColumnsTakesNoHiddenColumnThatAnotherTableBringsBack(t *testing.
 			f := follow(t, pgtest.Database(t, create), []Table{{Name: "t", Columns: []string{"id"}}})
 			f.tail.Close() // or it could deadlock with the migrations
 			f.exec(c.before)
-			_, err := newFixture(t, f.url, []Table{{Name: "t", Columns: c.columns, SyncNewColumns: c.columns == nil}}).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+			_, err := newFixture(t, f.url, []Table{{Name: "t", Columns: c.columns, SyncNewColumns: c.columns == nil}}).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 			f.must(err)
 			f.exec(c.after)
 			f.wantSameEpoch()

@@ -73,7 +73,7 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 		// No tailer commits anything, so after the first stream there is nothing new.
 		var err error
 		tail.stream.Silence = patience
-		for message := []byte{0}; err == nil && (message[0] != 'C' || f.db.furthest.Load() < last); {
+		for message := []byte{0}; err == nil && (message[0] != 'C' || f.db.past.furthest.Load() < last); {
 			message, err = tail.receive(false)
 		}
 		for tail.stream.Silence = -time.Second; err == nil; {

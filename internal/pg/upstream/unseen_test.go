@@ -238,7 +238,7 @@ func commitUnseen(t *testing.T, triggered bool, tables []Table, sql string) (f *
 func TestABackfillOutlastsACommitThatNoSnapshotShowsYet(t *testing.T) {
 	t.Parallel()
 	f, release := commitUnseen(t, true, []Table{{Name: "m", Columns: []string{"id", "n"}}}, "insert into m values (2, 2)")
-	_, err := newFixture(t, f.url, tables("m")).db.Apply(f.ctx, func(*row.Schema) error { return nil })
+	_, err := newFixture(t, f.url, tables("m")).db.Installation.Apply(f.ctx, func(*row.Schema) error { return nil })
 	f.must(err)
 	f.keepFollowing(func(row.Transaction) {})
 	release()

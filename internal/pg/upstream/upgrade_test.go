@@ -16,7 +16,7 @@ func TestAnUpgradeWaitsForNoMutator(t *testing.T) {
 	f.tail.Close()
 	f.exec("update levada.meta set version = version - 1")
 	mutator := f.open("select from levada.meta; insert into levada.ledger (client, last) values ('c', 1); update t set n = 2")
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	f.goOn(mutator, "update t set n = 3; commit")
 	if ask[int](f, "select version from levada.meta") != installVersion {
@@ -31,7 +31,7 @@ func TestAnUpgradeLeavesTheEpochServingBesideALongJob(t *testing.T) {
 	f.exec("update levada.meta set version = version - 1")
 	job, upgraded := f.open("insert into unsynced values (1)"), make(chan error, 1)
 	go func() {
-		_, err := f.db.Install(f.ctx)
+		_, err := f.db.Installation.Install(f.ctx)
 		upgraded <- err
 	}()
 	f.await("the upgrade waits, or is over", func() bool {
@@ -54,7 +54,7 @@ func TestAnUpgradeFromAnEarlyBuildWaitsUntilThatHasStopped(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.exec(fmt.Sprint("update levada.meta set version = ", firstRollingVersion-1))
 	f.catchUp()
-	_, err := f.db.Install(f.ctx)
+	_, err := f.db.Installation.Install(f.ctx)
 	f.wantError(err, errEarlyBuildRuns)
 	f.tail.Close()
 	f.awaitSQL("not exists (select from pg_replication_slots where active and database = current_database())")

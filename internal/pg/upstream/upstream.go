@@ -5,7 +5,7 @@
 // the rows that Postgres has, under the schema of each version. A lost slot leaves a gap, which shows in Tail.Start.
 // Whatever else would break that promise ends the epoch, and the next Tail mints another.
 //
-// Any goroutine may use a DB. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
+// Any goroutine may use a DB and its parts. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
 package upstream
 
 import (
@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -108,6 +107,26 @@ type DB struct {
 	BackfillRate int
 	// FailoverMayLoseWrites has a Tail wait for no standby but a synchronous one. It too is set only before any use.
 	FailoverMayLoseWrites bool
+
+	Wanted       *Wanted
+	Installation *Installation
+
+	connector *connector
+	log       *slog.Logger
+	silence   time.Duration
+	past      pastTails
+}
+
+// Wanted is the tables that the caller's configuration asks for, which need not be those in force. It reads what Postgres
+// has of them, and changes nothing.
+type Wanted struct {
+	connector *connector
+	log       *slog.Logger
+	sources   []wantedTable // in the order of the schema's tables
+}
+
+// Installation is what Levada keeps in the database: the schema levada, with the configuration that is in force.
+type Installation struct {
 	// PollForMigrations allows a new installation without event triggers. It is set before Install.
 	PollForMigrations bool
 	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
@@ -121,17 +140,18 @@ type DB struct {
 	// Known, if set, returns the Identity.Database of the caller's folder or log, or "". It too is set before Install.
 	Known func(context.Context) string
 
-	config  *pgx.ConnConfig
-	sources []wantedTable // in the order of the schema's tables
-	log     *slog.Logger
-	silence time.Duration
-	// patience is how long a connection waits for Postgres before watchConn asks about it.
-	patience time.Duration
+	connector  *connector
+	log        *slog.Logger
+	wanted     *Wanted
+	remembered atomic.Pointer[string] // see Remember
+}
+
+// pastTails is what each Tail of a process learns for the next.
+type pastTails struct {
 	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
 	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
 	silences    atomic.Uint32
 	furthest    atomic.Uint64
-	remembered  atomic.Pointer[string]   // see Remember
 	backends    atomic.Pointer[backends] // see keepBackends
 	publication atomic.Uint32            // the OID of the last Tail's
 	// metText is set once a binary stream has ended with errNeedsText.
@@ -169,73 +189,20 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, patience: suspectAfter,
-		BackfillRate: DefaultBackfillRate}
+	log = cmp.Or(log, slog.Default())
+	c := &connector{config: config, log: log, patience: suspectAfter}
+	wanted := &Wanted{connector: c, log: log}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		go db.watchConn(watched(conn.Conn()), conn.PID(), db.patience)
+		go c.watchConn(watched(conn.Conn()), conn.PID(), c.patience)
 		return liftTransactionTimeout(ctx, conn)
 	}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
-		db.sources = append(db.sources, newWantedTable(t))
+		wanted.sources = append(wanted.sources, newWantedTable(t))
 	}
-	return db, nil
-}
-
-type settings = map[string]string
-
-// sessionSettings override whatever the role or the database sets for the app's own sessions.
-var sessionSettings = settings{
-	"client_encoding":                     "UTF8",
-	"datestyle":                           "ISO",
-	"intervalstyle":                       "postgres",
-	"extra_float_digits":                  "1",
-	"standard_conforming_strings":         "on",
-	"array_nulls":                         "on",
-	"bytea_output":                        "hex",
-	"timezone":                            "UTC",
-	"search_path":                         "pg_catalog, pg_temp",
-	"default_transaction_isolation":       "read committed",
-	"synchronous_commit":                  "on",
-	"statement_timeout":                   "0",
-	"lock_timeout":                        "0",
-	"idle_session_timeout":                "0",
-	"idle_in_transaction_session_timeout": "10s", // a frozen process must not keep locks
-	"row_security":                        "off", // fail instead of leaving rows out
-	"quote_all_identifiers":               "off",
-	"constraint_exclusion":                "off", // or planning would parse the functions of a partition's checks
-	"jit":                                 "off",
-}
-
-// liftTransactionTimeout does for one more setting what sessionSettings does. Postgres before 17 would refuse its name at
-// the start of a session. It would also end a stream, since each commit is decoded in a transaction.
-func liftTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
-	if majorVersionOf(conn) < 17 {
-		return nil
-	}
-	return conn.Exec(ctx, "set transaction_timeout = 0").Close()
-}
-
-func (db *DB) configure(purpose string, extra settings) *pgx.ConnConfig {
-	config := db.config.Copy()
-	pghosts.KeepAlive(&config.Config, purpose != "control")
-	maps.Copy(config.RuntimeParams, sessionSettings)
-	maps.Copy(config.RuntimeParams, extra)
-	config.RuntimeParams["application_name"] = "levada-" + purpose
-	return config
-}
-
-func (db *DB) connect(ctx context.Context, purpose string, extra settings) (*pgx.Conn, error) {
-	return pgx.ConnectConfig(ctx, db.configure(purpose, extra))
-}
-
-func (db *DB) configureReplication(purpose string, extra settings) *pgconn.Config {
-	config := db.configure(purpose, extra)
-	config.RuntimeParams["replication"] = "database"
-	return &config.Config
-}
-
-func (db *DB) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
-	return pgconn.ConnectConfig(ctx, db.configureReplication(purpose, extra))
+	return &DB{
+		BackfillRate: DefaultBackfillRate, Wanted: wanted, Installation: &Installation{connector: c, log: log, wanted: wanted},
+		connector: c, log: log, silence: silenceTimeout,
+	}, nil
 }
 
 func majorVersion(conn *pgx.Conn) int { return majorVersionOf(conn.PgConn()) }

@@ -60,10 +60,10 @@ func TestATableWhoseUpdatesPostgresWouldRefuseIsHiddenUntilItIsMended(t *testing
 func TestNoSessionHasTheDatabasesTransactionTimeout(t *testing.T) {
 	t.Parallel()
 	f := follow(t, onPostgres(t, "17", simpleTable, "alter database postgres set transaction_timeout = '1h'"), tables("t"))
-	stream, err := f.db.connectReplication(f.ctx, "tailer", nil)
+	stream, err := f.db.connector.connectReplication(f.ctx, "tailer", nil)
 	f.must(err)
 	defer hangUp(stream)
-	control, err := f.db.connect(f.ctx, "control", nil)
+	control, err := f.db.connector.connect(f.ctx, "control", nil)
 	f.must(err)
 	defer hangUp(control)
 	for _, conn := range []*pgconn.PgConn{stream, control.PgConn()} {
