@@ -19,11 +19,21 @@ import (
 // old verdict cannot be looked up any more, so the total also has the keys of the rows that it has counted.
 type aggregate struct{}
 
+// counter keeps the totals of one aggregate during its stage.
+type counter struct {
+	stage  *stage
+	node   *Node
+	totals *totals
+}
+
 func (aggregate) apply(s *stage, changes []*store.Change) {
 	began := s.Work
+	if s.fresh {
+		s.totals = &totals{byWindow: map[uint32]*total{}}
+	}
+	s.counter = counter{stage: s, node: s.node, totals: s.totals}
 	switch {
 	case s.fresh:
-		s.totals = &totals{byWindow: map[uint32]*total{}}
 		s.start()
 	case s.reread:
 		s.forget()
@@ -31,17 +41,17 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 	default:
 		for _, c := range changes {
 			if c.Table == s.node.Query.Table {
-				s.recount(c)
+				s.counter.recount(c)
 			}
 		}
 		for _, found := range s.rejudge {
-			s.countIfPasses(found.Row)
+			s.counter.countIfPasses(found.Row)
 		}
 	}
 	// Windows that begin now are read from the snapshot, which has this tick's changes already.
 	s.followParents()
 	for _, w := range s.unsettled {
-		s.settleTotal(s.place(w.hash, w.id))
+		s.counter.settleTotal(s.place(w.hash, w.id))
 	}
 	if s.fresh || s.reread {
 		s.fillWork = int32(min(s.Work-began, access.All))
@@ -50,108 +60,108 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 }
 
 // totalOf returns the total that a row belongs in, and notes that it may change. It is nil if the row has no parent.
-func (s *stage) totalOf(cells row.Row) *total {
-	w := s.windowOf(cells)
+func (k *counter) totalOf(cells row.Row) *total {
+	w := k.stage.windowOf(cells)
 	if w == nil {
 		return nil
 	}
-	s.unsettle(w)
-	return s.totals.byWindow[w.id]
+	k.stage.unsettle(w)
+	return k.totals.byWindow[w.id]
 }
 
 // recount applies a change of the aggregate's own table.
-func (s *stage) recount(c *store.Change) {
-	n := s.node
-	s.Spend(1)
-	had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
+func (k *counter) recount(c *store.Change) {
+	n := k.node
+	k.stage.Spend(1)
+	had, has := n.passes(&k.stage.Reader, c.Old.Row), n.passes(&k.stage.Reader, c.New.Row)
 	if had && has && !c.Alters(n.decides) {
 		return
 	}
 	if had {
-		if t := s.totalOf(c.Old.Row); t != nil {
-			s.count(t, c.Old.Row, false)
+		if t := k.totalOf(c.Old.Row); t != nil {
+			k.count(t, c.Old.Row, false)
 		}
 	}
 	if has {
-		s.countIfPasses(c.New.Row)
+		k.countIfPasses(c.New.Row)
 	}
 }
 
 // countIfPasses takes a row of the snapshot that passes the node's own tests.
-func (s *stage) countIfPasses(cells row.Row) {
-	if t := s.totalOf(cells); t != nil {
-		s.count(t, cells, s.counts(cells))
+func (k *counter) countIfPasses(cells row.Row) {
+	if t := k.totalOf(cells); t != nil {
+		k.count(t, cells, k.counts(cells))
 	}
 }
 
 // count puts a row in a total, or takes it out, and reports whether that changed the total. Only a total that has keys
 // may be told what is so already.
-func (s *stage) count(t *total, cells row.Row, in bool) bool {
-	q := s.node.Query
+func (k *counter) count(t *total, cells row.Row, in bool) bool {
+	q := k.node.Query
 	if t.keys != nil {
-		s.key = q.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
+		k.stage.key = q.Table.Indexes[0].AppendSortKey(k.stage.key[:0], cells)
 		switch {
-		case t.keys.has(s.key) == in:
+		case t.keys.has(k.stage.key) == in:
 			return false
 		case !in:
-			t.keys.remove(s.key)
-		case t.whole.rows >= s.enough():
+			t.keys.remove(k.stage.key)
+		case t.whole.rows >= k.enough():
 			t.atLeast = true
 			return false
 		default:
-			t.keys.add(s.key)
+			t.keys.add(k.stage.key)
 		}
 	}
 	g := &t.whole
 	if q.Aggregate.Group != nil {
-		s.key = q.Aggregate.AppendGroup(s.key[:0], cells)
-		g = t.group(s.key)
-		s.checkBudget(t.filling, t.fillingBytes)
+		k.stage.key = q.Aggregate.AppendGroup(k.stage.key[:0], cells)
+		g = t.group(k.stage.key)
+		k.stage.checkBudget(t.filling, t.fillingBytes)
 	}
 	t.touch(g)
 	before := g.size()
-	s.Work += g.add(q, cells, in, t.extremes)
+	k.stage.Work += g.add(q, cells, in, t.extremes)
 	t.groupBytes += g.size() - before
-	s.totals.resize(t)
+	k.totals.resize(t)
 	return true
 }
 
 // enough returns how many rows a total needs to know of. A capped count takes twice its cap, so that it has to be read
 // again only after as many rows have left.
-func (s *stage) enough() int {
-	if s.node.Query.Limit == query.NoLimit {
+func (k *counter) enough() int {
+	if k.node.Query.Limit == query.NoLimit {
 		return access.All
 	}
-	return min(2*s.node.Query.Limit+s.spare(), access.All)
+	return min(2*k.node.Query.Limit+k.stage.spare(), access.All)
 }
 
 // settleTotal reads a window if its total does not give the answer, and then shows the groups that have changed.
-func (s *stage) settleTotal(place int) {
-	w := &s.windows[place]
-	t := s.totals.byWindow[w.id]
+func (k *counter) settleTotal(place int) {
+	w := &k.stage.windows[place]
+	t := k.totals.byWindow[w.id]
 	if w.dirty = false; t == nil {
 		t = new(total)
-		s.totals.byWindow[w.id] = t
+		k.totals.byWindow[w.id] = t
 	}
 	if w.parents == 0 {
 		t.empty()
-	} else if !w.complete || t.isShort(s.node.Query) {
-		s.readTotal(w, t)
+	} else if !w.complete || t.isShort(k.node.Query) {
+		k.readTotal(w, t)
 	}
-	s.showTotal(w, t)
-	s.totals.resize(t)
+	k.showTotal(w, t)
+	k.totals.resize(t)
 	if w.parents == 0 {
-		s.totals.bytes, s.totals.groups = s.totals.bytes-t.bytes, s.totals.groups-t.counted
-		delete(s.totals.byWindow, w.id)
-		s.windows = closeGap(s.windows, place, place+1)
+		k.totals.bytes, k.totals.groups = k.totals.bytes-t.bytes, k.totals.groups-t.counted
+		delete(k.totals.byWindow, w.id)
+		k.stage.windows = closeGap(k.stage.windows, place, place+1)
 	}
 }
 
 // readTotal computes a window's total from the snapshot.
-func (s *stage) readTotal(w *window, t *total) {
-	n, enough := s.node, s.enough()
-	t.extremes = max(or(s.env.Tuning.Spare, fewestExtremes), t.rows()/rowsPerExtreme)
-	t.filling, t.fillingBytes = s.rows, s.bytes
+func (k *counter) readTotal(w *window, t *total) {
+	n, enough := k.node, k.enough()
+	t.extremes = max(or(k.stage.env.Tuning.Spare, fewestExtremes), t.rows()/rowsPerExtreme)
+	t.filling, t.fillingBytes = k.stage.rows, k.stage.bytes
 	t.empty()
 	// A lookup that takes another path begins again, and one that reads a union can give a row twice. The keys tell a
 	// repeat, and where they are not needed later, they are kept only while a union is read.
@@ -159,7 +169,7 @@ func (s *stage) readTotal(w *window, t *total) {
 	if t.keys = nil; needsKeys {
 		t.keys = new(keySet)
 	}
-	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &s.tally}
+	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &k.stage.tally}
 	if !needsKeys && n.Source.Order == nil {
 		request.Begins = func(repeats bool) {
 			if t.empty(); repeats {
@@ -167,13 +177,13 @@ func (s *stage) readTotal(w *window, t *total) {
 			}
 		}
 	}
-	outcome := s.Each(request, func(found store.Stored) bool {
-		return s.counts(found.Row) && s.count(t, found.Row, true)
+	outcome := k.stage.Each(request, func(found store.Stored) bool {
+		return k.counts(found.Row) && k.count(t, found.Row, true)
 	})
 	if !needsKeys {
 		t.keys = nil
 	}
-	s.rows, s.bytes, t.filling, t.fillingBytes = t.filling, t.fillingBytes, 0, 0
+	k.stage.rows, k.stage.bytes, t.filling, t.fillingBytes = t.filling, t.fillingBytes, 0, 0
 	t.atLeast, w.complete = outcome != access.Exhausted, true
 }
 
@@ -181,15 +191,15 @@ func (s *stage) readTotal(w *window, t *total) {
 //
 // A group without rows shows nothing, not even a count of 0. A query that a gate has ruled out has no view at all, so such
 // a row would tell the user what the gate has found among hidden rows.
-func (s *stage) showTotal(w *window, t *total) {
-	q := s.node.Query
+func (k *counter) showTotal(w *window, t *total) {
+	q := k.node.Query
 	var ofRoom, cellsRoom [96]byte
-	of := q.AppendOf(ofRoom[:0], q.Aggregate.NameIn(s.Args), w.parent.Cells())
+	of := q.AppendOf(ofRoom[:0], q.Aggregate.NameIn(k.stage.Args), w.parent.Cells())
 	for _, g := range t.touched {
 		g.touched = false
 		var cells row.Row
 		if g.sum != nil {
-			s.Work += g.sum.Digits() / digitsPerWork
+			k.stage.Work += g.sum.Digits() / digitsPerWork
 		}
 		if g.rows > 0 {
 			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(row.Cell(of)), q)
@@ -197,15 +207,15 @@ func (s *stage) showTotal(w *window, t *total) {
 			delete(t.groups, g.key)
 			t.groupBytes -= g.size()
 		}
-		if s.Spend(1); slices.Equal(cells, g.shown.Cells()) {
+		if k.stage.Spend(1); slices.Equal(cells, g.shown.Cells()) {
 			continue
 		}
 		if !g.shown.IsZero() {
-			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: -1})
+			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: -1})
 		}
 		if g.shown = (rows.Row{}); cells != nil {
-			g.shown = s.holds.take(s.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
-			s.deltas = append(s.deltas, rows.Member{Row: g.shown, Count: 1})
+			g.shown = k.stage.holds.take(k.stage.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
+			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: 1})
 		}
 	}
 	t.touched, t.filling, t.fillingBytes = nil, 0, 0

@@ -23,31 +23,31 @@ func (r *run) checkMentions(count int) {
 }
 
 // mention decides a Mention or a NotMention, and notes the tokens that would change the answer.
-func (r *run) mention(n *Node, c *query.Cond, cells row.Row) bool {
+func (j *judge) mention(n *Node, c *query.Cond, cells row.Row) bool {
 	const scannedPerWork = 256
-	r.Spend(len(r.args) / scannedPerWork)
-	return c.TestMention(n.Query.Table, cells, r.Args, &r.tokens, func(token []byte) {
-		if totals := r.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
+	j.run.Spend(len(j.run.args) / scannedPerWork)
+	return c.TestMention(n.Query.Table, cells, j.run.Args, &j.tokens, func(token []byte) {
+		if totals := j.run.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
 			return
 		}
-		r.key = append(r.key[:0], token...)
-		r.mentions = append(r.mentions, r.tuple(nil))
-		r.checkMentions(len(r.mentions))
+		j.run.key = append(j.run.key[:0], token...)
+		j.mentions = append(j.mentions, j.run.tuple(nil))
+		j.run.checkMentions(len(j.mentions))
 	})
 }
 
 // counts reports whether a row is one of an aggregate's. An aggregate has no entries to keep its mentions with, so it keeps
 // each until it is hydrated again. One too many only sends some user to another view.
-func (s *stage) counts(cells row.Row) bool {
-	v := s.judge(s.node, cells)
+func (k *counter) counts(cells row.Row) bool {
+	v := k.stage.judge.verdict(k.node, cells)
 	for _, mention := range v.evidence {
-		if token := mention.KeyCells(); !s.totals.mentions[string(token)] {
-			if s.totals.mentions == nil {
-				s.totals.mentions = map[string]bool{}
+		if token := mention.KeyCells(); !k.totals.mentions[string(token)] {
+			if k.totals.mentions == nil {
+				k.totals.mentions = map[string]bool{}
 			}
-			s.totals.mentions[string(token)] = true
-			s.countRow(mention, 1)
-			s.checkMentions(len(s.totals.mentions))
+			k.totals.mentions[string(token)] = true
+			k.stage.countRow(mention, 1)
+			k.stage.checkMentions(len(k.totals.mentions))
 		}
 	}
 	return v.passes
@@ -57,7 +57,7 @@ func (s *stage) counts(cells row.Row) bool {
 func isMention(of rows.Row) bool { return of.Table() == row.LedgerTable }
 
 // keepMentions drops the mentions from start on, but for those from mark on.
-func (r *run) keepMentions(start, mark int) { r.mentions = slices.Delete(r.mentions, start, mark) }
+func (j *judge) keepMentions(start, mark int) { j.mentions = slices.Delete(j.mentions, start, mark) }
 
 // Next is query.Common.Next for a result of that common view.
 func (r *Result) Next(c *query.Common) *query.Common {

@@ -44,66 +44,76 @@ type finding struct {
 	mentions  []rows.Row
 }
 
-// judge decides the subqueries of a node's condition, for a row that passes its other tests.
-func (r *run) judge(n *Node, cells row.Row) verdict {
+// judge is the part of a run that decides whether rows pass their conditions, and gathers the evidence for that.
+type judge struct {
+	run        *run
+	evidence   []witness          // a stack, for the conditions that are being judged
+	mentions   []rows.Row         // likewise
+	findings   map[string]finding // by join value and subquery
+	remembered int                // the bytes of the findings
+	tokens     query.TokenRoom
+}
+
+// verdict decides the subqueries of a node's condition, for a row that passes its other tests.
+func (j *judge) verdict(n *Node, cells row.Row) verdict {
 	if len(n.Source.Rest) == 0 {
 		return verdict{passes: true}
 	}
-	v := verdict{passes: r.decideParts(n, n.Source.Rest, false, cells)}
-	if size := len(r.evidence) + len(r.mentions); size > 0 {
+	v := verdict{passes: j.decideParts(n, n.Source.Rest, false, cells)}
+	if size := len(j.evidence) + len(j.mentions); size > 0 {
 		v.evidence = make([]rows.Row, 0, size)
-		for _, w := range r.evidence {
-			v.evidence = r.appendCopies(v.evidence, w)
-			r.Spend(0) // copying is work, and may call for a pause
+		for _, w := range j.evidence {
+			v.evidence = j.appendCopies(v.evidence, w)
+			j.run.Spend(0) // copying is work, and may call for a pause
 		}
-		v.evidence = append(v.evidence, r.mentions...)
-		clear(r.evidence)
-		r.evidence, r.mentions = r.evidence[:0], r.mentions[:0]
+		v.evidence = append(v.evidence, j.mentions...)
+		clear(j.evidence)
+		j.evidence, j.mentions = j.evidence[:0], j.mentions[:0]
 	}
 	return v
 }
 
-func (r *run) appendCopies(evidence []rows.Row, w witness) []rows.Row {
+func (j *judge) appendCopies(evidence []rows.Row, w witness) []rows.Row {
 	if w.copies == nil {
-		return r.appendWitness(evidence, w.node, w.stored)
+		return j.run.appendWitness(evidence, w.node, w.stored)
 	}
 	if *w.copies == nil {
-		*w.copies = r.appendWitness(nil, w.node, w.stored)
+		*w.copies = j.run.appendWitness(nil, w.node, w.stored)
 	}
 	return append(evidence, *w.copies...)
 }
 
 // dropEvidence takes the witnesses between two places out of the stack.
-func (r *run) dropEvidence(from, to int) { r.evidence = slices.Delete(r.evidence, from, to) }
+func (j *judge) dropEvidence(from, to int) { j.evidence = slices.Delete(j.evidence, from, to) }
 
 // decide returns the truth of a condition, and pushes its evidence.
-func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
+func (j *judge) decide(n *Node, c *query.Cond, cells row.Row) bool {
 	switch c.Op {
 	case query.And, query.Or:
-		return r.decideParts(n, c.Parts, c.Op == query.Or, cells)
+		return j.decideParts(n, c.Parts, c.Op == query.Or, cells)
 	case query.Exists, query.NotExists:
-		return r.lookUp(r.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
+		return j.lookUp(j.run.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
 	case query.Mention, query.NotMention:
-		return r.mention(n, c, cells)
+		return j.mention(n, c, cells)
 	}
-	return r.Passes(n.Query.Table, []*query.Cond{c}, cells)
+	return j.run.Passes(n.Query.Table, []*query.Cond{c}, cells)
 }
 
 // decideParts decides an or, for which one true part is enough, or an and, for which one false part is.
-func (r *run) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.Row) bool {
-	start, firstMention, decided := len(r.evidence), len(r.mentions), false
+func (j *judge) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.Row) bool {
+	start, firstMention, decided := len(j.evidence), len(j.mentions), false
 	for _, part := range parts {
-		mark, mentioned := len(r.evidence), len(r.mentions)
-		switch truth := r.decide(n, part, cells); {
+		mark, mentioned := len(j.evidence), len(j.mentions)
+		switch truth := j.decide(n, part, cells); {
 		case truth != enough && decided:
-			r.dropEvidence(mark, len(r.evidence))
+			j.dropEvidence(mark, len(j.evidence))
 		case truth != enough:
-		case len(r.evidence) == mark: // it decides without any evidence, so the others' is not needed
-			r.dropEvidence(start, mark)
-			r.keepMentions(firstMention, mentioned)
+		case len(j.evidence) == mark: // it decides without any evidence, so the others' is not needed
+			j.dropEvidence(start, mark)
+			j.keepMentions(firstMention, mentioned)
 			return enough
 		case !decided:
-			r.dropEvidence(start, mark)
+			j.dropEvidence(start, mark)
 			decided = true
 		}
 	}
@@ -111,51 +121,51 @@ func (r *run) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.R
 }
 
 // lookUp reports whether a subquery has a row for a parent, and pushes the evidence.
-func (r *run) lookUp(n *Node, parent row.Row) bool {
+func (j *judge) lookUp(n *Node, parent row.Row) bool {
 	if n.toOneParent {
-		return r.search(n, parent)
+		return j.search(n, parent)
 	}
 	// Many parents may have this join value, such as all the issues of a project, so the run remembers the answer.
-	if _, ok := r.hashJoin(n, parent, true); !ok {
+	if _, ok := j.run.hashJoin(n, parent, true); !ok {
 		return false
 	}
-	r.key = binary.AppendUvarint(r.key, uint64(slices.Index(r.plan.subqueries, n)))
-	if known, ok := r.findings[string(r.key)]; ok {
-		r.evidence, r.mentions = append(r.evidence, known.witnesses...), append(r.mentions, known.mentions...)
+	j.run.key = binary.AppendUvarint(j.run.key, uint64(slices.Index(j.run.plan.subqueries, n)))
+	if known, ok := j.findings[string(j.run.key)]; ok {
+		j.evidence, j.mentions = append(j.evidence, known.witnesses...), append(j.mentions, known.mentions...)
 		return known.found
 	}
-	key, start, firstMention := string(r.key), len(r.evidence), len(r.mentions)
-	r.watchJoin(n, parent)
-	found := r.search(n, parent)
-	r.remember(key, found, r.evidence[start:], r.mentions[firstMention:])
+	key, start, firstMention := string(j.run.key), len(j.evidence), len(j.mentions)
+	j.run.router.watchJoin(n, parent)
+	found := j.search(n, parent)
+	j.remember(key, found, j.evidence[start:], j.mentions[firstMention:])
 	return found
 }
 
-func (r *run) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
+func (j *judge) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
 	const mostRemembered, perFinding = 1 << 14, 128
-	if r.findings == nil || len(r.findings) >= mostRemembered || r.remembered > r.env.MaxBytes {
-		r.findings, r.remembered = map[string]finding{}, 0
+	if j.findings == nil || len(j.findings) >= mostRemembered || j.remembered > j.run.env.MaxBytes {
+		j.findings, j.remembered = map[string]finding{}, 0
 	}
 	for i := range witnesses {
 		if witnesses[i].copies == nil {
 			witnesses[i].copies = new([]rows.Row)
 		}
 	}
-	r.findings[key] = finding{found, slices.Concat(witnesses), slices.Concat(mentions)}
-	r.remembered += perFinding + bytesOf(witnesses) + bytesOf(mentions)
+	j.findings[key] = finding{found, slices.Concat(witnesses), slices.Concat(mentions)}
+	j.remembered += perFinding + bytesOf(witnesses) + bytesOf(mentions)
 }
 
-func (r *run) search(n *Node, parent row.Row) bool {
-	start, firstMention := len(r.evidence), len(r.mentions)
-	return access.Satisfied == r.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
-		mark, mentioned := len(r.evidence), len(r.mentions)
-		if !r.decideParts(n, n.Source.Rest, false, found.Row) {
+func (j *judge) search(n *Node, parent row.Row) bool {
+	start, firstMention := len(j.evidence), len(j.mentions)
+	return access.Satisfied == j.run.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
+		mark, mentioned := len(j.evidence), len(j.mentions)
+		if !j.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes
 		}
-		if r.dropEvidence(start, mark); !n.Hidden {
-			r.evidence = append(r.evidence, witness{node: n, stored: found})
+		if j.dropEvidence(start, mark); !n.Hidden {
+			j.evidence = append(j.evidence, witness{node: n, stored: found})
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
-			r.keepMentions(firstMention, mentioned)
+			j.keepMentions(firstMention, mentioned)
 		}
 		return true
 	})

@@ -23,7 +23,8 @@ import (
 type stage struct {
 	*run
 	*list
-	node *Node
+	node    *Node
+	counter counter // of an aggregate
 
 	rejudge     []store.Stored // rows for which a subquery may now have another answer
 	rejudgesAll bool           // those include all the entries
@@ -169,7 +170,7 @@ func (s *stage) judgeAgain(found store.Stored) {
 	if !at.inside {
 		return
 	}
-	v := s.judge(s.node, found.Row)
+	v := s.judge.verdict(s.node, found.Row)
 	if at.found {
 		if v.passes == s.entries[at.index].passes && len(v.evidence)+len(s.evidenceAt(at.index)) == 0 {
 			return
@@ -340,7 +341,7 @@ func (s *stage) addWindow(i int, hash uint32, parent rows.Row) *window {
 	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}
 	s.nextID++
 	s.unsettle(&s.windows[i])
-	s.watchWindow(s.node, &s.windows[i])
+	s.router.watchWindow(s.node, &s.windows[i])
 	return &s.windows[i]
 }
 

@@ -26,7 +26,7 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		sortAt = mostGathered + 1
 	}
 	outcome := s.Each(q, func(found store.Stored) bool {
-		v, size := s.judge(n, found.Row), 0
+		v, size := s.judge.verdict(n, found.Row), 0
 		if v.matters() {
 			size = s.addRead(found, v)
 		}

@@ -62,7 +62,7 @@ func (r reversal) findParents(n *Node, cells row.Row) bool {
 		return false
 	}
 	// No verdict depends on a join value that was never looked up, unless a driver has spared the view that lookup.
-	if !(r.adds && r.routes.drivers) && !r.watches(n, cells) {
+	if !(r.adds && r.routes.drivers) && !r.router.watches(n, cells) {
 		return true
 	} else if len(n.Query.On) == 0 || r.left() <= 0 {
 		return false

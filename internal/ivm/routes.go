@@ -89,6 +89,15 @@ type routeState struct {
 	drivers bool  // an access path or a route relies on a driver
 }
 
+// router is the part of a run that works out the keys of the routes which the run comes to rely on. It collects them
+// until publish, which leaves it empty.
+type router struct {
+	run        *run
+	newKeys    []route.Key // with repeats, and with some that the view has already
+	windowKeys []route.Key
+	key        []byte // scratch
+}
+
 // slack is added to each bound that says when to start afresh, so that small views do not do that all the time.
 const slack = 48
 
@@ -230,8 +239,8 @@ func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through b
 }
 
 // appendKeys adds a site's keys for one parent row and one row of a driver, and the keys that are routed through them.
-func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, above route.Key) []route.Key {
-	r.out.Routes.Templates |= s.bit
+func (r *router) appendKeys(keys []route.Key, s *site, parent, driver row.Row, above route.Key) []route.Key {
+	r.run.out.Routes.Templates |= s.bit
 	var rest row.Row // of the list, if the site has one
 	for first := true; first || len(rest) > 0; first = false {
 		r.key = r.key[:0]
@@ -240,17 +249,17 @@ func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, abov
 			switch term.From {
 			case access.FromList:
 				if first {
-					rest = term.Test.Args(r.Args)
+					rest = term.Test.Args(r.run.Args)
 				}
 				value, rest = rest.Next()
 			case access.FromDriver:
-				value = term.Value(r.Args, driver)
+				value = term.Value(r.run.Args, driver)
 			default:
-				value = term.Value(r.Args, parent)
+				value = term.Value(r.run.Args, parent)
 			}
 			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
 		}
-		key := s.template.Key(r.env.Hasher, r.key, above)
+		key := s.template.Key(r.run.env.Hasher, r.key, above)
 		if s.children != nil {
 			keys = r.appendKeys(keys, s.children, nil, nil, key)
 		}
@@ -258,19 +267,19 @@ func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, abov
 			continue
 		}
 		_, all := s.tokens.NeedsTokens()
-		for members := s.tokens.Args(r.Args); len(members) > 0; {
+		for members := s.tokens.Args(r.run.Args); len(members) > 0; {
 			var member row.Cell
 			if member, members = members.Next(); all {
 				members = nil // a row that matters has every one of them, so the first will do
 			}
-			keys = r.appendThrough(keys, s, s.template.MemberKey(r.env.Hasher, member, key))
+			keys = r.appendThrough(keys, s, s.template.MemberKey(r.run.env.Hasher, member, key))
 		}
 	}
 	return keys
 }
 
 // appendThrough adds one key of a site, and the keys that are routed through it.
-func (r *run) appendThrough(keys []route.Key, s *site, key route.Key) []route.Key {
+func (r *router) appendThrough(keys []route.Key, s *site, key route.Key) []route.Key {
 	keys = append(keys, key)
 	for _, child := range s.through {
 		keys = r.appendKeys(keys, child, nil, nil, key)
@@ -278,13 +287,13 @@ func (r *run) appendThrough(keys []route.Key, s *site, key route.Key) []route.Ke
 	return keys
 }
 
-func (r *run) watch(s *site, parent, driver row.Row) {
+func (r *router) watch(s *site, parent, driver row.Row) {
 	r.newKeys = r.appendKeys(r.newKeys, s, parent, driver, 0)
 }
 
 // watchPinned registers the routes of the nodes that are pinned to the user.
-func (r *run) watchPinned() {
-	for _, n := range r.plan.nodes {
+func (r *router) watchPinned() {
+	for _, n := range r.run.plan.nodes {
 		if n.byConstant != nil && n.byJoin == nil {
 			r.watch(n.byConstant, nil, nil)
 		}
@@ -302,14 +311,14 @@ func (s *stage) watchRoot() {
 			site = s.plan.childSites[b.Cover]
 		}
 		if site = site.byAxis[s.routes.axis]; b.Cover.Driver == nil || b.Unread {
-			s.watch(site, nil, nil)
+			s.router.watch(site, nil, nil)
 			continue
 		}
 		for _, driver := range b.Drivers {
-			s.watch(site, nil, driver.Row)
+			s.router.watch(site, nil, driver.Row)
 		}
 		s.routes.addDriven(drivenSite{site, b.Cover})
-		s.watchDriver(b.Behind, nil)
+		s.router.watchDriver(b.Behind, nil)
 	}
 }
 
@@ -326,26 +335,26 @@ func (s *routeState) addDriven(d drivenSite) {
 }
 
 // watchBindings registers the routes for a driver that an access path relies on.
-func (r *run) watchBindings(bindings []access.Binding, parent row.Row) {
+func (r *router) watchBindings(bindings []access.Binding, parent row.Row) {
 	if len(bindings) == 1 && bindings[0].Cover.Driver == nil {
-		if n := r.plan.sites[bindings[0].Cover].node; n.toOneParent || n.isPinned() {
+		if n := r.run.plan.sites[bindings[0].Cover].node; n.toOneParent || n.isPinned() {
 			return // the subquery's own routes already cover rows that it has not looked up
 		}
 	}
 	r.watchDriver(bindings, parent)
 }
 
-func (r *run) watchDriver(bindings []access.Binding, parent row.Row) {
+func (r *router) watchDriver(bindings []access.Binding, parent row.Row) {
 	for _, b := range bindings {
-		site := r.plan.sites[b.Cover]
-		if r.routes.drivers = true; b.Cover.Driver == nil {
+		site := r.run.plan.sites[b.Cover]
+		if r.run.routes.drivers = true; b.Cover.Driver == nil {
 			r.watch(site, parent, nil)
 			continue
 		}
 		for _, driver := range b.Drivers {
 			r.watch(site, parent, driver.Row)
 		}
-		r.routes.addDriven(drivenSite{site, b.Cover})
+		r.run.routes.addDriven(drivenSite{site, b.Cover})
 		r.watchDriver(b.Behind, parent)
 	}
 }
@@ -359,22 +368,22 @@ func (s *stage) followDriver(n *Node, cells row.Row) bool {
 		} else if slices.ContainsFunc(d.terms, func(t access.Term) bool { return t.From == access.FromParent }) {
 			return false
 		}
-		s.watch(d.site, nil, cells)
+		s.router.watch(d.site, nil, cells)
 	}
 	return true
 }
 
-func (r *run) watchWindow(n *Node, w *window) {
+func (r *router) watchWindow(n *Node, w *window) {
 	if n.byJoin != nil {
 		r.windowKeys = r.appendKeys(r.windowKeys, n.byJoin, w.parent.Cells(), nil, 0)
 	}
 }
 
 // watchJoin registers the route for a join value that a subquery is about to look up.
-func (r *run) watchJoin(n *Node, parent row.Row) {
+func (r *router) watchJoin(n *Node, parent row.Row) {
 	switch {
 	case n.byJoin == nil:
-	case len(r.routes.keys)+len(r.newKeys) < mostJoinRoutes/slack*r.slack():
+	case len(r.run.routes.keys)+len(r.newKeys) < mostJoinRoutes/slack*r.run.slack():
 		r.watch(n.byJoin, parent, nil)
 	default:
 		r.watch(n.byConstant, nil, nil)
@@ -383,13 +392,13 @@ func (r *run) watchJoin(n *Node, parent row.Row) {
 
 // watches reports whether the view may have looked up the join value of a subquery's row. It can also be given a change for
 // the sake of another node.
-func (r *run) watches(n *Node, cells row.Row) bool {
+func (r *router) watches(n *Node, cells row.Row) bool {
 	if n.byJoin == nil {
 		return true
 	}
 	return slices.ContainsFunc([]*site{n.byJoin, n.byConstant}, func(s *site) bool {
 		r.key = s.template.AppendValues(r.key[:0], cells)
-		_, found := slices.BinarySearch(r.routes.keys, s.template.Key(r.env.Hasher, r.key, 0))
+		_, found := slices.BinarySearch(r.run.routes.keys, s.template.Key(r.run.env.Hasher, r.key, 0))
 		return found
 	})
 }
@@ -434,9 +443,9 @@ func (s *routeState) overgrown(r *run) bool {
 		slices.ContainsFunc(r.lists, func(l list) bool { return l.nextID > lastID })
 }
 
-// publishRoutes fills in the run's Routes.
-func (r *run) publishRoutes() {
-	state, out := &r.routes, &r.out.Routes
+// publish fills in the run's Routes.
+func (r *router) publish() {
+	state, out := &r.run.routes, &r.run.out.Routes
 	slices.Sort(r.newKeys)
 	added := slices.DeleteFunc(slices.Compact(r.newKeys), func(key route.Key) bool {
 		_, had := slices.BinarySearch(state.keys, key)
@@ -446,7 +455,7 @@ func (r *run) publishRoutes() {
 		state.keys = append(state.keys, added...)
 		slices.Sort(state.keys)
 	}
-	if r.fresh {
+	if r.run.fresh {
 		state.firstKeys, state.windows = int32(len(state.keys)), int32(len(r.windowKeys))
 	}
 	if len(added)+len(r.windowKeys) > 0 {
@@ -455,38 +464,38 @@ func (r *run) publishRoutes() {
 	}
 	out.Recheck, state.registered = out.Keys, state.registered+int32(len(out.Keys))
 
-	if out.Range = r.bounds(); !r.fresh && out.Range.High > state.bounds.High {
+	if out.Range = r.bounds(); !r.run.fresh && out.Range.High > state.bounds.High {
 		out.Recheck = slices.Concat(state.keys, r.windowKeys)
 		slices.Sort(out.Recheck)
 	}
 	state.bounds, r.newKeys, r.windowKeys = out.Range, r.newKeys[:0], r.windowKeys[:0]
 
 	// The keys of windows that have been dropped are shed by registering all the live ones anew.
-	if int(state.registered) > len(state.keys)+2*int(state.windows)+r.slack() {
-		for _, n := range r.plan.Lists {
-			for i := range r.lists[n.number].windows {
-				r.watchWindow(n, &r.lists[n.number].windows[i])
+	if int(state.registered) > len(state.keys)+2*int(state.windows)+r.run.slack() {
+		for _, n := range r.run.plan.Lists {
+			for i := range r.run.lists[n.number].windows {
+				r.watchWindow(n, &r.run.lists[n.number].windows[i])
 			}
 		}
 		out.Replace, out.Keys = true, slices.Concat(state.keys, r.windowKeys)
 		state.registered, state.windows, r.windowKeys = int32(len(out.Keys)), int32(len(r.windowKeys)), r.windowKeys[:0]
 	}
-	r.Work += len(out.Keys) / 2
+	r.run.Work += len(out.Keys) / 2
 }
 
 // bounds returns the range of the root's rows that can matter: as far as its tests allow, and in its order up to its last entry.
-func (r *run) bounds() route.Range {
-	n := r.plan.Lists[0]
-	if r.lists == nil || n.axes == nil || n.axes[r.routes.axis] == nil {
+func (r *router) bounds() route.Range {
+	n := r.run.plan.Lists[0]
+	if r.run.lists == nil || n.axes == nil || n.axes[r.run.routes.axis] == nil {
 		return route.Everything
 	}
-	axis := n.axes[r.routes.axis]
-	low, high := r.Extent(n.Source, axis)
+	axis := n.axes[r.run.routes.axis]
+	low, high := r.run.Extent(n.Source, axis)
 	bounds := route.Range{Low: route.Point(low, 0), High: route.Point(high, 0)}
 	if len(high) <= 8 && bounds.High > bounds.Low { // the point is then the whole key, which is left out
 		bounds.High--
 	}
-	if l := &r.lists[0]; r.routes.axis == 0 && n.Source.Order != nil && !l.windows[0].complete {
+	if l := &r.run.lists[0]; r.run.routes.axis == 0 && n.Source.Order != nil && !l.windows[0].complete {
 		r.key = route.AppendOrder(r.key[:0], n.Query.Table, axis, l.entries[len(l.entries)-1].row.Cells())
 		bounds.High = min(bounds.High, route.Point(r.key, 0xff))
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
-	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -158,31 +157,28 @@ func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*r
 type run struct {
 	access.Reader
 	*View
-	env                 *Env
-	in                  Input
-	split               row.Split // of the view's args
-	fresh               bool      // the view is being hydrated
-	stage               stage
-	out                 Output
-	newKeys, windowKeys []route.Key
+	env    *Env
+	in     Input
+	split  row.Split // of the view's args
+	fresh  bool      // the view is being hydrated
+	stage  stage
+	out    Output
+	router router
+	judge  judge
 
 	deltas        []rows.Member   // of the result's rows
 	exports       [][]rows.Member // likewise, for each export
 	demands       [][]demand      // by Node.number
-	evidence      []witness       // a stack, for the conditions that are being judged
-	mentions      []rows.Row      // likewise
 	mentionDeltas []rows.Member
-	findings      map[string]finding // by join value and subquery
-	remembered    int                // the bytes of the findings
 	key           []byte
 	piece         row.Row
-	tokens        query.TokenRoom
 	made          []rows.Row // room for the holds of a hydration, during which it has the view's own
 }
 
 var runs = sync.Pool{New: func() any {
 	r := new(run)
-	r.Args, r.Reader.Pause, r.Relies = &r.split, r.pause, r.watchBindings
+	r.router.run, r.judge.run = r, r
+	r.Args, r.Reader.Pause, r.Relies = &r.split, r.pause, r.router.watchBindings
 	return r
 }}
 
@@ -192,9 +188,9 @@ func (r *run) size() int {
 	if r == nil {
 		return 0
 	}
-	size := r.Reader.Held() + r.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
-		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.evidence) + bytesOf(r.mentions) +
-		bytesOf(r.newKeys) + bytesOf(r.windowKeys)
+	size := r.Reader.Held() + r.judge.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
+		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.judge.evidence) + bytesOf(r.judge.mentions) +
+		bytesOf(r.router.newKeys) + bytesOf(r.router.windowKeys)
 	for _, exported := range r.exports {
 		size += bytesOf(exported)
 	}
@@ -225,7 +221,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	r.split.Reset(v.args)
-	v.active, v.holds.table, r.remembered = r, env.Rows, 0
+	v.active, v.holds.table, r.judge.remembered = r, env.Rows, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {
@@ -259,10 +255,10 @@ func (r *run) pause() {
 
 func (r *run) recycle() {
 	const largest = 1 << 15
-	if r.deltas = r.deltas[:0]; len(r.findings) > 64 {
-		r.findings = nil
+	if r.deltas = r.deltas[:0]; len(r.judge.findings) > 64 {
+		r.judge.findings = nil
 	}
-	clear(r.findings)
+	clear(r.judge.findings)
 	r.Reader.Reset()
 	r.View, r.in, r.out = nil, Input{}, Output{}
 	if cap(r.deltas)+cap(r.made) <= 2*largest {
@@ -329,7 +325,7 @@ func (r *run) runLists() {
 		r.exports = append(r.exports, nil)
 	}
 	if r.fresh {
-		r.watchPinned()
+		r.router.watchPinned()
 	}
 	for _, n := range r.plan.Lists {
 		s := r.beginStage(n)
@@ -380,7 +376,7 @@ func (r *run) publish() {
 	if !r.out.RowsChanged {
 		r.routes.waste(repairWork + r.Work)
 	}
-	r.publishRoutes()
+	r.router.publish()
 	r.shed()
 	r.out.Result, r.out.Work = r.result, r.Work
 }

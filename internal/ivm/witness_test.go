@@ -48,7 +48,7 @@ func readIssues(t *testing.T, text string, paused func(charged, remembered int))
 	env := &Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: people, MaxBytes: queryBytes}
 	out := view.Hydrate(env, Input{Snapshot: reader, Pause: func(int) bool {
 		remembered := 0
-		for _, f := range view.active.findings {
+		for _, f := range view.active.judge.findings {
 			remembered += bytesOf(f.witnesses)
 			for _, w := range f.witnesses {
 				for _, copied := range *w.copies {
