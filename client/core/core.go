@@ -69,32 +69,25 @@ type Stats struct {
 	BadPatches int // malformed, or with the wrong start or digest: each is a bug
 }
 
-// Core is one group's client.
+// Core is one group's client. It passes each input to the parts that it concerns.
 type Core struct {
 	config Config
-	now    time.Time
-	out    Effects
+	driver driver
 	stats  Stats
 
 	client   string
 	position protocol.Position
-	schema   schema
-	replica  *replica.Replica // nil before the first patch
-	salt     protocol.Salt    // of every content that it sends
-	run      string           // names the origins of its writes
-	claims   replica.Values   // that the replica's rows follow
-	tracker  tracker
-	distrust bool // the replica is not offered for a resume, until a patch has reset it
+	run      string // names the origins of its writes
 
-	link          *link.Link
 	socket, spare uint64            // the link's, as followLink last saw them
 	welcome       *protocol.Welcome // of the present socket
 	stopped       *protocol.Error
 
+	held    heldRows
 	token   token
 	queries queries
 	writes  writes
-	seats   []*Seat
+	rooms   rooms
 }
 
 type schema struct {
@@ -104,56 +97,55 @@ type schema struct {
 
 // New returns the client of a new group.
 func New(config Config, now time.Time) *Core {
-	c := &Core{config: config, now: now}
-	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
-	c.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.salt), now)
-	c.token.refreshAt, c.token.user, c.token.vouched = now, config.User, config.User != ""
-	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
+	c := &Core{config: config, driver: driver{now: now, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
+	d := &c.driver
+	c.held = heldRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
+	d.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.held.salt), now)
+	c.token = token{driver: d, refreshAt: now, user: config.User, vouched: config.User != ""}
+	c.queries = queries{
+		driver: d, held: &c.held, retryRefused: config.RetryRefused,
+		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
+	}
+	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators}
+	c.rooms = rooms{driver: d}
 	return c
 }
 
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
-	c.showWrites()
+	c.writes.showAll()
 	if c.welcome != nil {
-		c.sendToken()
+		c.token.send()
 	}
-	if c.live() {
-		c.sendQueries()
-		c.sendWrites()
+	if c.driver.live() {
+		c.queries.send()
+		c.writes.send()
 	}
-	c.sendSeats()
+	c.rooms.send(c.welcome)
 	c.writes.takenRef = c.writes.lastRef
-	c.refreshAnswers()
-	out := c.out
-	out.Socket, out.Spare, c.out = c.socket, c.spare, Effects{}
+	c.queries.refreshAnswers()
+	out := c.driver.out
+	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, Effects{}
 	return out
 }
 
 // Tick tells the time. It must be called, followed by Take, when Deadline has come.
-func (c *Core) Tick(now time.Time) { c.now = now }
+func (c *Core) Tick(now time.Time) { c.driver.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	return link.Earliest(link.Earliest(c.token.refreshAt, link.Earliest(c.queries.nextRetry(), c.nextSeat())), c.link.Deadline(c.mayDial()))
+	return link.Earliest(c.token.refreshAt, c.queries.nextRetry(), c.rooms.next(c.welcome), c.driver.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {
-	if c.due(c.token.refreshAt) {
-		c.token.refreshAt, c.out.NeedToken = time.Time{}, true
+	if c.driver.due(c.token.refreshAt) {
+		c.token.refreshAt, c.driver.out.NeedToken = time.Time{}, true
 	}
-	c.retryQueries()
-	c.link.Tick(c.now, c.mayDial())
+	c.queries.retry()
+	c.driver.link.Tick(c.driver.now, c.mayDial())
 	c.followLink()
-	c.stats.Sockets = c.link.Dialed()
-}
-
-func (c *Core) due(t time.Time) bool { return !t.IsZero() && !t.After(c.now) }
-
-// between draws a duration from [low, high].
-func (c *Core) between(low, high time.Duration) time.Duration {
-	return low + time.Duration(c.config.Rand.Int64N(int64(high-low)+1))
+	c.stats.Sockets = c.driver.link.Dialed()
 }
 
 // Status is how the client stands.
@@ -174,16 +166,11 @@ type Status struct {
 // Status returns how the client stands.
 func (c *Core) Status() Status {
 	return Status{
-		Client: c.client, Position: c.position, Addr: c.link.Addr(), Live: c.link.Online(),
+		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
 		LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}
 }
 
 // Confirmed yields the replica's rows without pending writes, in a fixed order. They must not be changed.
-func (c *Core) Confirmed() iter.Seq2[replica.Item, []byte] {
-	if c.replica == nil {
-		return func(func(replica.Item, []byte) bool) {}
-	}
-	return c.replica.Confirmed()
-}
+func (c *Core) Confirmed() iter.Seq2[replica.Item, []byte] { return c.held.confirmed() }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -43,20 +44,42 @@ func (t *tracker) stored(step, present uint64) {
 	t.since, t.recorded = step, true
 }
 
+func compareItems(a, b replica.Item) int {
+	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+}
+
+// heldRows is the replica, with what lets a node resume it.
+type heldRows struct {
+	driver   *driver
+	schema   schema
+	replica  *replica.Replica // nil before the first patch
+	salt     protocol.Salt    // of every content that it sends
+	claims   replica.Values   // that the replica's rows follow
+	tracker  tracker
+	distrust bool // the replica is not offered for a resume, until a patch has reset it
+}
+
+func (h *heldRows) confirmed() iter.Seq2[replica.Item, []byte] {
+	if h.replica == nil {
+		return func(func(replica.Item, []byte) bool) {}
+	}
+	return h.replica.Confirmed()
+}
+
 // offer describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset.
-func (c *Core) offer() (*protocol.Held, protocol.Content) {
-	if c.replica == nil || c.distrust {
+func (h *heldRows) offer() (*protocol.Held, protocol.Content) {
+	if h.replica == nil || h.distrust {
 		return nil, nil
 	}
-	content := c.content(c.link.Brief(false))
+	content := h.content(h.driver.link.Brief(false))
 	if len(content) > maxContentBytes {
 		return nil, nil
 	}
-	if !c.tracker.recorded {
+	if !h.tracker.recorded {
 		return nil, content
 	}
-	held, lost := &protocol.Held{Rows: new(uint32)}, maps.Clone(c.tracker.moved)
-	for item, data := range c.Confirmed() {
+	held, lost := &protocol.Held{Rows: new(uint32)}, maps.Clone(h.tracker.moved)
+	for item, data := range h.confirmed() {
 		*held.Rows += protocol.Hash(item.Table, data)
 		held.Digest += protocol.Hash(item.Table, []byte(item.Key))
 		if _, moved := lost[item]; moved {
@@ -67,19 +90,19 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	for _, item := range slices.SortedFunc(maps.Keys(lost), compareItems) {
 		held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
 	}
-	if len(held.Gained)+len(held.Lost) > protocol.ContentSize(c.replica.Len(), c.link.Brief(false)) {
+	if len(held.Gained)+len(held.Lost) > protocol.ContentSize(h.replica.Len(), h.driver.link.Brief(false)) {
 		return nil, content
 	}
 	return held, nil
 }
 
 // holds reports whether the rows that a node is about to keep are the ones that it means.
-func (c *Core) holds(v *protocol.Verify) bool {
+func (h *heldRows) holds(v *protocol.Verify) bool {
 	if v.Digest == nil {
-		return v.Holds(c.fingerprints())
+		return v.Holds(h.fingerprints())
 	}
 	place, digest := 0, uint32(0)
-	for item, data := range c.Confirmed() {
+	for item, data := range h.confirmed() {
 		if v.Kept.Has(place) {
 			digest += protocol.Hash(item.Table, data)
 		}
@@ -88,28 +111,50 @@ func (c *Core) holds(v *protocol.Verify) bool {
 	return digest == *v.Digest
 }
 
-func compareItems(a, b replica.Item) int {
-	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
-}
-
 // content describes the replica. Two rows that a brief content cannot tell apart would both be sent again, which
 // happens under up to one salt in eight, so it then draws another.
-func (c *Core) content(brief bool) protocol.Content {
+func (h *heldRows) content(brief bool) protocol.Content {
 	const mostDraws = 4
 	for draws := 1; ; draws++ {
-		fingerprints := c.fingerprints()
-		content := c.salt.NewContent(fingerprints, brief)
+		fingerprints := h.fingerprints()
+		content := h.salt.NewContent(fingerprints, brief)
 		if !brief || draws == mostDraws || content.TellsApart(fingerprints) {
 			return content
 		}
-		c.salt = protocol.Salt(c.config.Rand.Uint64() | 1)
-		c.replica.Salt = c.salt
+		h.salt = protocol.Salt(h.driver.random.Uint64() | 1)
+		h.replica.Salt = h.salt
 	}
 }
 
-func (c *Core) fingerprints() []uint64 {
-	if c.replica == nil {
+func (h *heldRows) fingerprints() []uint64 {
+	if h.replica == nil {
 		return nil
 	}
-	return c.replica.Fingerprints()
+	return h.replica.Fingerprints()
+}
+
+func (h *heldRows) apply(w *protocol.Welcome, p *protocol.Patch) error {
+	if !p.Reset && w.SchemaID == h.schema.id {
+		moved, err := h.replica.Apply(p)
+		if err == nil {
+			h.tracker.add(moved, p.FromStep+1, h.replica.Len())
+		}
+		return err
+	}
+	next := h.schema
+	if w.SchemaID != next.id {
+		next = schema{w.SchemaID, w.Schema}
+	}
+	fresh, err := replica.New(next.text)
+	if err != nil {
+		return err
+	}
+	if fresh.Salt = h.salt; !p.Reset {
+		fresh.Inherit(h.replica, p)
+	}
+	if _, err := fresh.Apply(&protocol.Patch{Deletes: p.Deletes, Puts: p.Puts, Digest: p.Digest}); err != nil {
+		return err
+	}
+	h.replica, h.schema, h.distrust, h.tracker = fresh, next, false, tracker{since: p.FromStep + 1}
+	return nil
 }

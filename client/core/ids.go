@@ -74,9 +74,9 @@ func (ss spans) with(id string) spans {
 // Guess is a Mutator's transaction.
 type Guess struct {
 	*replica.Tx
-	core  *Core
-	write *pendingWrite
-	taken map[string]int // how many ids this run has asked for, by table
+	writes *writes
+	write  *pendingWrite
+	taken  map[string]int // how many ids this run has asked for, by table
 }
 
 // NewID returns the temporary id of the next row that the mutator inserts into a table. It is the same in each run, and
@@ -84,12 +84,12 @@ type Guess struct {
 func (g *Guess) NewID(table string) int64 {
 	w := g.write
 	if g.taken[table] == len(w.Temporary[table]) {
-		if g.core.writes.lastID == 0 {
-			g.core.writes.lastID = FirstTemporaryID(g.core.config.Rand.Uint64())
+		if g.writes.lastID == 0 {
+			g.writes.lastID = FirstTemporaryID(g.writes.driver.random.Uint64())
 		}
-		g.core.writes.lastID++
-		w.introduce(table, strconv.FormatInt(g.core.writes.lastID, 10))
-		g.core.out.Save = true
+		g.writes.lastID++
+		w.introduce(table, strconv.FormatInt(g.writes.lastID, 10))
+		g.writes.driver.out.Save = true
 	}
 	id, _ := strconv.ParseInt(w.Temporary[table][g.taken[table]], 10, 64) // introduce was given a number
 	g.taken[table]++
@@ -213,7 +213,7 @@ func (c *Core) Refuse(ops []protocol.Op) {
 		id := op.Row[op.Serial]
 		if _, settled := ws.realIDs[string(id)]; op.Serial != "" && protocol.IsTemporaryID(id) && !settled {
 			ws.remember(madeID{Temporary: string(id)})
-			c.out.Save = true
+			c.driver.out.Save = true
 		}
 	}
 	ws.forgetOldIDs()

@@ -3,7 +3,6 @@ package core
 import (
 	"time"
 
-	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -11,21 +10,21 @@ func (c *Core) mayDial() bool { return c.stopped == nil && c.token.text != "" }
 
 // Connected reports that a dial succeeded.
 func (c *Core) Connected(now time.Time, socket uint64) {
-	c.now = now
-	c.link.Connected(now, socket)
+	c.driver.now = now
+	c.driver.link.Connected(now, socket)
 	c.followLink()
 }
 
 // Disconnected reports that a dial failed or a socket broke.
 func (c *Core) Disconnected(now time.Time, socket uint64, reason error) {
-	c.now = now
-	c.link.Disconnected(now, socket, reason)
+	c.driver.now = now
+	c.driver.link.Disconnected(now, socket, reason)
 	c.followLink()
 }
 
 // followLink does what the link has decided. It must follow each call that may change the link's sockets.
 func (c *Core) followLink() {
-	e, out := c.link.Take(), &c.out
+	e, out := c.driver.link.Take(), &c.driver.out
 	if e.Socket != c.socket { // what was meant for the former socket goes with it
 		c.socket, c.welcome, out.Dial, out.Send = e.Socket, nil, "", nil
 		if e.Socket == c.spare {
@@ -44,9 +43,9 @@ func (c *Core) followLink() {
 	if e.SendHello {
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
-		hello.Held, hello.Content = c.offer()
+		hello.Held, hello.Content = c.held.offer()
 		hello.Former = c.writes.formerIDs()
-		c.send(hello)
+		c.driver.send(hello)
 	}
 	if e.Prepare {
 		hello, _ := c.hello()
@@ -59,41 +58,34 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	queries, rest := c.queries.forHello()
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
-		Schema: c.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.link.Movable(),
+		Schema: c.held.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
 		Deflate: true, Subset: true, Edits: true,
 	}, rest
-}
-
-func (c *Core) send(m protocol.Message) {
-	c.out.Send = append(c.out.Send, m)
-	c.link.Sent(c.now)
 }
 
 // receiveError does what the node's last message asks of the client. The link chooses the next node.
 func (c *Core) receiveError(e *protocol.Error) {
 	switch {
 	case e.TokenMayPass():
-		c.tokenRefused(e)
+		c.token.refused(e)
 	case e.Code == protocol.TokenExpired:
-		c.discardToken()
+		c.token.discard()
 	case e.Code == protocol.LedgerBehind, e.Code == protocol.ClientExpired:
 		c.newGroup(e)
 	case e.Code == protocol.NewEpoch:
-		c.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
+		c.held.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
 	case e.Action == protocol.Resync:
-		c.distrust = true
-	case c.link.MustStop(c.now, e):
+		c.held.distrust = true
+	case c.driver.link.MustStop(c.driver.now, e):
 		c.stopped = e
 	}
 }
 
 // Resume connects again, with a fresh token, after an error whose action is to stop.
 func (c *Core) Resume(now time.Time) {
-	c.now = now
+	c.driver.now = now
 	if c.stopped != nil {
 		c.stopped = nil
-		c.discardToken()
+		c.token.discard()
 	}
 }
-
-func (c *Core) live() bool { return c.link.Phase() == link.Live }

@@ -25,14 +25,14 @@ func (ws *writes) noteLostRows(from uint64) {
 }
 
 // doomIfRowLost dooms a write that names a lost row by its real id.
-func (c *Core) doomIfRowLost(w *pendingWrite) {
+func (ws *writes) doomIfRowLost(w *pendingWrite) {
 	for _, op := range w.Ops {
 		table := cmp.Or(op.Update, op.Upsert, op.Delete)
-		lost, noted := c.writes.lost[table]
-		if !noted || c.replica == nil {
+		lost, noted := ws.lost[table]
+		if !noted || ws.held.replica == nil {
 			continue
 		}
-		key, known := c.replica.SoleKey(table)
+		key, known := ws.held.replica.SoleKey(table)
 		for column, value := range op.Row { // in a table that no query has used, any column may be the key
 			id, err := strconv.ParseInt(string(bytes.Trim(value, `"`)), 10, 64)
 			w.Doomed = w.Doomed || err == nil && (column == key || !known) && slices.Contains(lost, id)

@@ -44,6 +44,10 @@ type Change struct {
 }
 
 type queries struct {
+	driver       *driver
+	held         *heldRows // on which they are answered
+	retryRefused bool      // as in Config
+
 	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
 	open    map[uint32]*openQuery
 	byWire  map[uint32]*openQuery // the same queries, by the id that the node last knew them by
@@ -167,10 +171,9 @@ func (qs *queries) room() int {
 	return min(max(room, 0), len(qs.unsent))
 }
 
-func (c *Core) sendQueries() {
-	qs := &c.queries
+func (qs *queries) send() {
 	if len(qs.closing) > 0 {
-		c.send(&protocol.Close{IDs: qs.closing})
+		qs.driver.send(&protocol.Close{IDs: qs.closing})
 	}
 	var message *protocol.Open
 	size, room := 0, qs.room()
@@ -178,7 +181,7 @@ func (c *Core) sendQueries() {
 		q := qs.open[id]
 		if size += q.size + 1; message == nil || size > maxBodyBytes {
 			message, size = new(protocol.Open), q.size
-			c.send(message)
+			qs.driver.send(message)
 		}
 		message.Queries = append(message.Queries, q.Query)
 	}
@@ -192,8 +195,7 @@ func (qs *queries) recompile() {
 }
 
 // receiveStates takes the states in a patch.
-func (c *Core) receiveStates(p *protocol.Patch) {
-	qs := &c.queries
+func (qs *queries) receiveStates(p *protocol.Patch) {
 	if p.First {
 		for id, q := range qs.byWire {
 			if !slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool { return s.ID == id }) {
@@ -207,7 +209,7 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)
 		case s.State == protocol.Refused:
-			c.receiveRefusal(q, &protocol.Error{Code: s.Code, Message: s.Message})
+			qs.receiveRefusal(q, &protocol.Error{Code: s.Code, Message: s.Message})
 		default:
 			q.awaitAnswer()
 		}
@@ -216,30 +218,28 @@ func (c *Core) receiveStates(p *protocol.Patch) {
 
 // receiveRefusal plans the next try, whatever the reason: a migration, a declaration, other claims, fewer rows or another
 // node may each cure it. The node itself tries again only what it has refused as protocol.Migrating.
-func (c *Core) receiveRefusal(q *openQuery, reason *protocol.Error) {
-	qs := &c.queries
-	if reason.Code == protocol.Overloaded && c.config.RetryRefused {
+func (qs *queries) receiveRefusal(q *openQuery, reason *protocol.Error) {
+	if reason.Code == protocol.Overloaded && qs.retryRefused {
 		q.enter(Partial, reason)
 	} else {
 		q.enter(Refused, reason)
 	}
-	if q.forgotten = reason.Code != protocol.Migrating; !q.forgotten || !c.config.RetryRefused {
+	if q.forgotten = reason.Code != protocol.Migrating; !q.forgotten || !qs.retryRefused {
 		return
 	}
 	delay := min(firstRetryDelay<<min(q.retries, 16), maxRetryDelay)
 	if reason.Code == protocol.OverBudget {
 		delay *= time.Duration(min(overBudgetFactor*(1+len(qs.waiting)), maxOverBudgetFactor))
 	}
-	delay = c.between(delay/2, delay) + time.Duration(len(qs.waiting))*retrySpacing
-	q.retries, q.retryAt, qs.waiting = q.retries+1, c.now.Add(delay), append(qs.waiting, q.handle)
+	delay = qs.driver.between(delay/2, delay) + time.Duration(len(qs.waiting))*retrySpacing
+	q.retries, q.retryAt, qs.waiting = q.retries+1, qs.driver.now.Add(delay), append(qs.waiting, q.handle)
 }
 
-// retryQueries opens again the waiting queries whose time has come. An id serves one opening only, so each gets a new one.
-func (c *Core) retryQueries() {
-	qs := &c.queries
+// retry opens again the waiting queries whose time has come. An id serves one opening only, so each gets a new one.
+func (qs *queries) retry() {
 	qs.waiting = slices.DeleteFunc(qs.waiting, func(handle uint32) bool {
 		q := qs.open[handle]
-		if !c.due(q.retryAt) {
+		if !qs.driver.due(q.retryAt) {
 			return false
 		}
 		delete(qs.byWire, q.ID)
@@ -287,35 +287,35 @@ func (q *openQuery) shown() Result {
 func (q *openQuery) alive() bool { return !q.forgotten }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
-func (c *Core) refreshAnswers() {
-	for id, q := range c.queries.open {
+func (qs *queries) refreshAnswers() {
+	for id, q := range qs.open {
 		if q.result.State == Refused {
 			q.result.Rows = nil
-		} else if c.replica != nil {
-			c.refreshAnswer(q)
+		} else if qs.held.replica != nil {
+			qs.refreshAnswer(q)
 		}
 		if q.changed {
-			c.out.Changed, q.changed = append(c.out.Changed, Change{id, q.shown()}), false
+			qs.driver.out.Changed, q.changed = append(qs.driver.out.Changed, Change{id, q.shown()}), false
 		}
 	}
-	slices.SortFunc(c.out.Changed, func(a, b Change) int { return int(a.ID) - int(b.ID) })
-	if c.replica != nil {
-		c.replica.Forget()
+	slices.SortFunc(qs.driver.out.Changed, func(a, b Change) int { return int(a.ID) - int(b.ID) })
+	if qs.held.replica != nil {
+		qs.held.replica.Forget()
 	}
 }
 
-func (c *Core) refreshAnswer(q *openQuery) {
+func (qs *queries) refreshAnswer(q *openQuery) {
 	before := q.result.Rows
 	if q.stale {
 		before = nil
-		q.compiled, _ = c.replica.Compile(q.Query.Query, q.Params, c.claims)
-	} else if q.compiled == nil || !c.replica.Affects(q.compiled) {
+		q.compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
+	} else if q.compiled == nil || !qs.held.replica.Affects(q.compiled) {
 		return
 	}
 	var rows []replica.Row
 	if q.compiled != nil {
 		q.compiled.Complete = q.result.State == Complete
-		rows = c.replica.Answer(q.compiled, before)
+		rows = qs.held.replica.Answer(q.compiled, before)
 	}
 	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)
 	q.result.Rows, q.stale = rows, false

@@ -31,6 +31,12 @@ type Seat struct {
 	room, member string // while the node has it inside
 }
 
+// rooms keeps the client's seats through its changes of socket.
+type rooms struct {
+	driver *driver
+	seats  []*Seat
+}
+
 // Enter takes a seat in the room of a row.
 func (c *Core) Enter(table string, key map[string]json.RawMessage, state json.RawMessage) (*Seat, error) {
 	id := fmt.Sprintf("%016x", c.config.Rand.Uint64())
@@ -38,7 +44,7 @@ func (c *Core) Enter(table string, key map[string]json.RawMessage, state json.Ra
 	if err := s.Set(state); err != nil {
 		return nil, err
 	}
-	c.seats = append(c.seats, s)
+	c.rooms.seats = append(c.rooms.seats, s)
 	return s, nil
 }
 
@@ -53,8 +59,8 @@ func (s *Seat) Set(state json.RawMessage) error {
 
 // Leave gives up a seat.
 func (c *Core) Leave(s *Seat) {
-	if c.seats = slices.DeleteFunc(c.seats, func(other *Seat) bool { return other == s }); s.entered && c.live() {
-		c.send(&protocol.Leave{ID: s.enter.ID})
+	if c.rooms.seats = slices.DeleteFunc(c.rooms.seats, func(other *Seat) bool { return other == s }); s.entered && c.driver.live() {
+		c.driver.send(&protocol.Leave{ID: s.enter.ID})
 	}
 	s.entered = false
 	s.stepOut(nil)
@@ -68,46 +74,46 @@ func (s *Seat) stepOut(why *protocol.Error) {
 
 var errNoPresence = protocol.Errorf(protocol.Unavailable, "this node is of a release without presence")
 
-// sendSeats leaves the members as they were during a hand-over.
-func (c *Core) sendSeats() {
-	for _, s := range c.seats {
+// send leaves the members as they were during a hand-over.
+func (r *rooms) send(welcome *protocol.Welcome) {
+	for _, s := range r.seats {
 		switch {
-		case !c.link.Online():
+		case !r.driver.link.Online():
 			s.stepOut(nil)
-		case !c.live():
-		case !c.welcome.Presence:
+		case !r.driver.live():
+		case !welcome.Presence:
 			s.stepOut(errNoPresence)
-		case s.entered && !s.unsent, s.quietUntil.After(c.now):
+		case s.entered && !s.unsent, s.quietUntil.After(r.driver.now):
 		default:
 			if s.enter.Seq++; s.entered {
-				c.send(&protocol.Here{ID: s.enter.ID, Seq: s.enter.Seq, State: s.enter.State})
+				r.driver.send(&protocol.Here{ID: s.enter.ID, Seq: s.enter.Seq, State: s.enter.State})
 			} else {
-				c.send(new(s.enter))
+				r.driver.send(new(s.enter))
 			}
 			s.entered, s.unsent = true, false
-			s.quietUntil = c.now.Add(max(stateGap, time.Duration(len(s.enter.State))*gapPerStateByte))
+			s.quietUntil = r.driver.now.Add(max(stateGap, time.Duration(len(s.enter.State))*gapPerStateByte))
 		}
 	}
 }
 
-// nextSeat returns when a seat next has something to send, or zero.
-func (c *Core) nextSeat() (next time.Time) {
-	for _, s := range c.seats {
-		if c.live() && c.welcome.Presence && (s.unsent || !s.entered) {
+// next returns when a seat next has something to send, or zero.
+func (r *rooms) next(welcome *protocol.Welcome) (next time.Time) {
+	for _, s := range r.seats {
+		if r.driver.live() && welcome.Presence && (s.unsent || !s.entered) {
 			next = link.Earliest(next, s.quietUntil)
 		}
 	}
 	return next
 }
 
-func (c *Core) receivePresence(message protocol.Message) {
-	for _, s := range c.seats {
+func (r *rooms) receive(message protocol.Message) {
+	for _, s := range r.seats {
 		switch m := message.(type) {
 		case *protocol.Welcome:
 			s.entered, s.room = false, ""
 		case *protocol.RollCall:
 			if s.entered {
-				c.send(&protocol.Here{ID: s.enter.ID, Call: m.Call})
+				r.driver.send(&protocol.Here{ID: s.enter.ID, Call: m.Call})
 			}
 		case *protocol.Entered:
 			if m.ID == s.enter.ID {

@@ -71,8 +71,8 @@ func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 // them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
 func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
-		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
-		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
+		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
+		Claims: c.held.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
 		Lost: c.writes.lost,
 	}
@@ -108,13 +108,14 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c := New(config, now)
 	c.token.user = cmp.Or(config.User, s.User)
 	for _, u := range s.Untold {
-		c.out.Settled = append(c.out.Settled, u.outcome())
+		c.driver.out.Settled = append(c.driver.out.Settled, u.outcome())
 	}
 	if s.User != "" && s.User != c.token.user {
 		return c, nil // the rows and the group are the last user's
 	}
-	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
-	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
+	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
+	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
+	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
 	c.writes.forgotten, c.writes.takenRef, c.writes.lost = s.Forgot, s.LastRef, s.Lost
 	for _, id := range s.MadeIDs {
 		id.Write = cmp.Or(id.Write, s.Settled) // a state may not say which write it was, but it was no later
@@ -129,10 +130,10 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
-			restored.Salt = c.salt
-			c.replica, c.schema = restored, schema{s.SchemaID, s.Schema}
+			restored.Salt = c.held.salt
+			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}
 		}
 	}
-	c.replayWrites()
+	c.writes.replay()
 	return c, nil
 }

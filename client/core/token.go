@@ -21,6 +21,8 @@ const (
 
 // token is the client's credential.
 type token struct {
+	driver *driver
+
 	refusal  *protocol.Error // as Status.Unauthorized
 	refusals int             // since the client was last live
 
@@ -49,24 +51,24 @@ func (c *Core) SetToken(now time.Time, text string) {
 		c.TokenFailed(now)
 		return
 	}
-	if text == protocol.SignedOut {
-		c.rejectOwnerless()
+	if text == protocol.SignedOut && c.token.user == "" {
+		c.writes.rejectOwnerless(c.client)
 	}
 	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
 	user := strings.Trim(string(claimsOf(text)["sub"]), `"`)
-	if c.config.User != "" && user != "" && user != c.config.User && !c.live() {
+	if c.config.User != "" && user != "" && user != c.config.User && !c.driver.live() {
 		c.stopped = protocol.Errorf(protocol.WrongUser, "the token is that of the user %s, and not of %s", user, c.config.User)
 		return
 	}
-	if !c.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
+	if !c.driver.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
 		if c.token.user != "" && len(c.writes.pending) > 0 {
 			c.stopped = anothersWrites(c.token.user)
 			return
 		}
-		c.token.user, c.out.Save = user, c.out.Save || len(c.writes.pending) > 0
+		c.token.user, c.driver.out.Save = user, c.driver.out.Save || len(c.writes.pending) > 0
 	}
 	c.token.vouched = c.token.vouched || user != ""
-	c.now, c.token.text, c.token.expiry, c.token.failures, c.token.refreshAt = now, text, 0, 0, time.Time{}
+	c.driver.now, c.token.text, c.token.expiry, c.token.failures, c.token.refreshAt = now, text, 0, 0, time.Time{}
 	if json.Unmarshal(claimsOf(text)["exp"], &c.token.expiry) != nil {
 		return
 	}
@@ -76,7 +78,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 		c.token.refreshAt = now.Add(expiredTokenGap)
 		return
 	}
-	c.token.refreshAt = now.Add(max(c.between(left/10*6, left/10*8), minTokenGap))
+	c.token.refreshAt = now.Add(max(c.driver.between(left/10*6, left/10*8), minTokenGap))
 }
 
 func anothersWrites(user string) *protocol.Error {
@@ -86,35 +88,34 @@ func anothersWrites(user string) *protocol.Error {
 // TokenFailed reports that the app could not give a token. The client keeps the one that it has, and asks again.
 func (c *Core) TokenFailed(now time.Time) {
 	backoff := min(2*minTokenGap<<min(c.token.failures, 16), maxTokenBackoff)
-	c.now, c.token.refreshAt = now, now.Add(c.between(backoff/2, backoff))
+	c.driver.now, c.token.refreshAt = now, now.Add(c.driver.between(backoff/2, backoff))
 	c.token.failures++
 }
 
 // RefreshToken asks the app for a token now, as when the user's claims have changed.
-func (c *Core) RefreshToken(now time.Time) { c.now, c.token.refreshAt = now, now }
+func (c *Core) RefreshToken(now time.Time) { c.driver.now, c.token.refreshAt = now, now }
 
 // IsSignedOut reports whether the app has said that there is no user.
 func (c *Core) IsSignedOut() bool { return c.token.text == protocol.SignedOut }
 
-func (c *Core) discardToken() { c.token.text, c.token.refreshAt = "", c.now }
+func (t *token) discard() { t.text, t.refreshAt = "", t.driver.now }
 
-// tokenRefused asks for a fresh token after each of the first two refusals, and then only now and then.
-func (c *Core) tokenRefused(reason *protocol.Error) {
-	t := &c.token
+// refused asks for a fresh token after each of the first two refusals, and then only now and then.
+func (t *token) refused(reason *protocol.Error) {
 	if t.refusal, t.refusals = reason, t.refusals+1; t.refusals <= 2 || t.refusals%refusalsPerToken == 0 {
-		c.discardToken()
+		t.discard()
 	}
 }
 
-// sendToken follows a welcome. A busy node may take longer to answer a token than that lasts, so a newer one extends it.
-func (c *Core) sendToken() {
-	switch t := &c.token; {
+// send follows a welcome. A busy node may take longer to answer a token than that lasts, so a newer one extends it.
+func (t *token) send() {
+	switch {
 	case t.text == t.offered:
 	case !t.unanswered:
-		c.send(&protocol.Token{Token: t.offer()})
+		t.driver.send(&protocol.Token{Token: t.offer()})
 	case t.expiry > t.lasts:
 		t.lasts = t.expiry
-		c.send(&protocol.Token{Token: t.text, Extend: true})
+		t.driver.send(&protocol.Token{Token: t.text, Extend: true})
 	}
 }
 

@@ -42,6 +42,10 @@ type Outcome struct {
 
 // writes are numbered by their place: pending[i] has the id settled+1+i.
 type writes struct {
+	driver   *driver
+	held     *heldRows // on which the pending writes are shown
+	mutators map[string]Mutator
+
 	pending  []pendingWrite
 	settled  uint64
 	lastRef  uint64
@@ -134,7 +138,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
-	c.showWrites()
+	c.writes.showAll()
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
 	if c.config.Stored {
@@ -142,19 +146,19 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
-	c.doomIfRowLost(&w)
-	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
-	c.show(&c.writes.pending[len(c.writes.pending)-1])
+	c.writes.doomIfRowLost(&w)
+	c.writes.pending, c.driver.out.Save = append(c.writes.pending, w), true
+	c.writes.show(&c.writes.pending[len(c.writes.pending)-1])
 	return w.Ref, nil
 }
 
-func (c *Core) show(w *pendingWrite) {
-	if c.replica == nil || w.Doomed {
+func (ws *writes) show(w *pendingWrite) {
+	if ws.held.replica == nil || w.Doomed {
 		return
 	}
-	_ = c.replica.Try(c.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
-		if guess := c.config.Mutators[w.Mutator]; guess != nil {
-			return guess(&Guess{tx, c, w, map[string]int{}}, w.Args)
+	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+		if guess := ws.mutators[w.Mutator]; guess != nil {
+			return guess(&Guess{tx, ws, w, map[string]int{}}, w.Args)
 		}
 		for _, op := range w.Ops {
 			if err := tx.Apply(op); err != nil {
@@ -165,25 +169,24 @@ func (c *Core) show(w *pendingWrite) {
 	})
 }
 
-// showWrites replays the pending writes once for all the patches that have come since it last did.
-func (c *Core) showWrites() {
-	if c.writes.unshown {
-		c.replayWrites()
+// showAll replays the pending writes once for all the patches that have come since it last did.
+func (ws *writes) showAll() {
+	if ws.unshown {
+		ws.replay()
 	}
 }
 
-func (c *Core) replayWrites() {
-	c.writes.unshown = false
-	if c.replica != nil {
-		c.replica.Rewind()
+func (ws *writes) replay() {
+	ws.unshown = false
+	if ws.held.replica != nil {
+		ws.held.replica.Rewind()
 	}
-	for i := range c.writes.pending {
-		c.show(&c.writes.pending[i])
+	for i := range ws.pending {
+		ws.show(&ws.pending[i])
 	}
 }
 
-func (c *Core) sendWrites() {
-	ws := &c.writes
+func (ws *writes) send() {
 	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites) && !ws.waits(ws.sentHere); ws.sentHere++ {
 		if w := &ws.pending[ws.sentHere]; w.Ref > ws.takenRef {
 			w.prompt = true
@@ -197,18 +200,17 @@ func (c *Core) sendWrites() {
 		} else if w.Doomed {
 			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
-		c.send(&protocol.Write{
+		ws.driver.send(&protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin,
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {
-		ws.sentEver, c.out.Save = ws.sentHere, true
+		ws.sentEver, ws.driver.out.Save = ws.sentHere, true
 	}
 }
 
-func (c *Core) settle(ledger *protocol.Ledger) {
-	ws := &c.writes
+func (ws *writes) settle(client string, ledger *protocol.Ledger) {
 	if ledger.Last <= ws.settled {
 		return
 	}
@@ -216,19 +218,19 @@ func (c *Core) settle(ledger *protocol.Ledger) {
 		// Something else wrote under this client's id, so the ledger's ids need not be those of these writes. But it may have
 		// been this client, since the state was saved, and then with these very writes.
 		doubtful := max(ws.sentEver, int(min(uint64(ws.restored), ledger.Last-ws.settled)))
-		c.finish(doubtful, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
+		ws.finish(client, doubtful, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
 		ws.settled = ledger.Last
 		return
 	}
-	c.finish(int(ledger.Last-ws.settled), ledger, nil)
+	ws.finish(client, int(ledger.Last-ws.settled), ledger, nil)
 }
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
-func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
-	ws, remembered := &c.writes, len(c.writes.madeIDs)
+func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown error) {
+	remembered := len(ws.madeIDs)
 	for _, w := range ws.pending[:n] {
 		ws.settled++
-		outcome := Outcome{Ref: w.Ref, Client: c.client, ID: ws.settled, Err: unknown}
+		outcome := Outcome{Ref: w.Ref, Client: client, ID: ws.settled, Err: unknown}
 		var result protocol.Result
 		var rejection *protocol.Error
 		if ledger != nil {
@@ -243,7 +245,7 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 			outcome.Err = rejection
 		}
 		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
-		c.out.Settled = append(c.out.Settled, outcome)
+		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)
 	}
 	ws.pending = slices.Delete(ws.pending, 0, n)
 	ws.sentEver, ws.sentHere, ws.restored = max(ws.sentEver-n, 0), max(ws.sentHere-n, 0), max(ws.restored-n, 0)
@@ -254,17 +256,16 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 
 // rejectOwnerless rejects the writes that were made before the app first said who its user is, when there is none.
 // They have never been sent, so they use up no ids.
-func (c *Core) rejectOwnerless() {
-	ws := &c.writes
-	if c.token.user != "" || ws.sentEver > 0 || len(ws.pending) == 0 {
+func (ws *writes) rejectOwnerless(client string) {
+	if ws.sentEver > 0 || len(ws.pending) == 0 {
 		return
 	}
 	for _, w := range ws.pending {
 		ws.learn(&w, protocol.Result{})
-		c.out.Settled = append(c.out.Settled, Outcome{Ref: w.Ref, Client: c.client, Err: ErrSignedOut})
+		ws.driver.out.Settled = append(ws.driver.out.Settled, Outcome{Ref: w.Ref, Client: client, Err: ErrSignedOut})
 	}
-	ws.pending, ws.restored, c.out.Save = nil, 0, true
-	c.replayWrites()
+	ws.pending, ws.restored, ws.driver.out.Save = nil, 0, true
+	ws.replay()
 }
 
 // newGroup gives up the client's id. The writes that are known not to be applied go to the next one.
@@ -274,7 +275,7 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		if reason.ResendFrom > ws.settled {
 			ws.sentEver = int(min(uint64(ws.sentEver), reason.ResendFrom-ws.settled-1))
 		}
-		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
+		c.writes.finish(c.client, ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 	}
 	ws.noteLostRows(reason.LostFrom)
 	ws.keepRealIDs(func(former string, write uint64) bool {
@@ -284,8 +285,8 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	ws.giveUp(c.client)
 	for i := range ws.pending {
 		ws.pending[i].prompt, ws.pending[i].Recalled = false, false
-		c.doomIfRowLost(&ws.pending[i])
+		c.writes.doomIfRowLost(&ws.pending[i])
 	}
-	c.replayWrites()
-	c.client, ws.settled, ws.sentEver, c.tracker.recorded, c.out.Save = "", 0, 0, false, true
+	c.writes.replay()
+	c.client, ws.settled, ws.sentEver, c.held.tracker.recorded, c.driver.out.Save = "", 0, 0, false, true
 }

@@ -77,17 +77,15 @@ type Link struct {
 	// the cause may be a proxy that refuses it.
 	EarlyHello bool
 
-	addrs  []string // in Order
+	nodes  nodes
 	random *rand.Rand
 	out    Effects
 
 	present socket
 	spare   spare
-	dialed  uint64 // the sockets so far
 
 	failures   float64 // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
 	slowDials  int     // dials that timed out since one last got through, up to maxSlowDials
-	directed   bool    // a node has named another since the client was last live
 	handedOver bool    // the present socket took over from a live one, and has yet to have its first patch
 	liveSince  time.Time
 	dialFailed bool      // since the client was last live
@@ -95,15 +93,12 @@ type Link struct {
 	mistaken   bool      // a node has mistaken a row by the client's brief content since then
 	strayUntil time.Time // until when the hello of a dial that was given up may yet reach a node
 
-	shunned      string // the first host that was silent since the client last heard from its node
-	shunnedUntil uint64 // the value of dialed from which that host is tried again
-
 	beat, quickBeat time.Duration // as the last welcome gave them; quickBeat is 0 if it gave none
 }
 
 // New returns a Link that dials at its first Tick. There must be at least one address.
 func New(addrs []string, random *rand.Rand, now time.Time) *Link {
-	return &Link{addrs: Order(addrs, random), random: random, present: socket{deadline: now}, beat: defaultBeat}
+	return &Link{nodes: nodes{addrs: Order(addrs, random)}, random: random, present: socket{deadline: now}, beat: defaultBeat}
 }
 
 // Take returns the effects of all calls since the last.
@@ -120,19 +115,19 @@ func (l *Link) Phase() Phase { return l.present.phase }
 func (l *Link) Online() bool { return l.present.phase == Live || l.handedOver }
 
 // Addr returns the address of the present socket, or of the next dial.
-func (l *Link) Addr() string { return l.addrs[l.present.at] }
+func (l *Link) Addr() string { return l.nodes.addrs[l.present.at] }
 
 // Addrs returns the addresses in the order in which they are tried. They must not be changed.
-func (l *Link) Addrs() []string { return l.addrs }
+func (l *Link) Addrs() []string { return l.nodes.addrs }
 
 // StartAt makes the first dial go to Addrs()[i], counting round the list.
-func (l *Link) StartAt(i int) { l.present.at = i % len(l.addrs) }
+func (l *Link) StartAt(i int) { l.present.at = i % len(l.nodes.addrs) }
 
 // Dialed returns how many sockets have been dialed.
-func (l *Link) Dialed() int { return int(l.dialed) }
+func (l *Link) Dialed() int { return int(l.nodes.dialed) }
 
 // Movable reports whether a node may send the client on to another, only to even out the load.
-func (l *Link) Movable() bool { return len(l.addrs) > 1 && !l.directed }
+func (l *Link) Movable() bool { return len(l.nodes.addrs) > 1 && !l.nodes.directed }
 
 // Brief reports whether the client should describe its replica by a brief content: in a hello, or when it is asked.
 //
@@ -182,25 +177,20 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 		if l.present.phase == Dialing {
 			l.slowDials = min(l.slowDials+1, maxSlowDials)
 		}
-		l.shun()
+		l.nodes.shun(l.present.at)
 		l.Leave(now, ErrSilent)
 	}
 	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
-		l.present = l.newSocket(now.Add(dialTimeout<<l.slowDials), l.present.at)
+		l.present = l.nodes.newSocket(now.Add(dialTimeout<<l.slowDials), l.present.at)
 		l.present.helloInDial = l.EarlyHello && !l.dialFailed
 		l.out.Dial, l.out.SendHello = l.Addr(), l.present.helloInDial
-		if l.failures == 0 && len(l.addrs) > 1 { // later dials come in crowds, and are patient
+		if l.failures == 0 && len(l.nodes.addrs) > 1 { // later dials come in crowds, and are patient
 			l.spare.suspectAt = now.Add(slowDial)
 		}
 	}
 	if due(l.spare.suspectAt, now) {
 		l.suspect(now)
 	}
-}
-
-func (l *Link) newSocket(deadline time.Time, at int) socket {
-	l.dialed++
-	return socket{number: l.dialed, at: at, phase: Dialing, deadline: deadline}
 }
 
 // Connected reports that a dial succeeded.
@@ -266,7 +256,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 
 // MarkLive reports that the present socket's first patch has been applied.
 func (l *Link) MarkLive(now time.Time) {
-	l.present.phase, l.liveSince, l.directed, l.handedOver, l.dialFailed = Live, now, false, false, false
+	l.present.phase, l.liveSince, l.nodes.directed, l.handedOver, l.dialFailed = Live, now, false, false, false
 	l.outage, l.mistaken = false, false
 	l.trust(now)
 }
@@ -289,36 +279,8 @@ func (l *Link) refused(now time.Time, e *protocol.Error) {
 	case l.spare.phase != Waiting:
 		l.Leave(now, e)
 	default:
-		l.hangUp(now, e, l.suggested(e.Try, 1), after)
+		l.hangUp(now, e, l.nodes.suggested(l.present.at, e.Try, 1), after)
 	}
-}
-
-// suggested returns the index of the node that the present one has named. If the app has not listed that one, it is the
-// index so many places along the list.
-func (l *Link) suggested(host string, along int) int {
-	l.directed = l.directed || host != ""
-	if i := Named(l.addrs, host); i >= 0 && i != l.present.at {
-		return i
-	}
-	return l.after(along)
-}
-
-// shun notes that the present socket has been silent, unless an earlier one was since the client was last live.
-func (l *Link) shun() {
-	if l.shunned == "" {
-		l.shunned, l.shunnedUntil = host(l.Addr()), l.dialed+shunnedDials
-	}
-}
-
-// after returns the index so many places along the list. For a few dials it passes over a host that has been silent,
-// since each of a dead machine's nodes would cost a dial's timeout.
-func (l *Link) after(along int) int {
-	for i := range l.addrs {
-		if at := (l.present.at + along + i) % len(l.addrs); l.dialed >= l.shunnedUntil || host(l.addrs[at]) != l.shunned {
-			return at
-		}
-	}
-	return (l.present.at + along) % len(l.addrs)
 }
 
 // Reconnect ends the present socket, and plans a dial to the same node.
@@ -327,7 +289,7 @@ func (l *Link) Reconnect(now time.Time, reason error) { l.hangUp(now, reason, l.
 // Leave ends the present socket, and goes to another node: at once, if a spare socket is on its way there.
 func (l *Link) Leave(now time.Time, reason error) {
 	spare := l.spare.socket
-	l.hangUp(now, reason, l.after(1), 0)
+	l.hangUp(now, reason, l.nodes.after(l.present.at, 1), 0)
 	if spare.phase != Waiting {
 		l.promote(now, spare)
 	}

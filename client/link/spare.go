@@ -34,7 +34,7 @@ func (l *Link) trust(now time.Time) {
 		l.dropSpare()
 	}
 	if l.spare.suspectAt = (time.Time{}); l.present.phase == Live {
-		l.shunned, l.shunnedUntil = "", 0
+		l.nodes.shunned, l.nodes.shunnedUntil = "", 0
 	}
 	l.Sent(now)
 }
@@ -48,7 +48,7 @@ func (l *Link) Sent(now time.Time) {
 
 // suspect starts a race. The spare of a hand-over joins it, and has won already if it is connected.
 func (l *Link) suspect(now time.Time) {
-	l.shun()
+	l.nodes.shun(l.present.at)
 	l.spare.suspectAt, l.spare.racing = time.Time{}, true
 	switch l.spare.phase {
 	case Waiting:
@@ -67,8 +67,8 @@ func (l *Link) move(now time.Time, try string) {
 
 // dialSpare goes to the present address only if there is no other. That one may be a load balancer's.
 func (l *Link) dialSpare(now time.Time, try string) {
-	at := l.suggested(try, 1+l.spare.failures%max(len(l.addrs)-1, 1))
-	l.spare.socket, l.out.DialSpare = l.newSocket(now.Add(dialTimeout), at), l.addrs[at]
+	at := l.nodes.suggested(l.present.at, try, 1+l.spare.failures%max(len(l.nodes.addrs)-1, 1))
+	l.spare.socket, l.out.DialSpare = l.nodes.newSocket(now.Add(dialTimeout), at), l.nodes.addrs[at]
 }
 
 func (l *Link) spareConnected(now time.Time) {

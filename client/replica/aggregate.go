@@ -32,8 +32,8 @@ func (ts totals) of(group []byte) *total {
 
 // aggregate returns one row, or one for each group in the order of the grouping columns. Each has those columns, and
 // then one that is named after the function.
-func (r *Replica) aggregate(q *query.Query, parent row.Row, whole *Query) []Row {
-	a, ts := q.Aggregate, r.totals(q, parent, whole)
+func (e *evaluation) aggregate(q *query.Query, parent row.Row) []Row {
+	a, ts := q.Aggregate, e.totals(q, parent)
 	if a.Group == nil {
 		ts.of(nil)
 	}
@@ -48,17 +48,17 @@ func (r *Replica) aggregate(q *query.Query, parent row.Row, whole *Query) []Row 
 	return rows
 }
 
-func (r *Replica) totals(q *query.Query, parent row.Row, whole *Query) totals {
-	ts, sent := r.sentTotals(q, parent)
-	answered := whole.Complete || sent > 0 // the node sends nothing for an aggregate of no rows
+func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
+	ts, sent := e.sentTotals(q, parent)
+	answered := e.query.Complete || sent > 0 // the node sends nothing for an aggregate of no rows
 	capped := q.Limit != query.NoLimit && sent >= q.Limit
-	if answered && (len(r.undo) == 0 || capped) { // nobody knows how far beyond its cap a count is
+	if answered && (len(e.replica.undo) == 0 || capped) { // nobody knows how far beyond its cap a count is
 		return ts
 	}
-	added, removed := r.matching(q, parent), map[string]bool{}
+	added, removed := e.replica.matching(q, parent), map[string]bool{}
 	if answered {
-		before := r.withoutPending().matching(q, parent)
-		if sent == 0 && len(before) > 0 && !r.isConfirmed(q, parent, whole) {
+		before := e.replica.withoutPending().matching(q, parent)
+		if sent == 0 && len(before) > 0 && !e.isConfirmed(q, parent) {
 			clear(before) // so the held rows are aggregated
 		}
 		if len(before) == sent && !maps.Equal(before, added) {
@@ -82,13 +82,13 @@ func (r *Replica) totals(q *query.Query, parent row.Row, whole *Query) totals {
 
 // isConfirmed reports whether the node's answer has a parent, or another that joins the same rows. For one that only a
 // pending write has brought in, the node has sent nothing because it was not asked.
-func (r *Replica) isConfirmed(q *query.Query, parent row.Row, whole *Query) bool {
-	if whole.confirmed == nil {
-		whole.confirmed = map[aggregateOf]bool{}
-		r.withoutPending().noteParents(whole.root, nil, whole.confirmed)
+func (e *evaluation) isConfirmed(q *query.Query, parent row.Row) bool {
+	if e.confirmed == nil {
+		e.confirmed = map[aggregateOf]bool{}
+		e.replica.withoutPending().noteParents(e.query.root, nil, e.confirmed)
 	}
-	answered := whole.confirmed[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
-	whole.unanswered = whole.unanswered || !answered
+	answered := e.confirmed[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
+	e.query.unanswered = e.query.unanswered || !answered
 	return answered
 }
 
@@ -113,11 +113,11 @@ func (r *Replica) noteParents(q *query.Query, parent row.Row, set map[aggregateO
 }
 
 // sentTotals returns what the node has sent for a parent, and how many rows that adds up.
-func (r *Replica) sentTotals(q *query.Query, parent row.Row) (ts totals, rows int) {
+func (e *evaluation) sentTotals(q *query.Query, parent row.Row) (ts totals, rows int) {
 	ts = totals{}
 	of := q.AppendOf(nil, q.Aggregate.Name(), parent)
 	key := row.Aggregates.Type(row.AggregateOf).AppendSortKey(nil, row.Cell(of), false)
-	for _, data := range r.groups(row.Aggregates, []int{row.AggregateOf})[string(key)] {
+	for _, data := range e.replica.groups(row.Aggregates, []int{row.AggregateOf})[string(key)] {
 		t := ts.of(data.Cell(row.AggregateGroup))
 		t.rows, t.values = data.Cell(row.AggregateRows).Int(), data.Cell(row.AggregateValues).Int()
 		if value := data.Cell(row.AggregateValue); value != nil {

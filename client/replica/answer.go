@@ -22,9 +22,8 @@ type Query struct {
 	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
 	Complete bool
 
-	// confirmed has the aggregates that the node has answered. Each Answer works it out anew, if it needs it.
-	confirmed map[aggregateOf]bool
-	// unanswered says that the last answer had another aggregate, which the node can answer without sending a row.
+	// unanswered says that the last answer had an aggregate that the node had not answered. It can do so without
+	// sending a row.
 	unanswered bool
 }
 
@@ -46,9 +45,10 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
 	reusable := len(before) > 0 && !q.unanswered
-	q.confirmed, q.unanswered = nil, false
+	q.unanswered = false
+	e := evaluation{replica: r, query: q}
 	if !reusable || q.root.Aggregate != nil {
-		return r.answer(q.root, nil, q)
+		return e.answer(q.root, nil)
 	}
 	rows := r.relist(q.root, before)
 	if len(q.root.Related) == 0 {
@@ -60,7 +60,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 	}
 	var reaches []func(parent row.Row) bool
 	for _, child := range q.root.Related {
-		reaches = append(reaches, r.changesReach(child.Query))
+		reaches = append(reaches, r.touched.reach(child.Query))
 	}
 	for i := range rows {
 		data := rows[i].data
@@ -70,7 +70,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			if kept != nil && len(r.touched) <= mostTouches && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
-				rows[i].related[j] = r.answer(child.Query, data, q)
+				rows[i].related[j] = e.answer(child.Query, data)
 			}
 		}
 	}
@@ -109,11 +109,14 @@ func (r *Replica) relist(q *query.Query, before []Row) []Row {
 	return rows
 }
 
-// changesReach returns a test of whether a parent's related list may have changed since the last Forget. A change of the
+// touches is the rows that have changed since the last Forget.
+type touches []touch
+
+// reach returns a test of whether a parent's related list may have changed since the last Forget. A change of the
 // list's own table reaches only the parent that the row joins, but one in a subquery or a further relation may reach any.
-func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
+func (touched touches) reach(q *query.Query) func(parent row.Row) bool {
 	var children []row.Row
-	for _, t := range r.touched {
+	for _, t := range touched {
 		if readsBelow(q, t) {
 			return func(row.Row) bool { return true }
 		} else if reads(q, t) {
@@ -129,17 +132,25 @@ func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
 	}
 }
 
+// evaluation is one call of Answer.
+type evaluation struct {
+	replica *Replica
+	query   *Query
+	// confirmed has the aggregates that the node has answered. It is nil until it is needed.
+	confirmed map[aggregateOf]bool
+}
+
 // answer runs q, which is a part of the whole query.
-func (r *Replica) answer(q *query.Query, parent row.Row, whole *Query) []Row {
+func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 	if q.Aggregate != nil {
-		return r.aggregate(q, parent, whole)
+		return e.aggregate(q, parent)
 	}
-	q, rows := r.shown(q, parent)
+	q, rows := e.replica.shown(q, parent)
 	if len(q.Related) > 0 {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
 			for j, child := range q.Related {
-				rows[i].related[j] = r.answer(child.Query, rows[i].data, whole)
+				rows[i].related[j] = e.answer(child.Query, rows[i].data)
 			}
 		}
 	}

@@ -27,7 +27,7 @@ type Replica struct {
 	digest  uint32      // of the rows as shown
 	undo    []edit
 	absent  absences
-	touched []touch
+	touched touches
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
 }

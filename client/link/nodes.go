@@ -1,0 +1,46 @@
+package link
+
+import "time"
+
+// nodes is the app's list of addresses. It numbers the dials, and chooses where the next one goes.
+type nodes struct {
+	addrs    []string // in Order
+	dialed   uint64   // the sockets so far
+	directed bool     // a node has named another since the client was last live
+
+	shunned      string // the first host that was silent since the client last heard from its node
+	shunnedUntil uint64 // the value of dialed from which that host is tried again
+}
+
+func (n *nodes) newSocket(deadline time.Time, at int) socket {
+	n.dialed++
+	return socket{number: n.dialed, at: at, phase: Dialing, deadline: deadline}
+}
+
+// suggested returns the index of the node that the present one has named. If the app has not listed that one, it is the
+// index so many places along the list.
+func (n *nodes) suggested(present int, host string, along int) int {
+	n.directed = n.directed || host != ""
+	if i := Named(n.addrs, host); i >= 0 && i != present {
+		return i
+	}
+	return n.after(present, along)
+}
+
+// shun notes that the present socket has been silent, unless an earlier one was since the client was last live.
+func (n *nodes) shun(present int) {
+	if n.shunned == "" {
+		n.shunned, n.shunnedUntil = host(n.addrs[present]), n.dialed+shunnedDials
+	}
+}
+
+// after returns the index so many places along the list. For a few dials it passes over a host that has been silent,
+// since each of a dead machine's nodes would cost a dial's timeout.
+func (n *nodes) after(present, along int) int {
+	for i := range n.addrs {
+		if at := (present + along + i) % len(n.addrs); n.dialed >= n.shunnedUntil || host(n.addrs[at]) != n.shunned {
+			return at
+		}
+	}
+	return (present + along) % len(n.addrs)
+}
