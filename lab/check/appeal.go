@@ -176,7 +176,7 @@ func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
 		sql := x.allowed(op)
 		err := x.err
 		if err == nil {
-			err = j.conn.QueryRow(ctx, sql, x.args...).Scan(&allowed, &found, &plain)
+			err = j.conn.QueryRow(ctx, sql, x.arguments.values...).Scan(&allowed, &found, &plain)
 		}
 		if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 			return nil, err
@@ -221,7 +221,7 @@ func (x *translation) allowed(op protocol.Op) string {
 		value, given := op.Row[c.Name]
 		text := "lab_old." + c.sql()
 		if given {
-			text = x.bind(x.text(c.Type, value), "", c.Declared)
+			text = x.arguments.bind(x.text(c.Type, value), "", c.Declared)
 		}
 		if slices.Contains(s.table.Key, position) {
 			sameKey = append(sameKey, fmt.Sprintf("%s.%s = %s", s.alias, c.sql(), text))

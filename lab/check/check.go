@@ -159,7 +159,7 @@ func (c *client) conclude() (states []*state) {
 	name := fnv.New64a()
 	name.Write([]byte(c.name))
 	lots := rand.New(rand.NewPCG(c.config.Seed, name.Sum64()))
-	c.concludeIDs()
+	c.ids.conclude()
 	epoch := ""
 	c.findings.count(func(r *Result) {
 		r.Clients++

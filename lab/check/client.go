@@ -36,7 +36,7 @@ type client struct {
 	base      uint64 // the app's writes that came before this group's first
 	expired   bool
 	writes    []*write
-	inserters map[string]*write // by temporary id
+	ids       idCheck
 	watches   map[int]*asked
 	lastShown protocol.Position
 }
@@ -75,7 +75,8 @@ func (c *client) violate(promise Promise, row, format string, args ...any) {
 
 func (k *checker) readClient(path string) (*client, error) {
 	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		schemas: map[string]*description{}, watches: map[int]*asked{}, inserters: map[string]*write{}}
+		schemas: map[string]*description{}, watches: map[int]*asked{}}
+	c.ids = idCheck{client: c, inserters: map[string]*write{}}
 	c.current = c.emptyState()
 	ended := false
 	for event, err := range history.Read(path) {

@@ -216,7 +216,7 @@ func (q *inquiry) readableRows(ctx context.Context, j *judge) (tables, tags []st
 			return nil, nil, x.err
 		}
 		var found []string
-		if err := j.conn.QueryRow(ctx, sql, x.args...).Scan(&found); err != nil {
+		if err := j.conn.QueryRow(ctx, sql, x.arguments.values...).Scan(&found); err != nil {
 			return nil, nil, err
 		}
 		tables, tags = append(tables, t.Name), append(tags, found...)

@@ -88,7 +88,7 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 		if err != nil {
 			return nil, err
 		}
-		casts = append(casts, new(translation).bind(text, "", c.Declared))
+		casts = append(casts, new(translation).arguments.bind(text, "", c.Declared))
 		value, _ := c.Type.literal(op.Row[name])
 		isKey := slices.Contains(t.Key, t.position(name))
 		e.unique = e.unique || !isKey && !t.Rewrites && isTimeOf(w, c.Type, value) ||

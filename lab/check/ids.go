@@ -33,7 +33,13 @@ func (k *checker) readMadeIDs(group string, listed *protocol.Ledger) {
 	}
 }
 
-func (c *client) noteTemporaryIDs(w *write) {
+// idCheck follows one client's temporary ids.
+type idCheck struct {
+	client    *client
+	inserters map[string]*write // by temporary id
+}
+
+func (c *idCheck) noteTemporary(w *write) {
 	for _, op := range w.ops {
 		if op.Serial != "" {
 			c.inserters[string(op.Row[op.Serial])] = w
@@ -44,15 +50,15 @@ func (c *client) noteTemporaryIDs(w *write) {
 	}
 }
 
-// takeRealIDs pairs the inserts of a saved write with the ids that the ledger has for it.
-func (c *client) takeRealIDs(w *write, id uint64) {
+// takeReal pairs the inserts of a saved write with the ids that the ledger has for it.
+func (c *idCheck) takeReal(w *write, id uint64) {
 	if !w.usesIDs || w.rejected {
 		return
 	}
-	made := c.madeIDs[writeName{c.group, id}]
+	made := c.client.madeIDs[writeName{c.client.group, id}]
 	inserts := slices.DeleteFunc(slices.Clone(w.ops), func(op protocol.Op) bool { return op.Serial == "" })
 	if !slices.EqualFunc(inserts, made, func(op protocol.Op, pair [2]string) bool { return op.Insert == pair[0] }) {
-		c.violate(RealIDs, w.firstRow(), "write %d left %d ids to Postgres, but the ledger has %v", w.number, len(inserts), made)
+		c.client.violate(RealIDs, w.firstRow(), "write %d left %d ids to Postgres, but the ledger has %v", w.number, len(inserts), made)
 		return
 	}
 	w.realIDs = map[string]string{}
@@ -69,8 +75,8 @@ type resolved struct {
 	orphan     bool
 }
 
-// withRealIDs puts in a copy of a write the ids of the writes up to a number. A write with no temporary id is not copied.
-func (c *client) withRealIDs(w *write, settled uint64) resolved {
+// resolve puts in a copy of a write the ids of the writes up to a number. A write with no temporary id is not copied.
+func (c *idCheck) resolve(w *write, settled uint64) resolved {
 	if !w.usesIDs {
 		return resolved{write: w}
 	}
@@ -96,23 +102,23 @@ func (c *client) withRealIDs(w *write, settled uint64) resolved {
 	return r
 }
 
-// checkSentIDs compares what was sent with a write that has temporary ids, and reports whether that is an orphan.
-func (c *client) checkSentIDs(w *write, sent *protocol.Write) (orphan bool) {
-	want := c.withRealIDs(w, min(c.current.settled, w.number-1))
+// checkSent compares what was sent with a write that has temporary ids, and reports whether that is an orphan.
+func (c *idCheck) checkSent(w *write, sent *protocol.Write) (orphan bool) {
+	want := c.resolve(w, min(c.client.current.settled, w.number-1))
 	switch {
-	case c.beyondGap(c.current.position.Version): // the ids that the client has learned are not in the capture
+	case c.client.beyondGap(c.client.current.position.Version): // the ids that the client has learned are not in the capture
 	case want.waits:
-		c.violate(RealIDs, w.firstRow(), "write %d was sent before the real ids of earlier writes were known", w.number)
+		c.client.violate(RealIDs, w.firstRow(), "write %d was sent before the real ids of earlier writes were known", w.number)
 	case want.orphan && (!sent.Barrier || sent.Ops != nil):
-		c.violate(RealIDs, w.firstRow(), "write %d was sent, though it uses the id of a row that was not saved", w.number)
+		c.client.violate(RealIDs, w.firstRow(), "write %d was sent, though it uses the id of a row that was not saved", w.number)
 	case !want.orphan && !want.is(sent):
 		ops, _ := json.Marshal(sent.Ops)
-		c.violate(RealIDs, want.firstRow(), "write %d was not sent with the real ids, but as %.300s", w.number, ops)
+		c.client.violate(RealIDs, want.firstRow(), "write %d was not sent with the real ids, but as %.300s", w.number, ops)
 	}
 	return want.orphan
 }
 
-func (c *client) checkReportedIDs(w *write, event *history.Event) {
+func (c *idCheck) checkReported(w *write, event *history.Event) {
 	if !w.usesIDs {
 		return
 	}
@@ -121,18 +127,18 @@ func (c *client) checkReportedIDs(w *write, event *history.Event) {
 		reported[fmt.Sprint(temporary)] = fmt.Sprint(real)
 	}
 	if !maps.Equal(reported, w.realIDs) || (event.Code == missingID) != (w.code == missingID) {
-		c.violate(RealIDs, w.firstRow(), "write %d was reported with the ids %v and the code %q, and should have %v and %q",
+		c.client.violate(RealIDs, w.firstRow(), "write %d was reported with the ids %v and the code %q, and should have %v and %q",
 			w.number, reported, event.Code, w.realIDs, w.code)
 	}
-	c.findings.count(func(r *Result) { r.CheckedIDs += len(reported) })
+	c.client.findings.count(func(r *Result) { r.CheckedIDs += len(reported) })
 }
 
-// concludeIDs gives each write the operations that Postgres should have run, to be compared with its commit.
-func (c *client) concludeIDs() {
-	for _, w := range c.writes {
-		final := c.withRealIDs(w, w.number)
+// conclude gives each write the operations that Postgres should have run, to be compared with its commit.
+func (c *idCheck) conclude() {
+	for _, w := range c.client.writes {
+		final := c.resolve(w, w.number)
 		w.ops = final.ops
-		c.findings.count(func(r *Result) {
+		c.client.findings.count(func(r *Result) {
 			if w.applied() {
 				r.CheckedReferences += final.references
 			} else if w.code == missingID {

@@ -50,7 +50,7 @@ func (k *checker) newJudge(ctx context.Context, e *era) (*judge, error) {
 
 func (j *judge) translation(a *asked, claims map[string]json.RawMessage, onReplica bool) *translation {
 	return &translation{catalog: j.era.catalog, rules: j.era.rules, byteOrder: j.byteOrder, onReplica: onReplica,
-		params: a.params, claims: claims, slots: map[string]string{}}
+		params: a.params, claims: claims, arguments: arguments{slots: map[string]string{}}}
 }
 
 // nonsense is a replica or a query that cannot even be put to Postgres.
@@ -161,7 +161,7 @@ func (t *trial) ask(ctx context.Context, a *asked, onReplica bool) (*answer, err
 		return nil, nonsense{fmt.Errorf("%w, in %s", x.err, a.text)}
 	}
 	result := new(answer)
-	if err := t.conn.QueryRow(ctx, sql, x.args...).Scan(result); err != nil {
+	if err := t.conn.QueryRow(ctx, sql, x.arguments.values...).Scan(result); err != nil {
 		return nil, fmt.Errorf("%w, in %s", err, a.text)
 	}
 	return result, nil
@@ -252,7 +252,7 @@ func (t *trial) compareRows(ctx context.Context, tables []*synced) (map[string]b
 		var place int
 		var got, want []*string
 		var readable bool
-		rows, _ := t.conn.Query(ctx, sql, x.args...)
+		rows, _ := t.conn.Query(ctx, sql, x.arguments.values...)
 		_, err := pgx.ForEachRow(rows, []any{&place, &got, &want, &readable}, func() error {
 			tag := t.tags[t.places[place]]
 			sound[tag] = false

@@ -148,7 +148,7 @@ func (c *client) wrote(event *history.Event) error {
 	}
 	c.writes = append(c.writes, &write{client: c.name, number: event.Write, ops: event.Ops,
 		mutator: event.Mutator, expectRejected: event.ExpectRejected, micros: event.Time})
-	c.noteTemporaryIDs(c.writes[len(c.writes)-1])
+	c.ids.noteTemporary(c.writes[len(c.writes)-1])
 	return nil
 }
 
@@ -159,7 +159,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 		return
 	}
 	w := c.writes[number-1]
-	orphan := w.usesIDs && c.checkSentIDs(w, sent)
+	orphan := w.usesIDs && c.ids.checkSent(w, sent)
 	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
 		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims,
 			schema: c.socket.schema})
@@ -175,7 +175,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	if orphan { // its id was used up by a barrier
 		w.rejected, w.code = true, missingID
 	}
-	c.takeRealIDs(w, sent.ID)
+	c.ids.takeReal(w, sent.ID)
 	if w.expectRejected && !w.rejected {
 		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(),
 			fmt.Sprintf("write %d was applied", number)})
@@ -264,7 +264,7 @@ func (c *client) reported(event *history.Event) error {
 		c.violate(SettledByLedger, w.firstRow(),
 			"write %d was reported %s before a patch settled it", w.number, w.outcome)
 	default:
-		c.checkReportedIDs(w, event)
+		c.ids.checkReported(w, event)
 	}
 	return nil
 }

@@ -100,7 +100,7 @@ func (x *translation) scalars(value json.RawMessage) (sql []string) {
 				x.unusable++
 			}
 		}
-		sql = append(sql, x.bind(text, from, "jsonb"))
+		sql = append(sql, x.arguments.bind(text, from, "jsonb"))
 	}
 	return sql
 }

@@ -61,7 +61,7 @@ func (c *client) showed(event *history.Event) error {
 		case w.isOpaque():
 			return nil
 		default:
-			if known := c.withRealIDs(w, s.settled); !known.orphan {
+			if known := c.ids.resolve(w, s.settled); !known.orphan {
 				shown.pending = append(shown.pending, known.write)
 			}
 		}

@@ -169,7 +169,7 @@ func (c *spotCheck) compareTable(ctx context.Context, t *synced, family families
 	if err != nil {
 		return nonsense{err}
 	}
-	rows, _ := c.conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, x.args...)...)
+	rows, _ := c.conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, x.arguments.values...)...)
 	defer rows.Close()
 	for i := 0; rows.Next(); i++ {
 		values := rows.RawValues()
@@ -216,8 +216,8 @@ func (x *translation) rowsByKey(t *synced, family families, held []keyedHash) (s
 				return "", fmt.Errorf("a key of %s: %w", t.Name, err)
 			}
 		}
-		x.args = append(x.args, texts)
-		arrays, fields = append(arrays, fmt.Sprintf("$%d::text[]", len(x.args))), append(fields, fmt.Sprintf("k%d", i))
+		x.arguments.values = append(x.arguments.values, texts)
+		arrays, fields = append(arrays, fmt.Sprintf("$%d::text[]", len(x.arguments.values))), append(fields, fmt.Sprintf("k%d", i))
 		key = append(key, fmt.Sprintf("held.k%d::%s", i, c.Type.SQL))
 		sameKey = append(sameKey, fmt.Sprintf("%s::%s = %s", columns[position], c.Type.SQL, key[i]))
 	}

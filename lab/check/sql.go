@@ -20,10 +20,9 @@ type translation struct {
 	params    map[string]json.RawMessage
 	claims    map[string]json.RawMessage
 
-	args    []any
-	slots   map[string]string
-	aliases int
-	err     error
+	arguments arguments
+	aliases   int
+	err       error
 
 	unusable int // how many times a claim was missing, null or not of its type
 }
@@ -190,8 +189,14 @@ func (x *translation) text(t *valueType, literal json.RawMessage) *string {
 	return text
 }
 
+// arguments is the parameters of one statement, each once.
+type arguments struct {
+	values []any
+	slots  map[string]string // the placeholder for each name and type
+}
+
 // bind returns SQL for a text: an argument if it has a name, and otherwise a constant, which partial indexes need.
-func (x *translation) bind(text *string, name, cast string) string {
+func (a *arguments) bind(text *string, name, cast string) string {
 	if name == "" {
 		if text == nil {
 			return "NULL::" + cast
@@ -199,23 +204,23 @@ func (x *translation) bind(text *string, name, cast string) string {
 		return quote(*text) + "::" + cast
 	}
 	name += " as " + cast
-	if x.slots[name] == "" {
-		x.args = append(x.args, text)
-		x.slots[name] = fmt.Sprintf("$%d::%s", len(x.args), cast)
+	if a.slots[name] == "" {
+		a.values = append(a.values, text)
+		a.slots[name] = fmt.Sprintf("$%d::%s", len(a.values), cast)
 	}
-	return x.slots[name]
+	return a.slots[name]
 }
 
 func (x *translation) value(t *valueType, value json.RawMessage) (sql string, null bool) {
 	literal, name := x.resolve(t, value)
-	return x.bind(x.text(t, literal), name, castType(t)), isNull(literal)
+	return x.arguments.bind(x.text(t, literal), name, castType(t)), isNull(literal)
 }
 
 func (x *translation) list(t *valueType, value json.RawMessage) string {
 	literal, name := x.resolve(nil, value)
 	claim, isClaim := strings.CutPrefix(name, "auth ")
 	if isNull(literal) && !isClaim {
-		return x.bind(nil, name, castType(t)+"[]")
+		return x.arguments.bind(nil, name, castType(t)+"[]")
 	}
 	var elements []json.RawMessage
 	if json.Unmarshal(literal, &elements) != nil || isNull(literal) {
@@ -233,7 +238,7 @@ func (x *translation) list(t *valueType, value json.RawMessage) string {
 			parts[i] = quoteElement(*x.text(t, element))
 		}
 	}
-	return x.bind(new("{"+strings.Join(parts, ",")+"}"), name, castType(t)+"[]")
+	return x.arguments.bind(new("{"+strings.Join(parts, ",")+"}"), name, castType(t)+"[]")
 }
 
 // ilike goes by the column's own collation. A part of a jsonb value has the default one.
