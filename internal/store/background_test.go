@@ -125,7 +125,7 @@ func TestAQuietCopyIsSavedWithoutBeingAsked(t *testing.T) {
 	e := s.engine
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for e.saved != 11 {
+	for e.flusher.saved != 11 {
 		e.changed.Wait()
 	}
 }

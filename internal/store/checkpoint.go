@@ -27,8 +27,8 @@ func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error
 	if err != nil {
 		return err
 	}
-	for err = e.sync(); errors.Is(err, errMidTransaction) && e.awaitWholeTick(); {
-		err = e.sync()
+	for err = e.flusher.sync(); errors.Is(err, errMidTransaction) && e.awaitWholeTick(); {
+		err = e.flusher.sync()
 	}
 	if err != nil && !errors.Is(err, errMidTransaction) {
 		return err

@@ -56,7 +56,7 @@ func (c *compactor) loop(ctx context.Context, next func() *compaction) {
 		c.release(work)
 		switch {
 		case err == nil && work.large:
-			_ = e.sync() // a failure comes out in the next tick
+			_ = e.flusher.sync() // a failure comes out in the next tick
 		case errors.Is(err, ErrDamaged):
 			e.fail(err)
 		case err != nil && !errors.Is(err, errOvertaken) && ctx.Err() == nil:

@@ -71,7 +71,7 @@ type engine struct {
 	failure atomic.Pointer[error] // once it is set, nothing more is applied or saved
 
 	// These are counted for Stats.
-	flushes, waits, unindexedScans atomic.Int64
+	waits, unindexedScans atomic.Int64
 
 	// mu guards the fields below, and is held for a whole tick. The background goroutines hold it only for moments, and
 	// never while they wait for the disk.
@@ -96,9 +96,7 @@ type engine struct {
 	// lists the rows that have died since the claim, which install must mark dead in the new run too.
 	beingCopied map[layer]*[]uint64
 
-	flush   *flush  // the one under way, or nil
-	saved   uint64  // the manifest's version
-	retired []runID // runs that have left the layout; their files stay until a manifest no longer names them
+	flusher flusher
 
 	// Changing current takes both mu and currentMu, so that taking a snapshot need not wait for a tick.
 	currentMu sync.Mutex
@@ -111,7 +109,7 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 	if err != nil {
 		return err
 	}
-	e.saved = version
+	e.flusher.saved = version
 	e.version.Store(version)
 	for _, r := range runs {
 		t := &l.tables[schema.Heir(r.Table).ID]
@@ -124,7 +122,7 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 }
 
 func (e *engine) emptyLayout(schema *row.Schema, locals []localIndex) (*layout, error) {
-	e.changed.L, e.beingCopied = &e.mu, map[layer]*[]uint64{}
+	e.changed.L, e.flusher.engine, e.beingCopied = &e.mu, e, map[layer]*[]uint64{}
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
 	for _, local := range locals {
 		t := &l.tables[local.Index.Table.ID]
@@ -139,8 +137,8 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	e.indexer = newIndexer(ctx, e, wanted)
 	e.compactor = &compactor{engine: e}
 	e.workers.Go(e.indexer.loop)
-	e.workers.Go(func() { e.flushLoop(ctx) })
-	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
+	e.workers.Go(func() { e.flusher.loop(ctx) })
+	e.workers.Go(func() { every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
 	if !e.folder.staged {
 		e.workers.Go(func() { (&warmer{engine: e}).loop(ctx) })
 		e.workers.Go(func() { reviewBudget(ctx, e.pager) })
@@ -305,8 +303,8 @@ func (e *engine) makeRoom(more bool) error {
 		l, need := e.current.layout, e.roomNeeded()
 		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit && len(l.frozen) < mostFrozen
 		switch {
-		case e.flush == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes || len(l.frozen) >= manyFrozen):
-			return e.startFlush(need)
+		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes || len(l.frozen) >= manyFrozen):
+			return e.flusher.start(need)
 		case fits:
 			return nil
 		}
@@ -362,7 +360,7 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 // truncate empties some tables of a layout that has not been published.
 func (e *engine) truncate(l *layout, tables []*row.Table) {
 	for _, t := range tables {
-		e.retire(l.tables[t.ID].runs...)
+		e.flusher.retire(l.tables[t.ID].runs...)
 		l.tables[t.ID] = layers{active: l.active.NewTable(t, l.tables[t.ID].localSpecs()), locals: l.tables[t.ID].locals}
 	}
 }
@@ -400,11 +398,4 @@ func (e *engine) markDead(t *layers, key []byte, tick uint64) {
 		}
 	}
 	panic("a row that was just read is gone")
-}
-
-// retire notes that some runs have left the layout, so that a later flush deletes their files.
-func (e *engine) retire(runs ...*runFile) {
-	for _, r := range runs {
-		e.retired = append(e.retired, r.id)
-	}
 }

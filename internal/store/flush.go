@@ -6,6 +6,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
@@ -35,56 +36,67 @@ func (f *flush) runs(made []*replacement) (all []*runFile) {
 
 var errMidTransaction = errors.New("the copy cannot be saved inside a transaction")
 
-// startFlush freezes the active memtables, and opens new ones with room for need bytes. No flush may be under way.
-func (e *engine) startFlush(need int) error { return e.startFlushInto(e.current.layout.clone(), need) }
+// flusher runs an engine's flushes, one at a time, and knows what is saved. The engine's mu guards it.
+type flusher struct {
+	engine   *engine
+	underWay *flush       // or nil
+	saved    uint64       // the manifest's version
+	retired  []runID      // runs that have left the layout; their files stay until a manifest no longer names them
+	finished atomic.Int64 // for Stats
+}
 
-// startFlushInto is startFlush with a clone of the layout, whose local indexes the caller may have changed.
-func (e *engine) startFlushInto(l *layout, need int) error {
-	was := e.current.layout
-	if err := e.renewArena(l, need); err != nil {
+// start freezes the active memtables, and opens new ones with room for need bytes. No flush may be under way.
+func (fl *flusher) start(need int) error { return fl.startInto(fl.engine.current.layout.clone(), need) }
+
+// startInto is start with a clone of the layout, whose local indexes the caller may have changed.
+func (fl *flusher) startInto(l *layout, need int) error {
+	was := fl.engine.current.layout
+	if err := fl.engine.renewArena(l, need); err != nil {
 		return err
 	}
 	l.frozen = append(slices.Clip(was.frozen), was.active)
 	for id, t := range was.tables {
 		l.tables[id].frozen = t.memtables()
 		for _, rows := range l.tables[id].frozen {
-			e.beingCopied[rows] = new([]uint64)
+			fl.engine.beingCopied[rows] = new([]uint64)
 		}
-		for i := 0; i < len(t.runs) && !e.midTransaction; i++ {
+		for i := 0; i < len(t.runs) && !fl.engine.midTransaction; i++ {
 			t.runs[i].CutMarks()
 		}
 	}
-	e.publish(l, e.current.tick)
-	at := e.current.another() // the flush reads only what is frozen
-	e.maybeHeld = append(e.maybeHeld, at)
-	e.flush = &flush{at: at, version: e.version.Load(), time: e.time.Load(), whole: !e.midTransaction, retired: e.retired}
-	e.retired = nil
-	e.changed.Broadcast()
+	fl.engine.publish(l, fl.engine.current.tick)
+	at := fl.engine.current.another() // the flush reads only what is frozen
+	fl.engine.maybeHeld = append(fl.engine.maybeHeld, at)
+	fl.underWay = &flush{
+		at: at, version: fl.engine.version.Load(), time: fl.engine.time.Load(), whole: !fl.engine.midTransaction, retired: fl.retired,
+	}
+	fl.retired = nil
+	fl.engine.changed.Broadcast()
 	return nil
 }
 
 // sync returns once the manifest has the present version, and none of the runs retired so far.
-func (e *engine) sync() error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.flush != nil {
-		e.awaitFlush()
+func (fl *flusher) sync() error {
+	fl.engine.mu.Lock()
+	defer fl.engine.mu.Unlock()
+	if fl.underWay != nil {
+		fl.await()
 	}
-	if e.flush == nil && e.failed() == nil && e.unsaved() {
-		if e.midTransaction {
+	if fl.underWay == nil && fl.engine.failed() == nil && fl.unsaved() {
+		if fl.engine.midTransaction {
 			return errMidTransaction
 		}
-		if err := e.startFlush(0); err != nil {
+		if err := fl.start(0); err != nil {
 			return err
 		}
 	}
-	if f := e.flush; f != nil { // ours, or one that a tick began meanwhile
-		e.awaitFlush()
+	if f := fl.underWay; f != nil { // ours, or one that a tick began meanwhile
+		fl.await()
 		if !f.whole {
-			return cmp.Or(e.failed(), errMidTransaction)
+			return cmp.Or(fl.engine.failed(), errMidTransaction)
 		}
 	}
-	return e.failed()
+	return fl.engine.failed()
 }
 
 // awaitWholeTick lets a tick that has pruned or migrated end, and reports whether no transaction is then left open.
@@ -97,53 +109,53 @@ func (e *engine) awaitWholeTick() bool {
 	return !e.midTransaction
 }
 
-func (e *engine) awaitFlush() {
-	for f := e.flush; e.flush == f; {
-		e.changed.Wait()
+func (fl *flusher) await() {
+	for f := fl.underWay; fl.underWay == f; {
+		fl.engine.changed.Wait()
 	}
 }
 
-func (e *engine) flushIfUnsaved() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.flush == nil && e.failed() == nil && !e.midTransaction && e.unsaved() {
-		if err := e.startFlush(0); err != nil {
-			e.fail(err)
+func (fl *flusher) startIfUnsaved() {
+	fl.engine.mu.Lock()
+	defer fl.engine.mu.Unlock()
+	if fl.underWay == nil && fl.engine.failed() == nil && !fl.engine.midTransaction && fl.unsaved() {
+		if err := fl.start(0); err != nil {
+			fl.engine.fail(err)
 		}
 	}
 }
 
-func (e *engine) unsaved() bool { return e.version.Load() != e.saved || len(e.retired) > 0 }
+func (fl *flusher) unsaved() bool { return fl.engine.version.Load() != fl.saved || len(fl.retired) > 0 }
 
-func (e *engine) flushLoop(ctx context.Context) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+func (fl *flusher) loop(ctx context.Context) {
+	fl.engine.mu.Lock()
+	defer fl.engine.mu.Unlock()
 	for {
-		for e.flush == nil && ctx.Err() == nil {
-			e.changed.Wait()
+		for fl.underWay == nil && ctx.Err() == nil {
+			fl.engine.changed.Wait()
 		}
-		f := e.flush
+		f := fl.underWay
 		if f == nil {
 			return
 		}
-		e.mu.Unlock()
-		kept, err := e.runFlush(ctx, f)
-		e.mu.Lock()
+		fl.engine.mu.Unlock()
+		kept, err := fl.run(ctx, f)
+		fl.engine.mu.Lock()
 		if err != nil {
-			e.fail(e.folder.unsaved(err))
-		} else if e.retired = append(e.retired, kept...); f.whole {
-			e.saved = f.version
+			fl.engine.fail(fl.engine.folder.unsaved(err))
+		} else if fl.retired = append(fl.retired, kept...); f.whole {
+			fl.saved = f.version
 		}
 		f.at.Release()
-		e.flush = nil
-		e.flushes.Add(1)
-		e.indexer.wake() // the budget and the indexes' sizes have changed
-		e.changed.Broadcast()
+		fl.underWay = nil
+		fl.finished.Add(1)
+		fl.engine.indexer.wake() // the budget and the indexes' sizes have changed
+		fl.engine.changed.Broadcast()
 	}
 }
 
-// runFlush returns the retired runs that must stay on disk for now.
-func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err error) {
+// run returns the retired runs that must stay on disk for now.
+func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) {
 	pace := func() error { runtime.Gosched(); return ctx.Err() }
 	var made []*replacement
 	defer func() {
@@ -153,7 +165,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	}()
 	for _, t := range f.at.layout.tables {
 		for _, rows := range t.frozen {
-			spec, name := e.folder.newRun(rows.Table(), pace)
+			spec, name := fl.engine.folder.newRun(rows.Table(), pace)
 			spec.Rows = rows.Rows()
 			r, err := run.Write(spec, func(w *run.Writer) error { return rows.Fill(w, f.at.tick) })
 			if err != nil {
@@ -163,23 +175,30 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		}
 	}
 	if f.whole {
-		if err := e.folder.save(f, f.runs(made)); err != nil {
+		if err := fl.engine.folder.save(f, f.runs(made)); err != nil {
 			return nil, err
 		}
 	}
-	kept = e.folder.remove(f.retired)
+	kept = fl.engine.folder.remove(f.retired)
 	for _, r := range made {
-		if err := e.install(r, pace); err != nil {
+		if err := fl.engine.install(r, pace); err != nil {
 			return nil, err
 		}
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	fl.engine.mu.Lock()
+	defer fl.engine.mu.Unlock()
 	for _, r := range made {
-		delete(e.beingCopied, r.sources[0])
+		delete(fl.engine.beingCopied, r.sources[0])
 	}
-	l := e.current.layout.clone()
+	l := fl.engine.current.layout.clone()
 	l.frozen = slices.Clone(l.frozen[len(f.at.layout.frozen):]) // a stage may have brought others meanwhile
-	e.publish(l, e.current.tick)
+	fl.engine.publish(l, fl.engine.current.tick)
 	return kept, nil
+}
+
+// retire notes that some runs have left the layout, so that a later flush deletes their files.
+func (fl *flusher) retire(runs ...*runFile) {
+	for _, r := range runs {
+		fl.retired = append(fl.retired, r.id)
+	}
 }

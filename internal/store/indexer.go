@@ -306,12 +306,12 @@ func (e *engine) adoptLocals(schema *row.Schema, chosen []localIndex) error {
 		if slices.EqualFunc(l.tables, byTable, func(t layers, locals []localIndex) bool { return sameSet(t.locals, locals) }) {
 			return nil
 		}
-		if e.flush == nil && !e.committing {
+		if e.flusher.underWay == nil && !e.committing {
 			l = l.clone()
 			for id, locals := range byTable {
 				l.tables[id].locals = locals
 			}
-			return e.startFlushInto(l, 0)
+			return e.flusher.startInto(l, 0)
 		}
 	}
 	return e.failed()

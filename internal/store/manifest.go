@@ -57,7 +57,7 @@ func appendManifest(dst []byte, version uint64, time int64, schema *row.Schema, 
 	for _, r := range runs {
 		t := schema.Heir(r.Table)
 		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Filed: r.marks.filed}
-		named := manifestRun{runHeader: header, marks: r.marks.latest, prunes: r.AppendPrunes(nil, tick)}
+		named := manifestRun{runHeader: header, marks: r.marks.latest, prunes: r.Prunes.Append(nil, tick)}
 		if outdated(t)(r.Run) {
 			named.older, _ = json.Marshal(r.Table) // cannot fail
 		}

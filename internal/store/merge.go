@@ -53,7 +53,7 @@ func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	return picked
 }
 
-func isWasteful(r *runFile) bool { return 3*r.Dead() > r.Rows() || r.Pruned() }
+func isWasteful(r *runFile) bool { return 3*r.Dead() > r.Rows() || r.Prunes.Any() }
 
 // isFull reports whether a run is too large to be merged with its like.
 func (tune *tuning) isFull(r *runFile) bool { return r.Size() > tune.largestRun/2 }

@@ -83,13 +83,13 @@ func (e *engine) enterSchema(text []byte) error {
 	}
 	l, carried, need := e.layoutFor(schema)
 	if len(carried) > e.mostCarried || need > l.active.Room() {
-		for e.flush != nil && e.failed() == nil {
+		for e.flusher.underWay != nil && e.failed() == nil {
 			e.changed.Wait()
 		}
 		if err := e.failed(); err != nil {
 			return err
 		}
-		if err := e.startFlush(need); err != nil {
+		if err := e.flusher.start(need); err != nil {
 			return err
 		}
 		l, carried, _ = e.layoutFor(schema)
@@ -97,7 +97,7 @@ func (e *engine) enterSchema(text []byte) error {
 	e.midTransaction = true
 	for id, t := range e.current.layout.tables {
 		if schema.Heir(was.Tables[id]) == nil {
-			e.retire(t.runs...)
+			e.flusher.retire(t.runs...)
 		}
 	}
 	l.schema, e.building = l.markUnbuilt()

@@ -226,7 +226,7 @@ func (s *Store) Stats() map[string]int64 {
 	}
 	memory := s.pager.Stats()
 	stats := map[string]int64{
-		"copy_flushes": e.flushes.Load(), "copy_merges": e.compactor.merges.Load(), "copy_waits": e.waits.Load(),
+		"copy_flushes": e.flusher.finished.Load(), "copy_merges": e.compactor.merges.Load(), "copy_waits": e.waits.Load(),
 		"copy_budget_bytes": memory.Budget, "copy_cached_bytes": memory.Resident, "copy_uncached_bytes": memory.Missing,
 		"copy_reads": memory.Reads, "copy_read_bytes": memory.ReadBytes, "copy_read_wait_ms": memory.LogWaited.Milliseconds(),
 		"copy_outdated_bytes": 0,
@@ -272,7 +272,7 @@ func (s *Store) Sync() error {
 	if err != nil {
 		return err
 	}
-	return e.sync()
+	return e.flusher.sync()
 }
 
 // Rollback drops the pieces of an unfinished transaction, by opening what was last saved. That is usually the

@@ -28,7 +28,7 @@ func (e *engine) prune(transactions []row.Transaction) ([]row.Transaction, *row.
 	e.midTransaction = true
 	for _, layer := range l.tables[table.ID].all {
 		if r, isRun := layer.(*run.Run); isRun {
-			r.Prune(portion, tick)
+			r.Prunes.Add(portion, tick)
 		} else {
 			e.pruneMemtable(layer.(*memtable.Table), portion, tick)
 		}

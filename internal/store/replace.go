@@ -130,7 +130,7 @@ func (e *engine) swap(r *replacement) {
 	t := l.holding(r.sources[0])
 	if t == nil || r.overtaken(l) { // truncated, dropped or migrated meanwhile
 		if r.run != nil {
-			e.retire(r.run)
+			e.flusher.retire(r.run)
 		}
 		return
 	}
@@ -138,13 +138,13 @@ func (e *engine) swap(r *replacement) {
 	t.runs = slices.DeleteFunc(t.runs, func(old *runFile) bool {
 		replaced := slices.Contains(r.sources, layer(old.Run))
 		if replaced {
-			e.retire(old)
+			e.flusher.retire(old)
 		}
 		return replaced
 	})
 	if r.run != nil {
 		if source, isRun := r.sources[0].(*run.Run); isRun { // all the sources have had the same
-			r.run.PruneLike(source, r.tick)
+			r.run.Prunes.AddLike(&source.Prunes, r.tick)
 		}
 		t.runs = append(t.runs, r.run)
 	}

@@ -54,7 +54,7 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 	if u.IsSynced(policy.Schema) {
 		return outcome{retry: u}
 	}
-	if err := w.confirm(ctx, p, policy); err != nil {
+	if err := w.history.confirm(ctx, p, policy); err != nil {
 		return outcome{retry: err}
 	}
 	return outcome{rejection: u.rejection}

@@ -100,7 +100,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		return 0
 	}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
-	if w.awaitRun(ctx, b.ticket, first) != nil || atOnce && w.payForRow(ctx, b.ticket, first.user(), 1) != nil {
+	if w.awaitRun(ctx, b.ticket, first) != nil || atOnce && w.logQuotas.payForRow(ctx, b.ticket, first.user(), 1) != nil {
 		return 0
 	}
 	var worked time.Duration
@@ -114,7 +114,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	} else if b.gainsNothing(policy) {
 		s.grow()
 		return 0
-	} else if mutates && w.payForRow(ctx, b.ticket, first.user(), len(b.writes)) == nil {
+	} else if mutates && w.logQuotas.payForRow(ctx, b.ticket, first.user(), len(b.writes)) == nil {
 		saved, worked = w.mutateTogether(ctx, b)
 	}
 	if saved == 0 {
@@ -151,7 +151,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 		if rejection != nil || ctx.Err() != nil {
 			break
 		}
-		r := w.runPaced(ctx, b.ticket, attempt{
+		r := w.logQuotas.runPaced(ctx, b.ticket, attempt{
 			statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user(), hopeful: true,
 		})
 		if r.err == nil {

@@ -30,19 +30,27 @@ var (
 	errStale        = errors.New("levada apply or a restore has changed the tables or rules, and this node has yet to hear how")
 )
 
-func (w *Writer) ledger() uint32 {
-	if w.config.Ledger == nil {
+// historyGuard holds writes to the history and the ledger that the node follows. Any goroutine may use it.
+type historyGuard struct {
+	pool      *pool
+	ledgerOID func() uint32                    // as Config.Ledger
+	reached   func() (history, version uint64) // as Config.Reached
+	finished  finishedWrites
+}
+
+func (h *historyGuard) ledger() uint32 {
+	if h.ledgerOID == nil {
 		return 0
 	}
-	return w.config.Ledger()
+	return h.ledgerOID()
 }
 
 // expectLedger fails unless the ledger is the one that the node follows, and the seal holds. A connection can outlive a ledger.
-func (w *Writer) expectLedger() statement {
+func (h *historyGuard) expectLedger() statement {
 	return statement{
 		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
 			"FROM levada.expect_seal()",
-		args: [][]byte{strconv.AppendUint(nil, uint64(w.ledger()), 10)},
+		args: [][]byte{strconv.AppendUint(nil, uint64(h.ledger()), 10)},
 	}
 }
 
@@ -105,21 +113,21 @@ func (e *elsewhere) mayLook(history uint64) bool {
 	return true
 }
 
-// checkHistory does for a mutator, which runs on the backend's connection, what the pool does for other writes. It spares
+// check does for a mutator, which runs on the backend's connection, what the pool does for other writes. It spares
 // the first attempt, whose client has only just sent it.
-func (w *Writer) checkHistory(ctx context.Context, user string, again bool) error {
-	if !again || w.pool.history() == 0 {
+func (h *historyGuard) check(ctx context.Context, user string, again bool) error {
+	if !again || h.pool.history() == 0 {
 		return nil
 	}
-	return w.pool.run(ctx, attempt{user: user, patient: true, statements: []statement{w.expectLedger()}}).err
+	return h.pool.run(ctx, attempt{user: user, patient: true, statements: []statement{h.expectLedger()}}).err
 }
 
 // awaitLog returns nil once the node has passed every commit made so far, or there is no more need to wait.
-func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool) error {
-	if w.config.Reached == nil {
+func (h *historyGuard) awaitLog(ctx context.Context, user string, needless func() bool) error {
+	if h.reached == nil {
 		return nil
 	}
-	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
+	r := h.pool.run(ctx, attempt{user: user, statements: []statement{{
 		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0') FROM " + upstream.HeartbeatSQL,
 	}}})
 	var history, now uint64
@@ -131,11 +139,11 @@ func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool
 	defer cancel()
 	// After a failover or a restore, the node's version may be a lost one that is beyond all that Postgres now has.
 	passed := func() bool {
-		from, version := w.config.Reached()
+		from, version := h.reached()
 		return from == history && version > now
 	}
 	for !passed() && !needless() {
-		if follows := w.pool.history(); follows != 0 && follows != history {
+		if follows := h.pool.history(); follows != 0 && follows != history {
 			return errOtherHistory
 		}
 		select {
@@ -151,7 +159,7 @@ func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool
 // client, which is LedgerBehind only once no write can be applied under that id any more, not even after a failover.
 func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol.Error {
 	t := w.ticket(s, 0, min(settled, math.MaxInt64))
-	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.expectLedger(), {
+	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.history.expectLedger(), {
 		sql: "SELECT levada.retire($1, $2, $3, $4, $5)",
 		args: [][]byte{
 			[]byte(t.Client), strconv.AppendUint(nil, t.Settled, 10), strconv.AppendInt(nil, t.Issued.Unix(), 10),
@@ -160,8 +168,8 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 	}}})
 	var lostFrom uint64
 	if r.err == nil && r.verdict == string(protocol.LedgerBehind) {
-		if r.err = w.awaitLog(ctx, s.User, func() bool { return false }); r.err == nil {
-			lostFrom, r.err = w.nextID(ctx, s)
+		if r.err = w.history.awaitLog(ctx, s.User, func() bool { return false }); r.err == nil {
+			lostFrom, r.err = w.history.nextID(ctx, s)
 		}
 	}
 	switch {
@@ -176,8 +184,8 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 }
 
 // nextID returns the id of a client's first write that the ledger lacks.
-func (w *Writer) nextID(ctx context.Context, s Socket) (uint64, error) {
-	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.expectLedger(), {
+func (h *historyGuard) nextID(ctx context.Context, s Socket) (uint64, error) {
+	r := h.pool.run(ctx, attempt{user: s.User, statements: []statement{h.expectLedger(), {
 		sql:  "SELECT coalesce((SELECT last FROM levada.ledger WHERE client = $1), 0) + 1",
 		args: [][]byte{[]byte(s.Client)},
 	}}})
@@ -247,22 +255,22 @@ func (f *finishedWrites) confirm(q *Queue, write finishedWrite, history uint64) 
 	}
 }
 
-func (w *Writer) watchHistory(ctx context.Context) {
+func (h *historyGuard) watch(ctx context.Context) {
 	for ticks := time.Tick(probeGap); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			w.closeStranded(ctx)
+			h.closeStranded(ctx)
 		}
 	}
 }
 
 // closeStranded closes each socket whose last write is not in the history that the node now follows. Its client would wait
 // for that write for ever, and sends it again only on a new socket. After a failure, the next call finds the same writes.
-func (w *Writer) closeStranded(ctx context.Context) {
-	history := w.pool.history()
-	queues, writes := w.finished.outside(history)
+func (h *historyGuard) closeStranded(ctx context.Context) {
+	history := h.pool.history()
+	queues, writes := h.finished.outside(history)
 	if len(queues) == 0 {
 		return
 	}
@@ -271,7 +279,7 @@ func (w *Writer) closeStranded(ctx context.Context) {
 		clients[i] = q.socket.Client
 	}
 	list, _ := json.Marshal(clients) // cannot fail
-	r := w.pool.run(ctx, attempt{patient: true, statements: []statement{{
+	r := h.pool.run(ctx, attempt{patient: true, statements: []statement{{
 		sql: `SELECT json_agg(coalesce(last, 0) ORDER BY place)
 			FROM json_array_elements_text($1) WITH ORDINALITY c(client, place) LEFT JOIN levada.ledger USING (client)`,
 		args: [][]byte{list},
@@ -282,7 +290,7 @@ func (w *Writer) closeStranded(ctx context.Context) {
 	}
 	for i, q := range queues {
 		if reached[i] >= writes[i].id {
-			w.finished.confirm(q, writes[i], history)
+			h.finished.confirm(q, writes[i], history)
 		} else if q.close() {
 			q.socket.Fail(stranded())
 		}

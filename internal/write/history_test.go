@@ -69,13 +69,13 @@ func TestOnlyASocketWhoseWriteWasLostIsClosed(t *testing.T) {
 	f.settle(w, "kept", time.Now(), event(1))
 	kept, keptFailed := f.open(w, "kept")
 	lost, lostFailed := f.open(w, "lost")
-	w.finished.note(kept, finishedWrite{1, real - 1})
-	w.finished.note(lost, finishedWrite{1, real - 1})
-	w.closeStranded(t.Context())
+	w.history.finished.note(kept, finishedWrite{1, real - 1})
+	w.history.finished.note(lost, finishedWrite{1, real - 1})
+	w.history.closeStranded(t.Context())
 	if got := <-lostFailed; got.Code != protocol.Unavailable || len(keptFailed) > 0 {
 		t.Errorf("one socket got %v, and the other %d errors", got, len(keptFailed))
 	}
-	if queues, _ := w.finished.outside(real); len(queues) > 0 {
+	if queues, _ := w.history.finished.outside(real); len(queues) > 0 {
 		t.Error("Postgres would be asked again")
 	}
 }
@@ -84,7 +84,7 @@ func TestAWriteAfterOneThatPostgresLostIsNotBlamedOnItsClient(t *testing.T) {
 	f := newFixture(t)
 	w, real, _ := f.followed()
 	q, failed := f.open(w, "lost")
-	w.finished.note(q, finishedWrite{1, real - 1})
+	w.history.finished.note(q, finishedWrite{1, real - 1})
 	q.Submit(event(2), personOne)
 	if got := <-failed; got.Code != protocol.Unavailable {
 		t.Error(got)
@@ -127,7 +127,7 @@ func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 	f.settle(w, "c", time.Now(), event(1))
 	f.exec(`ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL)`)
 
-	first := ticket{Client: "d", Issued: time.Now(), ID: 1, History: history, Ledger: w.ledger()}
+	first := ticket{Client: "d", Issued: time.Now(), ID: 1, History: history, Ledger: w.history.ledger()}
 	if o := w.reject(t.Context(), first, ledger.ErrRestored, attempt{}); o.ledger != verdictStale {
 		t.Errorf("an id was used: %+v", o)
 	}

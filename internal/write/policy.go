@@ -22,11 +22,11 @@ func (w *Writer) policyFor(schema *row.Schema) (*sqlgen.Policy, error) {
 
 // confirm returns nil if the policy is still the node's once that has passed every commit made so far. Until then, a
 // write that does not fit the node's schema, or Postgres's, may only be on the other side of a migration.
-func (w *Writer) confirm(ctx context.Context, p pending, used *sqlgen.Policy) error {
-	if w.config.Reached == nil {
+func (h *historyGuard) confirm(ctx context.Context, p pending, used *sqlgen.Policy) error {
+	if h.reached == nil {
 		return nil
 	}
-	if err := w.awaitLog(ctx, p.user(), func() bool { return p.schema() != used.Of }); err != nil {
+	if err := h.awaitLog(ctx, p.user(), func() bool { return p.schema() != used.Of }); err != nil {
 		return err
 	}
 	if p.schema() != used.Of {

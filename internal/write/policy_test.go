@@ -105,7 +105,7 @@ func TestAWaitForTheLogEndsWhenTheNodeFollowsAnotherPrimary(t *testing.T) {
 		history.Store(first + 1)
 		return first + 1, math.MaxUint64
 	}})
-	if err := w.awaitLog(f.Context(), "", func() bool { return false }); err != errOtherHistory {
+	if err := w.history.awaitLog(f.Context(), "", func() bool { return false }); err != errOtherHistory {
 		t.Errorf("the wait ended with: %v", err)
 	}
 }

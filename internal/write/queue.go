@@ -144,7 +144,7 @@ func (q *Queue) close() (wasOpen bool) {
 	}
 	q.writer.queued.Add(-int64(len(q.waiting)))
 	q.writer.queuedBytes.Add(-int64(q.bytes))
-	q.writer.finished.forget(q)
+	q.writer.history.finished.forget(q)
 	wasOpen, q.closed, q.waiting, q.bytes = !q.closed, true, nil, 0
 	return wasOpen
 }
@@ -224,7 +224,7 @@ func (q *Queue) finish(id, history uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.closed {
-		q.writer.finished.note(q, finishedWrite{id, history})
+		q.writer.history.finished.note(q, finishedWrite{id, history})
 	}
 }
 
@@ -237,7 +237,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
 	}
-	if refusal != nil && refusal.Code == protocol.WriteGap && q.writer.finished.doubts(q, p.write.ID-1, q.writer.pool.history()) {
+	if refusal != nil && refusal.Code == protocol.WriteGap && q.writer.history.finished.doubts(q, p.write.ID-1, q.writer.pool.history()) {
 		return stranded() // the gap is Postgres's, and this write has met it before closeStranded did
 	}
 	if refusal == nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -74,8 +75,12 @@ func (d *debts) add(user string, debt, sweepEvery time.Duration) time.Duration {
 	return bucket.Owed(now)
 }
 
-// logQuotas is what each owner has lately put in the log.
-type logQuotas struct{ debts }
+// logQuotas is what each owner has lately put in the log. It makes the writes of those wait who have put too much.
+type logQuotas struct {
+	debts
+	pool  *pool
+	paced *atomic.Int64 // counts the waits
+}
 
 // charge returns for how long the owner is then over its quota.
 func (q *logQuotas) charge(owner string, bytes int) time.Duration {
@@ -84,12 +89,12 @@ func (q *logQuotas) charge(owner string, bytes int) time.Duration {
 }
 
 // spend charges for so many bytes, and waits for as long as the owner is over its quota.
-func (w *Writer) spend(ctx context.Context, owner string, bytes int) error {
-	wait := w.logQuotas.charge(owner, bytes)
+func (q *logQuotas) spend(ctx context.Context, owner string, bytes int) error {
+	wait := q.charge(owner, bytes)
 	if wait <= 0 {
 		return nil
 	}
-	w.paced.Add(1)
+	q.paced.Add(1)
 	select {
 	case <-time.After(wait):
 		return nil
@@ -102,26 +107,26 @@ var errOverQuota = errors.New("the user has put too much in the log")
 
 // runPaced runs a write's statements once its user is within its quota, and charges for the rows that they leave behind.
 // Their size is known only afterwards, so the quota is checked at the last moment, when few of the user's writes are running.
-func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
+func (q *logQuotas) runPaced(ctx context.Context, t ticket, a attempt) result {
 	a.statements = append(a.statements, statement{sql: "SELECT pg_catalog.current_setting('levada.written', true)"})
 	a.admit = func(*attempt) error {
-		if w.logQuotas.charge(t.Owner, 0) > 0 {
+		if q.charge(t.Owner, 0) > 0 {
 			return errOverQuota
 		}
 		if a.wears {
-			w.logQuotas.charge(t.Owner, standInBytes)
+			q.charge(t.Owner, standInBytes)
 		}
 		return nil
 	}
 	for {
-		r := w.pool.run(ctx, a)
+		r := q.pool.run(ctx, a)
 		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes*int(1+t.More) { // it is empty if all rows are short
-			w.logQuotas.charge(t.Owner, bytes)
+			q.charge(t.Owner, bytes)
 		}
 		if r.err != errOverQuota {
 			return r
 		}
-		if r.err = w.spend(ctx, t.Owner, 0); r.err != nil {
+		if r.err = q.spend(ctx, t.Owner, 0); r.err != nil {
 			return r
 		}
 	}
@@ -130,11 +135,11 @@ func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
 // payForRow makes a write wait for the long rejections that the client's next writes will log again. It comes before
 // the write, so closing the socket does not escape it. A client that acknowledges at each sampled write escapes it, but
 // then has at most twice sampleEvery rejections in its row, which payForRejection covers.
-func (w *Writer) payForRow(ctx context.Context, t ticket, user string, commits int) error {
+func (q *logQuotas) payForRow(ctx context.Context, t ticket, user string, commits int) error {
 	if (t.ID+t.More)%sampleEvery > t.More || t.Unsettled() <= sampleEvery {
 		return nil
 	}
-	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
+	r := q.pool.run(ctx, attempt{user: user, statements: []statement{{
 		// The results of saved writes count only once. An honest client has one for each write that it sends ahead.
 		sql: `SELECT octet_length(rejected::text) +
 			$2::int * octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code != "saved")')::text)
@@ -145,14 +150,14 @@ func (w *Writer) payForRow(ctx context.Context, t ticket, user string, commits i
 		return r.err
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
-	return w.spend(ctx, t.Owner, max(sampleEvery, commits)*bytes)
+	return q.spend(ctx, t.Owner, max(sampleEvery, commits)*bytes)
 }
 
 // payForRejection makes a rejection wait for the writes that may log it before payForRow sees it.
-func (w *Writer) payForRejection(ctx context.Context, t ticket, why *protocol.Error) error {
+func (q *logQuotas) payForRejection(ctx context.Context, t ticket, why *protocol.Error) error {
 	if why == unclaimed { // it follows every mutator that succeeds, and is then not recorded
 		return nil
 	}
 	bytes := min(len(why.Message), utf8.UTFMax*ledger.MaxRejectionRunes)
-	return w.spend(ctx, t.Owner, rejectionWeight*bytes*int(min(t.Unsettled(), 2*sampleEvery)))
+	return q.spend(ctx, t.Owner, rejectionWeight*bytes*int(min(t.Unsettled(), 2*sampleEvery)))
 }

@@ -45,7 +45,7 @@ func (w *Writer) resolve(ctx context.Context, owner string, p pending, patient b
 	slices.Sort(blocks)
 	list, _ := json.Marshal(blocks) // cannot fail
 	recall := statement{sql: "SELECT levada.recall_ids($1, $2)", args: [][]byte{[]byte(owner), list}}
-	r := w.pool.run(ctx, attempt{user: p.user(), patient: patient, statements: []statement{w.expectLedger(), recall}})
+	r := w.pool.run(ctx, attempt{user: p.user(), patient: patient, statements: []statement{w.history.expectLedger(), recall}})
 	var real map[string]string
 	if r.err == nil {
 		r.err = json.Unmarshal([]byte(r.verdict), &real)

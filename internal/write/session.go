@@ -33,7 +33,7 @@ func (w *Writer) sessionCall(ctx context.Context, p pending, doubt bool) ([]byte
 		return test.Call, nil
 	}
 	r := w.pool.run(ctx, attempt{user: p.user(), patient: doubt, statements: []statement{
-		w.expectLedger(),
+		w.history.expectLedger(),
 		{sql: "SELECT levada.keep_session_test($1, $2, $3)", args: [][]byte{[]byte(test.Name), []byte(test.Text), test.Tables}},
 		{sql: "SELECT levada.has_session($1)", args: [][]byte{test.Call}},
 	}})

@@ -80,10 +80,10 @@ type Writer struct {
 	sessionTests sync.Map // has the name of each that it has stored in Postgres
 
 	succeeded   latestStart // of the writes that were saved
-	finished    finishedWrites
 	interrupted interruptedWrites
 	ownFailures atomic.Int64 // of all writes
 
+	history   historyGuard
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
 
@@ -97,6 +97,8 @@ func New(config Config) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
+	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
+	w.logQuotas = logQuotas{pool: pool, paced: &w.paced}
 	if config.History != nil {
 		pool.history = config.History
 	}
@@ -113,7 +115,7 @@ func (w *Writer) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { w.pool.watchdog.run(ctx) })
-	watching.Go(func() { w.watchHistory(ctx) })
+	watching.Go(func() { w.history.watch(ctx) })
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
 	collectEvery := w.Keeper.CollectEvery()
@@ -214,7 +216,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 
 // renew returns the ticket for an attempt that begins now.
 func (w *Writer) renew(t ticket, write *protocol.Write, schema *row.Schema) ticket {
-	if t.Ledger = w.ledger(); write.Mutator != "" {
+	if t.Ledger = w.history.ledger(); write.Mutator != "" {
 		t.History, t.FirstIDs = w.pool.history(), firstIDs(write)
 	} else if schema != nil {
 		t.Applied = []byte(schema.Applied)
@@ -238,7 +240,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		return outcome{retry: err}
 	}
 	if !patient {
-		if err := w.payForRow(ctx, t, p.user(), 1); err != nil {
+		if err := w.logQuotas.payForRow(ctx, t, p.user(), 1); err != nil {
 			return outcome{retry: err}
 		}
 	}
@@ -251,7 +253,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if rejection := sqlgen.CheckArgs(p.write.Args); rejection != nil {
 			return outcome{rejection: rejection}
 		}
-		err := w.checkHistory(ctx, p.user(), patient)
+		err := w.history.check(ctx, p.user(), patient)
 		if err == nil {
 			t.Session, err = w.sessionCall(ctx, p, patient)
 		}
@@ -276,7 +278,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	}
 	o, misfit := w.runOps(ctx, t, p, policy, patient)
 	if misfit {
-		if err := w.confirm(ctx, p, policy); err != nil {
+		if err := w.history.confirm(ctx, p, policy); err != nil {
 			return outcome{retry: err}
 		}
 	}
@@ -299,7 +301,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		if rejection != nil {
 			return outcome{rejection: rejection}, rejection.Code == protocol.BadWrite
 		}
-		r := w.runPaced(ctx, t, attempt{
+		r := w.logQuotas.runPaced(ctx, t, attempt{
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
 			lingers: p.manner.LockWait > 0, wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
 		})
@@ -351,7 +353,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 
 // reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
 func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
-	if err := w.payForRejection(ctx, t, why); err != nil {
+	if err := w.logQuotas.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
 	}
 	a.statements, a.history = []statement{ofLedger(t.Reject(why))}, t.History

@@ -72,9 +72,9 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 	var head helloHead
 	large, input := len(text) > smallMessageBytes, &h.reader.input
 	if large {
-		err = h.server.decode(input, text, &head)
+		err = h.server.decoder.hello(input, text, &head)
 	} else {
-		err = h.server.decode(input, text, &first)
+		err = h.server.decoder.hello(input, text, &first)
 		head = helloHead{first.Type, first.Token, first.Protocol, protocol.Count(len(first.Queries))}
 	}
 	preparing = head.Type == "prepare" && !h.hadOne
@@ -95,7 +95,7 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 		return nil, false, errGone
 	}
 	if large {
-		if err := h.server.decode(input, text, &first); err != nil {
+		if err := h.server.decoder.hello(input, text, &first); err != nil {
 			return nil, false, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
 		}
 	}

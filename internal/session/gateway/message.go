@@ -5,12 +5,14 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -166,9 +168,15 @@ func (r *reader) nextText(limit int) (text []byte, err error) {
 	return text, err
 }
 
-// decode reads a hello in its turn. It passes over one whose client has given up meanwhile, or a node that fell behind
+// decoder decodes all sessions' messages, and keeps the large ones from taking every core.
+type decoder struct {
+	admission                *admit.Controller
+	largeHello, largeMessage sync.Mutex
+}
+
+// hello reads a hello in its turn. It passes over one whose client has given up meanwhile, or a node that fell behind
 // would spend all its time on those. A large one may take half a second, so those go one at a time beside the rest.
-func (s *Server) decode(from *input, text []byte, into any) error {
+func (d *decoder) hello(from *input, text []byte, into any) error {
 	err := errGone
 	read := func() {
 		if !from.hungUp() {
@@ -176,20 +184,20 @@ func (s *Server) decode(from *input, text []byte, into any) error {
 		}
 	}
 	if len(text) <= smallMessageBytes {
-		s.admission.Decode(from.socket.ctx.Done(), read)
+		d.admission.Decode(from.socket.ctx.Done(), read)
 		return err
 	}
-	s.largeHello.Lock()
-	defer s.largeHello.Unlock()
+	d.largeHello.Lock()
+	defer d.largeHello.Unlock()
 	read()
 	return err
 }
 
-// parse takes large messages one at a time, since Go shares its cores equally among the goroutines that can run.
-func (s *Server) parse(text []byte) (protocol.Message, error) {
+// message takes large messages one at a time, since Go shares its cores equally among the goroutines that can run.
+func (d *decoder) message(text []byte) (protocol.Message, error) {
 	if len(text) > messageUnit {
-		s.largeMessage.Lock()
-		defer s.largeMessage.Unlock()
+		d.largeMessage.Lock()
+		defer d.largeMessage.Unlock()
 	}
 	m, err := protocol.Unmarshal(text)
 	if err != nil {
@@ -221,9 +229,9 @@ func outlineOf(m protocol.Message) outline {
 }
 
 // skim reads the outline of a large message, and keeps nothing else of it.
-func (s *Server) skim(text []byte) (head outline, err error) {
-	s.largeMessage.Lock()
-	defer s.largeMessage.Unlock()
+func (d *decoder) skim(text []byte) (head outline, err error) {
+	d.largeMessage.Lock()
+	defer d.largeMessage.Unlock()
 	if err := protocol.Decode(text, &head); err != nil {
 		return head, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 	}

@@ -134,7 +134,7 @@ func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error)
 			Type string
 			protocol.Have
 		}
-		switch err := c.server.decode(&c.reader.input, text, &m); {
+		switch err := c.server.decoder.hello(&c.reader.input, text, &m); {
 		case err == errGone:
 			return nil, nil, err
 		case err != nil:

@@ -68,7 +68,7 @@ type Server struct {
 
 	pools                             pools
 	unauthenticatedBytes, clientBytes budget
-	largeHello, largeMessage          sync.Mutex
+	decoder                           decoder
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -109,6 +109,7 @@ func New(cfg Config) *Server {
 		Cores: cores.Most(), Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting,
 		Handshake: cfg.patience.signature, Line: cfg.patience.line, Turn: cfg.patience.turn, Node: s.connected,
 	})
+	s.decoder.admission = s.admission
 	if !cfg.portable {
 		var err error
 		if s.poller, err = wire.NewPoller(); err != nil {

@@ -154,20 +154,20 @@ func (c *session) pay(m outline) error {
 // for its user's rate as a text, which counts against the user's memory.
 func (c *session) decodePaid(text []byte) (protocol.Message, error) {
 	if len(text) <= messageUnit {
-		m, err := c.server.parse(text)
+		m, err := c.server.decoder.message(text)
 		if err != nil {
 			return nil, err
 		}
 		return m, c.pay(outlineOf(m))
 	}
-	head, err := c.server.skim(text)
+	head, err := c.server.decoder.skim(text)
 	if err == nil {
 		err = c.pay(head)
 	}
 	if err != nil {
 		return nil, err
 	}
-	m, err := c.server.parse(text)
+	m, err := c.server.decoder.message(text)
 	if err == nil && outlineOf(m).Type != "" && outlineOf(m).Type != head.Type {
 		return nil, protocol.Errorf(protocol.BadMessage, "a message has one type")
 	}

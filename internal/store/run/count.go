@@ -47,7 +47,7 @@ func (x *Index) rank(t *pager.Turn, key []byte) int {
 // countDead returns how many of a set of entries of a leaf are dead at a tick.
 func (x *Index) countDead(t *pager.Turn, number int, entries uint32, tick uint64) int {
 	var l leaf
-	if x.side && x.run.indexes[0].marks.some.Load() || x.run.Pruned() {
+	if x.side && x.run.indexes[0].marks.some.Load() || x.run.Prunes.Any() {
 		x.read(t, &l, number)
 	}
 	return bits.OnesCount32(entries &^ x.run.unpruned(&l, entries&^x.deadAmong(&l, number, entries, tick), tick))

@@ -3,6 +3,7 @@ package run
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -16,32 +17,35 @@ type prune struct {
 	row.Portion
 }
 
-func (r *Run) prunes() []prune {
-	if list := r.pruning.Load(); list != nil {
+// Prunes is what has been pruned from one run. Any goroutine may read it.
+type Prunes struct{ list atomic.Pointer[[]prune] }
+
+func (ps *Prunes) all() []prune {
+	if list := ps.list.Load(); list != nil {
 		return *list
 	}
 	return nil
 }
 
-// Prune has the rows of a portion dead from a tick onwards. It must not be called during a MarkDead or another Prune.
-func (r *Run) Prune(p row.Portion, tick uint64) {
-	r.pruning.Store(new(append(slices.Clone(r.prunes()), prune{tick, p})))
+// Add has the rows of a portion dead from a tick onwards. It must not be called during a MarkDead or another Add.
+func (ps *Prunes) Add(p row.Portion, tick uint64) {
+	ps.list.Store(new(append(slices.Clone(ps.all()), prune{tick, p})))
 }
 
-// Pruned reports whether Prune has been called.
-func (r *Run) Pruned() bool { return r.pruning.Load() != nil }
+// Any reports whether Add has been called.
+func (ps *Prunes) Any() bool { return ps.list.Load() != nil }
 
-// PruneLike repeats what was done to another run after a tick, at which this one was made from it.
-func (r *Run) PruneLike(source *Run, tick uint64) {
-	for _, p := range source.prunes() {
+// AddLike repeats what was done to another run after a tick, at which this one was made from it.
+func (ps *Prunes) AddLike(source *Prunes, tick uint64) {
+	for _, p := range source.all() {
 		if p.tick > tick {
-			r.Prune(p.Portion, p.tick)
+			ps.Add(p.Portion, p.tick)
 		}
 	}
 }
 
 func (r *Run) prunedAt(at Ref, tick uint64) bool {
-	return slices.ContainsFunc(r.prunes(), func(p prune) bool {
+	return slices.ContainsFunc(r.Prunes.all(), func(p prune) bool {
 		cells, _ := r.Row(at)
 		return p.tick <= tick && p.Has(r.Table, cells)
 	})
@@ -49,7 +53,7 @@ func (r *Run) prunedAt(at Ref, tick uint64) bool {
 
 // unpruned returns those of some entries of a leaf whose rows were in no pruned portion at a tick.
 func (r *Run) unpruned(l *leaf, entries uint32, tick uint64) uint32 {
-	for rest := entries; rest != 0 && r.Pruned(); rest &= rest - 1 {
+	for rest := entries; rest != 0 && r.Prunes.Any(); rest &= rest - 1 {
 		if i := bits.TrailingZeros32(rest); r.prunedAt(l.ref(i), tick) {
 			entries &^= 1 << i
 		}
@@ -57,10 +61,10 @@ func (r *Run) unpruned(l *leaf, entries uint32, tick uint64) uint32 {
 	return entries
 }
 
-// AppendPrunes adds to dst the portions that were pruned by a tick, or nothing if there were none.
-func (r *Run) AppendPrunes(dst []byte, tick uint64) []byte {
+// Append adds to dst the portions that were pruned by a tick, or nothing if there were none.
+func (ps *Prunes) Append(dst []byte, tick uint64) []byte {
 	var all row.Portion
-	for _, p := range r.prunes() {
+	for _, p := range ps.all() {
 		if p.tick <= tick {
 			all = append(all, p.Portion...)
 		}
@@ -71,13 +75,13 @@ func (r *Run) AppendPrunes(dst []byte, tick uint64) []byte {
 	return append(dst, all.Text()...)
 }
 
-func (r *Run) setPrunes(text []byte) error {
+func (ps *Prunes) load(table *row.Table, text []byte) error {
 	if len(text) == 0 {
 		return nil
 	}
-	p, err := row.ParsePortion(r.Table, text)
+	p, err := row.ParsePortion(table, text)
 	if err == nil {
-		r.Prune(p, 0)
+		ps.Add(p, 0)
 	}
 	return err
 }

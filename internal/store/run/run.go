@@ -57,8 +57,9 @@ type Ref = uint64
 // Run is an open file.
 type Run struct {
 	Mapping
-	Seal  Seal
-	Table *row.Table
+	Seal   Seal
+	Table  *row.Table
+	Prunes Prunes
 
 	floor     uint64 // no row's version is lower
 	indexes   []Index
@@ -70,7 +71,6 @@ type Run struct {
 	wholeKeys bool         // its filters cannot be asked for the start of a key
 	dead      int
 	doomed    atomic.Int32 // how many sets of its rows are open
-	pruning   atomic.Pointer[[]prune]
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.

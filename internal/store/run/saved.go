@@ -75,7 +75,7 @@ func appendDeaths(dst []byte, deaths []death) []byte {
 	return dst
 }
 
-// SetMarks reads saved marks, and what AppendPrunes wrote, into a run that nobody uses yet.
+// SetMarks reads saved marks, and what Prunes.Append wrote, into a run that nobody uses yet.
 func (r *Run) SetMarks(records, prunes []byte) error {
 	return Guard(func() error {
 		for i, at := 0, 0; at < len(records); i = (i + 1) % len(r.indexes) {
@@ -94,6 +94,6 @@ func (r *Run) SetMarks(records, prunes []byte) error {
 				}
 			}
 		}
-		return r.setPrunes(prunes)
+		return r.Prunes.load(r.Table, prunes)
 	})
 }

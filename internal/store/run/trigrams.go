@@ -187,7 +187,7 @@ func (s *Search) Start(t *pager.Turn, side *Side, hashes []trigram.Hash, tick ui
 		}
 		for i, entries := range s.matches {
 			if number := int(c.firstLeaf) + i; entries != 0 {
-				if entries &^= primary.marks.deadAt(number, tick); side.run.Pruned() {
+				if entries &^= primary.marks.deadAt(number, tick); side.run.Prunes.Any() {
 					primary.read(t, &s.scan.leaf, number)
 					entries = side.run.unpruned(&s.scan.leaf, entries, tick)
 				}
