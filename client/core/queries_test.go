@@ -28,7 +28,7 @@ func (h *harness) retried() (id uint32, waited time.Duration) {
 
 func TestAnOverloadedQueryIsTriedAgainUnderNewIDsWithBackOff(t *testing.T) {
 	h := liveHarness(t)
-	h.config.RetryRefused = true
+	h.queries.retryRefused = true
 	id := uint32(1)
 	for delay := firstRetryDelay; delay < 4*maxRetryDelay; delay *= 2 {
 		h.refuseForLoad(id)
@@ -55,7 +55,7 @@ func TestAnOverloadedQueryIsTriedAgainUnderNewIDsWithBackOff(t *testing.T) {
 
 func TestAWaitingQueryIsLeftOutOfAHelloAndEndsWhenClosed(t *testing.T) {
 	h := liveHarness(t)
-	h.config.RetryRefused = true
+	h.queries.retryRefused = true
 	other := h.open(allNotes)
 	h.queries.open[1].retries, h.queries.open[other].retries = 99, 99 // so that they wait longer than a reconnect takes
 	h.refuseForLoad(1)
@@ -109,7 +109,7 @@ func TestARefusalOfAnyKindStaysShownUntilARetryIsAnswered(t *testing.T) {
 		protocol.OverBudget: 30 * time.Second,
 	} {
 		h := liveHarness(t)
-		h.config.RetryRefused = true
+		h.queries.retryRefused = true
 		id, waited := uint32(1), time.Duration(0)
 		for range 8 {
 			h.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: id, State: protocol.Refused, Code: code}}}, nil)
@@ -146,7 +146,7 @@ func TestQueriesOverTheirBudgetAreRetriedMoreSlowlyTheMoreThereAre(t *testing.T)
 // retriesInAMinute opens so many queries, and refuses every opening.
 func retriesInAMinute(t *testing.T, queries int, code protocol.Code) int {
 	h := liveHarness(t)
-	h.config.RetryRefused = true
+	h.queries.retryRefused = true
 	var refusals []protocol.QueryState
 	refuse := func(id uint32) {
 		refusals = append(refusals, protocol.QueryState{ID: id, State: protocol.Refused, Code: code})
