@@ -48,7 +48,7 @@ Each is one run of 25 to 40 s, named by its main changes. The last column is the
 | large views are paced for all who stand out | 1.85 | 2.3 |
 | weight counts as reads | 1.71 | 1.0 |
 
-[The document](../docs/faults.md#hostile-clients) has the final runs. First loads fell from 5.3–6.0 s to 0.16–0.35 s on Tallyboard, and from 2.8–10.9 s to about 0.1 s on Quaydesk.
+[The document](../lab/fault/README.md#hostile-clients) has the final runs. First loads fell from 5.3–6.0 s to 0.16–0.35 s on Tallyboard, and from 2.8–10.9 s to about 0.1 s on Quaydesk.
 
 **Wrong guesses.**
 

@@ -35,4 +35,4 @@ would have stopped the new leader for good. A session now waits a second at the 
 socket whose hello is still on its way, and connects to the same node again. The first hello arrives, and the node ends the good socket as `replaced`.
 The Go client would stop likewise. We mended the node, which serves both: a socket that was accepted later than the hello's own is told to retry.
 
-[docs/faults.md](../docs/faults.md#the-typescript-client) has the runs.
+[docs/faults.md](../lab/fault/README.md#the-typescript-client) has the runs.

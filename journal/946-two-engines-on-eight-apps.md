@@ -105,7 +105,7 @@ So these runs do not tell the cost of the counts and of human order apart from t
 
 ## Under attack
 
-In these runs, 1% of the clients are [hostile](../docs/faults.md#hostile-clients), 1% lurk, and 1% also connect without a token. The nodes have `--any-query`. There is no warm-up, so the attack's first second counts.
+In these runs, 1% of the clients are [hostile](../lab/fault/README.md#hostile-clients), 1% lurk, and 1% also connect without a token. The nodes have `--any-query`. There is no warm-up, so the attack's first second counts.
 Ledgerwick has 6,667 clients, and Tallyboard has 10,000 at scale 0.1. Each row is one run of a minute with TLS, on 3 cores of an 8-core VM; the VMs differed much in speed. The waits are those of the other clients, in ms, and the bound is 1,000.
 
 | | commit, p99 | open, p99 | first load, p99 | the longest wait | waits over 1 s | refused | KB a client |

@@ -49,9 +49,9 @@ These are the results of one whole soak, of the first runs of the TypeScript cli
 | `migrate-no-trigger+failover-postgres` |  | Q T | 2 of 2 | 4,000 | 6.0 |  | 0 |
 | `migrate-no-trigger+lose-slot` |  | Q T | 2 of 2 | 4,000 | 5.9 |  | 0 |
 | `mixed` | three sequences at once, drawn from the seed | Q T | 2 of 2 | 4,000 | 29.5 |  | 0 |
-| `hostile` | no fault, but [attacks](../docs/faults.md#hostile-clients) | Q T | 2 of 2 | 4,000 |  |  | 0 |
+| `hostile` | no fault, but [attacks](../lab/fault/README.md#hostile-clients) | Q T | 2 of 2 | 4,000 |  |  | 0 |
 | `hostile-declared` | the same, with only declared queries | Q T | 2 of 2 | 4,000 |  |  | 0 |
-| `guests:kill-node` | with [TypeScript clients](../docs/faults.md#the-typescript-client) | Q T | 2 of 2 | 4,000 | 0.3 | 0.2 | 0 |
+| `guests:kill-node` | with [TypeScript clients](../lab/fault/README.md#the-typescript-client) | Q T | 2 of 2 | 4,000 | 0.3 | 0.2 | 0 |
 | `guests:cut-node` |  | Q T | 2 of 2 | 4,000 | 2.6 | 0.2 | 0 |
 | `guests:pause-node` |  | Q T | 2 of 2 | 4,000 | 2.0 | 0.5 | 0 |
 | `guests:wipe-records` |  | Q T | 2 of 2 | 4,000 | 0.7 |  | 0 |
