@@ -58,7 +58,7 @@ func TestManyNewStatementsTakeFewRoundTrips(t *testing.T) {
 
 func TestALongWriteOnASlowLinkIsGivenMoreTimeUntilItArrives(t *testing.T) {
 	f := newFixture(t, "ALTER TABLE doc ALTER title TYPE text; ALTER TABLE doc DROP CONSTRAINT doc_team_title_key")
-	w := &Writer{pool: f.poolBehind(100 * time.Millisecond), log: f.node(Config{}).log}
+	w := newWriter(Config{Log: f.node(Config{}).log}, f.poolBehind(100*time.Millisecond))
 	q, _ := f.open(w, "c")
 	q.Submit(ops(1, `{"update": "doc", "row": {"id": 1, "title": "`+strings.Repeat("x", 40*16<<10)+`"}}`), personOne)
 	f.untilLast("c", "1")

@@ -96,6 +96,10 @@ func New(config Config) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newWriter(config, pool), nil
+}
+
+func newWriter(config Config, pool *pool) *Writer {
 	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
 	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
 	w.logQuotas = logQuotas{pool: pool, paced: &w.paced}
@@ -107,7 +111,7 @@ func New(config Config) (*Writer, error) {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
 		w.backend.watchdog = pool.watchdog
 	}
-	return w, nil
+	return w
 }
 
 // Run watches for silent connections and lost writes, closes idle connections, and collects old ledger rows, until the context ends.
