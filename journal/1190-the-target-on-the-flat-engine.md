@@ -68,5 +68,5 @@ Neither failover was checked against SQL. In the first, ten histories could not 
 
 **The question:** does [a copy within a budget](1130-a-copy-on-disk.md) hold where the disk is really slow? One machine cannot say, since its host may cache the disk. It took three small machines and `scripts/large-copy.sh`, without TLS.
 
-With 7.6 GB on 4 GiB, one core and 3,000 IOPS, [the commit p99 was 146 ms](runs/large-copy-budget.json), where it had been 36 s. No connection was dropped, and no answer was wrong.
+With 7.6 GB on 4 GiB, one core and 3,000 IOPS, [the commit p99 was 146 ms](runs/large-copy-budget.json), where [it had been 36 s](runs/large-copy-slow-disk.json). No connection was dropped, and no answer was wrong.
 Twelve queries were refused as `overloaded` while the 2,000 clients first came, and a first load took 2.2 s at the p99. So the bound of no miss is not met.
