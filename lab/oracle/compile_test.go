@@ -24,7 +24,7 @@ func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 		used, users := query.NewCompiler(schema, rules), map[string]*query.User{}
 		for i := range 40 * len(g.c.Queries) {
 			n := i % len(g.c.Queries)
-			text, params, claims := encode(g.c.Queries[n]), drawParams(g.params[n]), g.claims(g.valueOf(integers))
+			text, params, claims := encode(g.c.Queries[n]), drawParams(g.params[n]), g.values.claims(g.values.valueOf(integers))
 			who := string(encode(claims))
 			if users[who] == nil {
 				users[who] = used.For(rawValues(claims))

@@ -92,12 +92,6 @@ func (a *author) personalize(q object) {
 	}
 }
 
-// stranger returns a sub that few rows have, or none yet.
-func (g *generator) stranger() any {
-	domain := g.domain(integers)
-	return domain[len(domain)-1-g.IntN(min(len(domain), 3))]
-}
-
 // imitate has a client open what another has.
 func (g *generator) imitate(step Step) Step {
 	for _, earlier := range some(g, len(g.c.Steps), g.c.Steps) {

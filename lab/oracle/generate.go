@@ -13,9 +13,9 @@ import (
 // generator draws one case. Every table has the columns id, p and u, so that rules and joins often take the shapes of
 // a real app (a row belongs to a project p and a user u), beside shapes drawn with no plan.
 type generator struct {
-	*rand.Rand
+	dice
 	c       *Case
-	domains map[*palette][]any // few values, so that rows collide
+	values  valueSource
 	members *Table
 	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
 	// there, and the other cases seldom get there.
@@ -55,8 +55,13 @@ func Generate(seed uint64) *Case {
 }
 
 // newGenerator draws the tables, rules, users and queries.
+func blankGenerator(seed, stream uint64) *generator {
+	d := dice{rand.New(rand.NewPCG(seed, stream))}
+	return &generator{dice: d, c: &Case{Seed: seed}, values: valueSource{d, map[*palette][]any{}}}
+}
+
 func newGenerator(seed uint64) *generator {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
+	g := blankGenerator(seed, 1)
 	g.narrow, g.large = g.chance(20), g.chance(4)
 	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
 	if g.hasTokens() {
@@ -66,9 +71,9 @@ func newGenerator(seed uint64) *generator {
 	g.rules()
 	g.populate()
 	for range 1 + g.IntN(4) {
-		g.c.Users = append(g.c.Users, g.claims(cmp.Or(g.existing(g.members)["u"], g.valueOf(integers))))
+		g.c.Users = append(g.c.Users, g.values.claims(cmp.Or(g.existing(g.members)["u"], g.values.valueOf(integers))))
 		if g.personal {
-			g.c.Users = append(g.c.Users, g.claims(g.stranger()))
+			g.c.Users = append(g.c.Users, g.values.claims(g.values.stranger()))
 		}
 	}
 	for range 1 + g.IntN(5) {
@@ -110,53 +115,10 @@ func (g *generator) knobs() {
 	}
 }
 
-func pick[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
-
-func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
-
-// some returns up to n of the options, in a random order.
-func some[T any](g *generator, n int, options []T) (chosen []T) {
-	for _, i := range g.Perm(len(options))[:min(n, len(options))] {
-		chosen = append(chosen, options[i])
-	}
-	return chosen
-}
-
-func (g *generator) domain(p *palette) []any {
-	if g.domains[p] == nil {
-		g.domains[p] = some(g, pick(g, 2, 3, 3, 4, 4, 5, 8), p.values)
-	}
-	return g.domains[p]
-}
-
-// valueOf favours the first values of a domain, as real data has its hot projects.
-func (g *generator) valueOf(p *palette) any {
-	domain := g.domain(p)
-	return domain[min(g.IntN(len(domain)), g.IntN(len(domain)+1))]
-}
-
-func (g *generator) cell(c *Column) any {
-	if c.Nullable && g.chance(20) {
-		return nil
-	}
-	if c.Name == "id" {
-		return pick(g, g.domain(integers)...)
-	}
-	return g.valueOf(c.palette())
-}
-
-func (g *generator) column(name string, p *palette) Column {
-	c := Column{Name: name, Type: pick(g, p.types...), Labels: p.labels, Nullable: g.chance(40)}
-	if slices.ContainsFunc(p.wide, func(v any) bool { return slices.Contains(g.domain(p), v) }) {
-		c.Type = p.types[0]
-	}
-	return c
-}
-
 func (g *generator) tables() {
-	g.domains[integers] = some(g, pick(g, 3, 4, 5, 6, 8, 12), integers.values)
+	g.values.domains[integers] = some(g, pick(g, 3, 4, 5, 6, 8, 12), integers.values)
 	if g.large {
-		g.domains[integers] = some(g, len(integers.values), integers.values)
+		g.values.domains[integers] = some(g, len(integers.values), integers.values)
 	}
 	project := pick(g, integers, integers, pick(g, orderedPalettes...))
 	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
@@ -166,16 +128,16 @@ func (g *generator) tables() {
 	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
 		name += strconv.FormatUint(g.c.Seed, 10) // so that cases can share a database
 		t := &Table{Name: name}
-		t.Columns = []Column{g.column("id", integers), g.column("p", project), g.column("u", integers)}
+		t.Columns = []Column{g.values.column("id", integers), g.values.column("p", project), g.values.column("u", integers)}
 		for _, name := range []string{"a", "b", "c"}[:g.IntN(4)] {
-			t.Columns = append(t.Columns, g.column(name, pick(g, others...)))
+			t.Columns = append(t.Columns, g.values.column(name, pick(g, others...)))
 		}
 		var ordered []string
 		for _, c := range t.Columns {
 			ordered = append(ordered, c.Name)
 		}
 		if g.chance(25) || g.c.Seed >= FirstNestedSeed {
-			t.Columns = append(t.Columns, g.column("j", pick(g, unorderedPalettes[0], pick(g, unorderedPalettes...))))
+			t.Columns = append(t.Columns, g.values.column("j", pick(g, unorderedPalettes[0], pick(g, unorderedPalettes...))))
 		}
 		t.Columns = some(g, len(t.Columns), t.Columns)
 		t.Key = pick(g, []string{"id"}, []string{"id"}, []string{"p", "u"}, []string{"p", "id"}, []string{"id", "u"},
@@ -219,28 +181,6 @@ func (g *generator) addIndex(t *Table, columns []string, order []any, only ...[]
 	}
 }
 
-// claims has sub, and for the types in use mostly a value and a list, under the type's name.
-func (g *generator) claims(sub any) object {
-	claims := object{"sub": sub}
-	for _, p := range orderedPalettes {
-		if g.domains[p] != nil && g.chance(85) {
-			claims[p.types[0]], claims[p.types[0]+"s"] = g.valueOf(p), g.listOf(p)
-		}
-	}
-	return claims
-}
-
-func (g *generator) listOf(p *palette) []any {
-	list := []any{}
-	for range pick(g, 0, 1, 2, 2, 3, 3, 4) {
-		list = append(list, pick(g, g.domain(p)...))
-	}
-	if g.chance(10) {
-		list = append(list, nil)
-	}
-	return list
-}
-
 func (g *generator) populate() {
 	g.model = newModel(g.c)
 	var first []Op
@@ -250,7 +190,7 @@ func (g *generator) populate() {
 			rows *= 10
 		}
 		for range rows {
-			first = append(first, Op{Table: t.Name, Put: g.row(t)})
+			first = append(first, Op{Table: t.Name, Put: g.values.row(t)})
 		}
 	}
 	g.add(Step{Do: doCommit, Ops: first})
@@ -279,7 +219,7 @@ func (g *generator) changeBack(client int) {
 	there, back := Step{Do: doCommit}, Step{Do: doCommit}
 	for _, t := range g.c.Tables {
 		for _, r := range some(g, 3, g.db[t.Name]) {
-			there.Ops = append(there.Ops, Op{Table: t.Name, Put: g.edit(t, r.values)})
+			there.Ops = append(there.Ops, Op{Table: t.Name, Put: g.values.edit(t, r.values)})
 			back.Ops = append(back.Ops, Op{Table: t.Name, Put: r.values})
 		}
 	}
@@ -321,7 +261,7 @@ func (g *generator) fill(step Step) Step {
 			return g.imitate(step)
 		}
 	case doClaims:
-		step.Values = g.claims(g.c.Users[step.Client]["sub"])
+		step.Values = g.values.claims(g.c.Users[step.Client]["sub"])
 	case doCrash:
 		step.N, step.Back = g.IntN(2), g.IntN(4)
 	case doWait:
@@ -349,30 +289,14 @@ func (g *generator) finds(q, params, claims object) bool {
 	return len(newReference(g.c, g.db, binding{params, claims}).results(q, nil)) > 0
 }
 
-func (g *generator) row(t *Table) object {
-	values := object{}
-	for i := range t.Columns {
-		values[t.Columns[i].Name] = g.cell(&t.Columns[i])
-	}
-	return values
-}
-
 func (g *generator) existing(t *Table) object {
 	if len(g.db[t.Name]) == 0 {
-		return g.row(t)
+		return g.values.row(t)
 	}
 	return maps.Clone(pick(g, g.db[t.Name]...).values)
 }
 
-func (g *generator) edited(t *Table) object { return g.edit(t, g.existing(t)) }
-
-func (g *generator) edit(t *Table, values object) object {
-	values = maps.Clone(values)
-	for _, c := range some(g, pick(g, 1, 1, 1, 2), t.Columns) {
-		values[c.Name] = g.cell(&c)
-	}
-	return values
-}
+func (g *generator) edited(t *Table) object { return g.values.edit(t, g.existing(t)) }
 
 func keyOf(t *Table, values object) object {
 	key := object{}
@@ -391,9 +315,9 @@ func (g *generator) ops() []Op {
 	remove := Op{Table: t.Name, Delete: keyOf(t, old)}
 	switch n := g.IntN(100); {
 	case n < 32:
-		return []Op{{Table: t.Name, Put: g.row(t)}}
+		return []Op{{Table: t.Name, Put: g.values.row(t)}}
 	case n < 70:
-		return []Op{{Table: t.Name, Delete: remove.Delete, Put: g.edit(t, old)}}
+		return []Op{{Table: t.Name, Delete: remove.Delete, Put: g.values.edit(t, old)}}
 	case n < 84:
 		return []Op{remove}
 	case n < 88:
@@ -409,14 +333,14 @@ func (g *generator) ops() []Op {
 // toggle deletes every row with some value in a column, or adds a few if there is none.
 func (g *generator) toggle(t *Table) (ops []Op) {
 	name := pick(g, "p", "u")
-	value := g.valueOf(t.column(name).palette())
+	value := g.values.valueOf(t.column(name).palette())
 	for _, r := range g.db[t.Name] {
 		if r.values[name] == value {
 			ops = append(ops, Op{Table: t.Name, Delete: keyOf(t, r.values)})
 		}
 	}
 	for more := ops == nil; more; more = g.chance(60) {
-		values := g.row(t)
+		values := g.values.row(t)
 		values[name] = value
 		ops = append(ops, Op{Table: t.Name, Put: values})
 	}
@@ -427,7 +351,7 @@ func (g *generator) toggle(t *Table) (ops []Op) {
 func (g *generator) moveFamily() (ops []Op) {
 	name := pick(g, "id", "p", "p", "u")
 	p := g.members.column(name).palette()
-	from, to := g.valueOf(p), g.valueOf(p)
+	from, to := g.values.valueOf(p), g.values.valueOf(p)
 	for _, t := range g.c.Tables {
 		for _, r := range g.db[t.Name] {
 			if r.values[name] == from {

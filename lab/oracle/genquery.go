@@ -159,7 +159,7 @@ func (a *author) selective(t *Table, depth int) any {
 	c := pick(a.generator, a.orderedColumns(t)...)
 	test := []any{c.Name, "=", a.operand(&c)}
 	if a.chance(25) {
-		test = []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
+		test = []any{c.Name, "in", a.vary(func() any { return a.values.listOf(c.palette()) })}
 	}
 	a.addIndex(t, []string{c.Name}, nil, a.predicate(t, object{"where": test})...)
 	return test
@@ -230,7 +230,7 @@ func (a *author) predicate(t *Table, q object) (only [][]any) {
 			continue
 		}
 		p, op := t.column(test[0]).palette(), pick(a.generator, "=", "!=", "<", "<=", ">", ">=", "in", "is", "is not")
-		value := a.valueOf(p)
+		value := a.values.valueOf(p)
 		if slices.ContainsFunc(p.values, func(v any) bool { return v == test[2] }) && a.chance(70) {
 			value = test[2]
 		}
@@ -239,7 +239,7 @@ func (a *author) predicate(t *Table, q object) (only [][]any) {
 		}
 		switch op {
 		case "in":
-			value = []any{value, a.valueOf(p), a.valueOf(p)}
+			value = []any{value, a.values.valueOf(p), a.values.valueOf(p)}
 		case "is", "is not":
 			value = nil
 		}
@@ -361,7 +361,7 @@ func (a *author) test(c *Column) any {
 	case a.chance(25):
 		return []any{c.Name, "in", []any{a.operand(c), a.operand(c)}}
 	}
-	return []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
+	return []any{c.Name, "in", a.vary(func() any { return a.values.listOf(c.palette()) })}
 }
 
 func (a *author) operand(c *Column) any {
@@ -372,7 +372,7 @@ func (a *author) operand(c *Column) any {
 		if a.chance(2) || c.Nullable && a.chance(5) {
 			return nil
 		}
-		return a.valueOf(c.palette())
+		return a.values.valueOf(c.palette())
 	})
 }
 

@@ -53,7 +53,7 @@ func (c *Column) element() *Column { return &Column{Type: strings.TrimSuffix(c.T
 func (a *author) testInside(c *Column) any {
 	if c.Type != "jsonb" {
 		p := c.element().palette()
-		operand := pick[any](a.generator, a.vary(func() any { return a.listOf(p) }), []any{a.operand(c.element())},
+		operand := pick[any](a.generator, a.vary(func() any { return a.values.listOf(p) }), []any{a.operand(c.element())},
 			[]any{a.operand(c.element())}, object{"auth": p.types[0] + "s"})
 		return []any{c.Name, pick(a.generator, "contains", "overlaps"), operand}
 	}

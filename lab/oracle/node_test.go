@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -92,7 +91,7 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 // reindex makes and drops indexes until it is stopped. That changes no answer, but each is a migration, and a simulated
 // node cannot have one built.
 func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Counts) (stop func()) {
-	conn, g := pgtest.Connect(t, url), &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
+	conn, g := pgtest.Connect(t, url), blankGenerator(*firstSeed, 2)
 	stopping, made := make(chan struct{}), 0
 	var running sync.WaitGroup
 	running.Go(func() {

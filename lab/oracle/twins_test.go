@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -157,7 +156,7 @@ func compareTwins(cases [2]Case, runs [2]*Report, dir string) (failure *Failure)
 
 // spyCase has one user, rules that hide much, queries that ask about private columns, and mostly small budgets.
 func spyCase(seed uint64) *Case {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 3)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
+	g := blankGenerator(seed, 3)
 	g.narrow = g.chance(15)
 	g.personal = !g.narrow && g.chance(50)
 	g.tables()
@@ -165,13 +164,13 @@ func spyCase(seed uint64) *Case {
 	walled := g.chance(25)
 	for _, t := range g.c.Tables {
 		for i, p := range []*palette{integers, texts, t.column("p").palette()} {
-			t.Columns = append(t.Columns, g.column(privateColumns[i], p))
+			t.Columns = append(t.Columns, g.values.column(privateColumns[i], p))
 		}
 	}
 	g.populate()
-	g.c.Users = []object{g.claims(g.existing(g.members)["u"])}
+	g.c.Users = []object{g.values.claims(g.existing(g.members)["u"])}
 	if walled {
-		g.c.Users[0]["tenant"] = g.valueOf(g.members.column("p").palette())
+		g.c.Users[0]["tenant"] = g.values.valueOf(g.members.column("p").palette())
 		for _, t := range g.c.Tables {
 			g.c.Rules[t.Name] = object{"and": []any{wall, pick(g, true, true, g.c.Rules[t.Name])}}
 		}
@@ -181,7 +180,7 @@ func spyCase(seed uint64) *Case {
 		q := g.c.Queries[len(g.c.Queries)-1]
 		if g.personal && g.chance(50) { // few that are drawn blindly may have a common view
 			t := g.c.table(q["from"])
-			q["where"] = []any{"p", "=", g.valueOf(t.column("p").palette())}
+			q["where"] = []any{"p", "=", g.values.valueOf(t.column("p").palette())}
 			delete(q, "related")
 		}
 		g.pry(q, nil)
@@ -208,7 +207,7 @@ func (g *generator) hideMentions() {
 	g.c.Rules = object{t.Name: object{"not": object{"exists": object{"from": g.members.Name, "on": object{"id": "id"}, "where": isMine}}}}
 	g.c.Knobs.Rows, g.c.Knobs.Bytes, g.c.Knobs.Unshared = 1+g.IntN(5), 0, false
 	for i := range g.c.Queries {
-		guess := []any{"x", pick(g, "=", "<=", ">="), g.valueOf(integers)}
+		guess := []any{"x", pick(g, "=", "<=", ">="), g.values.valueOf(integers)}
 		g.c.Queries[i] = object{"from": t.Name, "where": guess, "related": object{"mine": object{"from": t.Name, "where": isMine}}}
 	}
 }
@@ -254,7 +253,7 @@ func (g *generator) pry(q object, parent *Table) {
 	}
 	private := t.column(pick(g, privateColumns...))
 	if g.chance(40) {
-		test := pick[any](g, a.test(private), []any{private.Name, "=", g.valueOf(private.palette())},
+		test := pick[any](g, a.test(private), []any{private.Name, "=", g.values.valueOf(private.palette())},
 			[]any{"x", pick(g, "=", "!="), object{"auth": "sub"}})
 		q["where"] = object{pick(g, "and", "and", "and", "or"): []any{where(q), test}}
 	}
@@ -328,7 +327,7 @@ func withOtherValues(c *Case, counts Counts) *Case {
 	for _, op := range hidden {
 		if serial, ok := op.Put["serial"].(json.Number); ok {
 			n, _ := serial.Int64()
-			g := &generator{Rand: rand.New(rand.NewPCG(uint64(n), 4))} // so that a smaller case has the same twin
+			g := blankGenerator(uint64(n), 4) // so that a smaller case has the same twin
 			before := maps.Clone(op.Put)
 			g.redraw(op.Put, c.table(op.Table), c.Queries)
 			for _, name := range privateColumns { // a case that is being shrunk may have taken one out of its family
