@@ -21,6 +21,9 @@ Embedding such a group, or turning its methods into functions, would lower the c
 | `gateway.Server` | 37 | 34 | the decoder |
 | `check.translation` | 36 | 35 | a statement's arguments |
 
+**Cost.** The engine's parts are fields of their owner, so `BenchmarkOpeningViews` and `BenchmarkRepairingViews` allocate as often as before.
+In four alternating runs on one core of a very busy machine, the first took 4.2 to 5.5 s of processor time before and 4.3 to 6.0 s after. The second took 5.7 to 8.7 s before and 5.2 to 7.6 s after. That noise would hide a change of a tenth.
+
 **What stays wide.** `row.Type` (46) and `query.Cond` (37) are values. Their methods all read the same few fields, so they have no part to take out. `hub.Group` (37) has its parts already, and passes events between them.
 
 **What is not separate yet.** The router, judge, counter, flusher and check of ids have their own fields, but keep a pointer to their owner, whose reader, lock or findings they need. So none can be tested alone.
