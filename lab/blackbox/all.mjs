@@ -1,6 +1,6 @@
 #!/usr/bin/env node
 // The standard pass, from the project's root: `all.mjs SEED`, or `all.mjs SEED plants` to see that each planted bug is caught.
-// CHECK_JOBS runs go at once, on the ports from CHECK_PORT, a hundred for each.
+// CHECK_JOBS runs go at once, on the ports from CHECK_PORT, a hundred for each. CHECK_ONLY is a pattern for the flags of the runs to make.
 import { spawn, spawnSync } from "node:child_process";
 import { chmodSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
@@ -9,13 +9,15 @@ import { fileURLToPath } from "node:url";
 const RUN = fileURLToPath(new URL("run", import.meta.url));
 const HUNG_MS = 15 * 60000; // a run that takes so long is ended, and counts as one that could not run
 const seed = Number(process.argv[2] ?? 1),
-  plants = process.argv[3] === "plants";
+  plants = process.argv[3] === "plants",
+  only = new RegExp(process.env.CHECK_ONLY ?? "");
 const jobs = Number(process.env.CHECK_JOBS ?? Math.min(Math.max(availableParallelism() >> 2, 2), 8)),
   port = Number(process.env.CHECK_PORT ?? 22000);
 
 // Each run has its flags, and then its version of Postgres. Its seed decides on the event trigger and on the tailers.
 const MIGRATIONS =
   "add-column,drop-column,rename-column,rewrite-column,rewrite-key,rewrite-rule-column,rewrite-members,index,apply-rules,reword-rules,apply-queries";
+const LOSSY = '--standby async --settings {"failover_may_lose_writes":true}';
 const RUNS = [
   [
     "--reloads --seconds 110 --in-order --faults drain-node,rolling-restart,old-node-disk,wipe-node,wipe-records,drop-slot,greedy-queries,apply-queries,apply-rules,roll-back-postgres,long-silence-node-log",
@@ -38,9 +40,7 @@ const RUNS = [
     "--reloads --seconds 70 --calm 5 --clients 20 --overlap 2 --in-order --faults roll-back-postgres,apply-rules,roll-back-postgres,kill-all-nodes,roll-back-postgres,isolate-node,roll-back-postgres-unseen,apply-queries",
   ],
   ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover"],
-  [
-    '--reloads --seconds 40 --calm 3 --clients 12 --standby async --faults failover --settings {"failover_may_lose_writes":true}',
-  ],
+  [`--reloads --seconds 40 --calm 3 --clients 12 ${LOSSY} --faults failover`],
   [
     "--seconds 60 --calm 5 --clients 20 --locale icu --in-order --faults long-strand-node,strand-node-and-restart-others",
   ],
@@ -62,6 +62,16 @@ const RUNS = [
   ["--scene dumps --seconds 45 --trigger no", "17"],
   ["--scene pending --seconds 20"],
   ["--scene replicas --seconds 40"],
+  [
+    `--reloads --seconds 70 --calm 3 --clients 12 ${LOSSY} --in-order --faults failover-and-kill-scanner,drop-slot-and-kill-scanner,failover-and-kill-all-nodes,failover-and-cut-scanner`,
+  ],
+  ["--scene bulk --seconds 95"],
+  ["--scene presence"],
+  ["--scene sessions --seconds 50"],
+  ["--scene cold --seconds 30"],
+  ["--scene edits --seconds 35"],
+  ["--scene search --seconds 30"],
+  ["--scene guards --seconds 35"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = [
@@ -92,11 +102,15 @@ const PLANTS = {
   "needless-rewind": "keeps-the-epoch",
   "refused-token": "convergence",
   "refused-query": "no-needless-refusal",
+  "kept-fork": "one-version aggregates",
+  "forgotten-fork": "one-version aggregates",
 };
 // These need faults. The image of Postgres is taken first, so the restore takes the apply back.
 const RESTORED = "--overlap 2 --in-order --faults roll-back-postgres";
 const PLANT_FAULTS = {
   "lost-save": "--standby sync --faults failover --seconds 20",
+  "kept-fork": `${LOSSY} --faults lossy-failover`,
+  "forgotten-fork": `${LOSSY} --faults failover-and-kill-all-nodes`,
   "wide-closure": `${RESTORED},apply-rules`,
   "kept-query": `${RESTORED},apply-queries`,
   ...Object.fromEntries(
@@ -126,6 +140,22 @@ const SCENE_PLANTS = {
   "refused-query": ["words --seconds 4 --faults none", "no-needless-refusal"],
   "open-diary": ["hostile --faults trespass", "only-readable-rows"],
   stalled: ["hostile --faults trespass", "delays-only-itself"],
+  "carried-write": ["shared --seconds 6 --faults none", "write-rules-hold"],
+  "kept-abort": ["bulk --seconds 4 --faults none", "one-version"],
+  "kept-savepoint": ["bulk --seconds 4 --faults none", "one-version"],
+  "trusted-stream": ["bulk --seconds 20 --faults kill-all-tailers-and-undo", "one-version"],
+  "cold-skip": ["cold --seconds 6 --faults none", "one-version"],
+  "stale-edit": ["edits --seconds 25 --faults lose-patches", "no-wrong-patch one-version"],
+  "no-edits": ["edits --seconds 4 --faults none", "sends-little"],
+  "unguarded-write": ["sessions --seconds 1 --faults ban-unheard", "session-ends"],
+  "endless-session": ["sessions --seconds 1 --faults ban", "session-ends"],
+  "open-room": ["presence", "only-admitted"],
+  ghosts: ["presence", "gone-in-time"],
+  "no-secret": ["guards --seconds 1 --faults none", "keeps-secrets"],
+  "synced-remark": ["guards --seconds 1 --faults none", "only-named-columns"],
+  "endless-token": ["guards --seconds 6 --faults none", "only-good-tokens"],
+  "open-fees": ["search --seconds 4 --faults none", "only-readable-cells"],
+  "one-family": ["search --seconds 4 --faults none", "only-needed-cells"],
 };
 
 // The promises of PROMISES.md that each verdict covers.
@@ -134,27 +164,28 @@ const COVERS = {
   "at-most-once": "B1 2 31 D3 D29",
   "saved-is-kept": "B1 B15 3 39",
   "in-order": "19",
-  "one-version": "B2 B9 B10 B13 4 5 13 23 24 35 36 37 46 52 57 60 61 63 66 81 D1 D15 D47",
+  "one-version":
+    "B2 B9 B10 B13 4 5 13 23 24 33 35 36 37 46 52 57 60 61 63 66 74 81 82 96 D1 D15 D33 D34 D36 D38 D47 D68 D69 D71",
   "only-forward": "B2 6",
   "within-a-second": "B3 7",
   "no-wrong-patch": "B3 B12 8",
   "rejected-shown": "B4 9",
   "rejected-has-no-effect": "20 D6",
-  "right-outcome": "21 27 30 61 62 69",
+  "right-outcome": "21 27 30 61 62 69 72",
   "refused-alone": "B5 10",
   "no-needless-refusal": "46 69 71 77",
   "declared-only": "71 D23",
   "no-needless-resync": "B8 B11 16 69",
-  "keeps-the-epoch": "45 69",
+  "keeps-the-epoch": "37 45 69",
   "only-needed-rows": "B11 B14 11",
-  "only-readable-rows": "17 24 61 D11 D12",
+  "only-readable-rows": "17 24 61 74 D11 D12",
   aggregates: "79",
   pages: "60",
   "real-ids": "75 D4 D5",
   "catch-up": "76",
   "hands-over": "34",
   "caught-up-first": "B15 D22",
-  convergence: "22 26 41 65 D14 D16 D17 D18 D21",
+  convergence: "22 26 41 65 84 D14 D16 D17 D18 D21",
   "says-so": "34 44",
   "majority-goes-on": "41",
   "whole-or-nothing": "3 31",
@@ -162,23 +193,33 @@ const COVERS = {
   "no-lost-update": "D9",
   "untouched-stays": "33",
   "queued-is-sent": "26 57 59 D29",
-  "write-rules-hold": "21",
+  "write-rules-hold": "21 D70",
   "nothing-carries-over": "21",
   "delays-only-itself": "40 D52",
   "bounded-memory": "40 68",
-  "only-named-columns": "D40 83",
+  "only-named-columns": "50 83 D40",
   "named-columns-arrive": "83",
   "writes-wait": "8 26 85 D55",
   "fresh-ids": "86 D57",
   "no-made-up-values": "D60",
   "never-holds-up": "D63",
   "awaits-the-standby": "39",
+  "session-ends": "95",
+  "sends-little": "96",
+  "only-admitted": "97",
+  "gone-in-time": "98",
+  "moves-in-time": "D72",
+  "only-readable-cells": "80",
+  "only-needed-cells": "80",
+  "keeps-secrets": "67",
+  "only-good-tokens": "24 51",
+  "spares-postgres": "15",
   "no-crash": "B15",
   storage: "59",
   harness: "none: the check doubts its own record",
 };
 
-const runs = plants
+const all = plants
   ? [
       ...Object.keys(PLANTS).map((name) => [
         `${SMALL} --plant ${name} ${PLANT_FAULTS[name] ?? "--faults none"}`,
@@ -192,6 +233,7 @@ const runs = plants
       ]),
     ]
   : [CROWD, ...RUNS];
+const runs = all.filter(([flags]) => only.test(flags));
 for (const version of new Set(runs.map((run) => run[1] ?? ""))) {
   if (spawnSync(RUN, ["--prepare"], { stdio: "inherit", env: { ...process.env, CHECK_PG: version } }).status !== 0)
     process.exit(2);
@@ -242,7 +284,7 @@ async function lane(k, end = runs.length) {
   }
 }
 
-lane(0, plants ? 0 : 1)
+lane(0, runs[0] === CROWD ? 1 : 0)
   .then(() => Promise.all(Array.from({ length: jobs }, (_, k) => lane(k))))
   .then(() => {
     if (!plants)

@@ -31,17 +31,46 @@ var (
 	firstSeed = flag.Int("seed", 2+rand.N(900), "the first seed; by default a new one")
 	jobs      = flag.Int("jobs", max(1, runtime.GOMAXPROCS(0)/4), "how many trials to run at once")
 	logs      = flag.String("logs", "bin/mutants", "the folder for the output of each trial")
+	plant     = flag.String("plant", "", "try nothing, but build the server with the bug in this file")
+	planted   = flag.String("o", "bin/levada-with-a-bug", "where -plant puts that server")
 )
 
 func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := tryAll(ctx)
+	run := tryAll
+	if *plant != "" {
+		run = buildPlant
+	}
+	err := run(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutants:", err)
 		os.Exit(1)
 	}
+}
+
+func buildPlant(ctx context.Context) error {
+	m, err := loadPlant(*plant)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "mutant-build-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	return m.build(ctx, dir, *planted)
+}
+
+// build keeps the edited sources in dir.
+func (m *mutant) build(ctx context.Context, dir, program string) error {
+	root, rootErr := os.Getwd()
+	overlay, err := m.writeOverlay(root, dir)
+	if err := errors.Join(rootErr, err); err != nil {
+		return err
+	}
+	return trials[m.trial].build(ctx, overlay, program)
 }
 
 func tryAll(ctx context.Context) error {
@@ -94,13 +123,8 @@ func (m *mutant) try(ctx context.Context) (verdicts []string, err error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	root, rootErr := os.Getwd()
-	overlay, err := m.writeOverlay(root, dir)
-	if err := errors.Join(rootErr, err); err != nil {
-		return nil, err
-	}
 	t, program := trials[m.trial], filepath.Join(dir, "levada")
-	if err := t.build(ctx, overlay, program); err != nil {
+	if err := m.build(ctx, dir, program); err != nil {
 		return nil, err
 	}
 	var wrongSeeds []int

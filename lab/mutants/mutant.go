@@ -69,16 +69,31 @@ func parseMutant(name string, text []byte) (m *mutant, err error) {
 	if _, known := trials[m.trial]; !known || m.expect == nil {
 		return nil, errors.New(`it needs a line "trial: NAME", with a name from trial.go, and a line "expect: PATTERN"`)
 	}
-	for files := archive.Files; len(files) > 0 || len(m.edits) == 0; files = files[2:] {
+	m.edits, err = parseEdits(archive.Files)
+	return m, err
+}
+
+func parseEdits(files []txtar.File) (edits []edit, _ error) {
+	for ; len(files) > 0 || len(edits) == 0; files = files[2:] {
 		if len(files) < 2 || !strings.HasPrefix(files[0].Name, "replace ") || files[1].Name != "with" {
 			return nil, errors.New(`it needs pairs of sections "-- replace FILE --" and "-- with --"`)
 		}
-		m.edits = append(m.edits, edit{
+		edits = append(edits, edit{
 			file: strings.TrimPrefix(files[0].Name, "replace "),
 			old:  strings.TrimSpace(string(files[0].Data)), new: strings.TrimSpace(string(files[1].Data)),
 		})
 	}
-	return m, nil
+	return edits, nil
+}
+
+// loadPlant reads a bug of the black-box check, which has its own trials and verdicts.
+func loadPlant(file string) (*mutant, error) {
+	archive, err := txtar.ParseFile(file)
+	if err != nil {
+		return nil, err
+	}
+	edits, err := parseEdits(archive.Files)
+	return &mutant{name: strings.TrimSuffix(filepath.Base(file), ".txtar"), edits: edits}, err
 }
 
 // firedVariable names, in the environment of a trial, the file that a bug makes when it first fires.
@@ -117,7 +132,7 @@ func (m *mutant) writeOverlay(root, dir string) (string, error) {
 			sources[file] = string(text)
 		}
 		if n := strings.Count(sources[file], e.old); n != 1 {
-			return "", fmt.Errorf("%s has this text %d times, not once; fit lab/mutants/bugs/%s.txtar to the code:\n%s",
+			return "", fmt.Errorf("%s has this text %d times, not once; fit bugs/%s.txtar to the code:\n%s",
 				e.file, n, m.name, e.old)
 		}
 		sources[file] = strings.Replace(sources[file], e.old, e.new, 1)

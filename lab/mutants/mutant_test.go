@@ -40,6 +40,22 @@ func TestEveryMutantStillFitsTheCode(t *testing.T) {
 	}
 }
 
+func TestEveryPlantOfTheBlackBoxCheckStillHasItsPlace(t *testing.T) {
+	files, _ := filepath.Glob("../blackbox/bugs/*.txtar")
+	if len(files) == 0 {
+		t.Fatal("there is none")
+	}
+	for _, file := range files {
+		m, err := loadPlant(file)
+		if err == nil {
+			_, err = m.writeOverlay("../..", t.TempDir())
+		}
+		if err != nil {
+			t.Errorf("%s: %v", file, err)
+		}
+	}
+}
+
 func TestOnlyABugThatFiredAndFailedAsExpectedIsCaught(t *testing.T) {
 	bug, control := &mutant{expect: regexp.MustCompile("promise 4"), edits: []edit{{}}}, &mutant{}
 	for _, c := range []struct {

@@ -1,9 +1,7 @@
-// Fifty users move in one room, twenty times a second, on three nodes. Then some lose access, and things fail.
-import { levada, sign, sleep } from "../app.mjs";
-import { until } from "../process.mjs";
-import { say, scene } from "../scene.mjs";
+// Fifty users move in one room, twenty times a second, on three nodes. Then one loses access, and things fail.
+import { levada, sleep } from "../app.mjs";
+import { RECOVERY_MS, stage } from "../stage.mjs";
 import { PlainSocket } from "../wire.mjs";
-const { createClient, queries } = await levada("client");
 const { enterRoom } = await levada("client", "presence");
 
 const USERS = 50;
@@ -12,13 +10,6 @@ const CURRENT_MS = 100;
 const GONE_MS = 10_000;
 const REVOKED_MS = 1000;
 
-const more = {
-  sql: `create table canvas (id int primary key, stamp float8 not null); insert into canvas values (1, 0);
-    create table painter (id int primary key); insert into painter select generate_series(1, 100);`,
-  tables: { canvas: {}, painter: {} },
-  rules: { canvas: { read: true, room: { exists: { from: "painter", where: ["id", "=", { auth: "sub" }] } } } },
-};
-
 const quantile = (ms, q) => Math.round(10 * Float64Array.from(ms).sort()[Math.floor(q * (ms.length - 1))]) / 10;
 const summary = (ms) => ({ n: ms.length, p50: quantile(ms, 0.5), p99: quantile(ms, 0.99), max: quantile(ms, 1) });
 
@@ -26,92 +17,100 @@ let lags = { moves: [], commits: [] };
 /** For each user, when it made each of its moves. */
 const movedAt = {};
 
-function join(schema, user, url) {
-  const token = sign({ sub: user, level: 0, exp: Math.floor(Date.now() / 1000) + 3600 });
-  const device = { user: `${user}`, heardAt: 0 };
-  class Socket extends PlainSocket {
+function join(s, user, url) {
+  const member = { user: `${user}`, heardAt: 0 };
+  class WebSocket extends PlainSocket {
     emit(event, data, binary) {
-      if (event === "message" && !binary && data.includes('"members"')) device.heardAt = performance.now();
+      if (event === "message" && !binary && data.includes('"members"')) member.heardAt = performance.now();
       return super.emit(event, data, binary);
     }
   }
-  const client = createClient({ url, schema, user, token, WebSocket: Socket, connectOnServer: true, log() {} });
-  client
-    .watch(queries(schema).canvas.one())
-    .subscribe(({ data }) => data?.stamp && lags.commits.push(performance.now() - data.stamp));
-  const room = enterRoom(client, { table: "canvas", key: { id: 1 }, state: { move: 0 } });
+  const d = s.device(user, { url, WebSocket });
+  d.watch("canvas", s.q.canvas, "select stamp from canvas", ({ stamp }) => {
+    if (stamp) lags.commits.push(performance.now() - stamp);
+    return stamp;
+  });
+  const room = enterRoom(d.client, { table: "canvas", key: { id: 1 }, state: { move: 0, by: member.user } });
   const seen = {};
   // A move that was skipped counts until a later one is shown.
   room.subscribe(({ others }) => {
     const now = performance.now();
-    for (const { user, state } of others)
+    for (const { user, state } of others) {
+      if (state.by !== user) d.wrong("only-admitted", `the state of user ${state.by} is shown as that of ${user}`);
       for (seen[user] ??= state.move; seen[user] < state.move;) lags.moves.push(now - movedAt[user][seen[user]++]);
+    }
   });
   movedAt[user] = [];
-  const move = () => room.set({ move: movedAt[user].push(performance.now()), x: 1234, y: 567 });
-  return Object.assign(device, { room, move });
+  const move = () => room.set({ move: movedAt[user].push(performance.now()), by: member.user, x: 1234, y: 567 });
+  return Object.assign(member, { room, move });
 }
 
-/** Returns how long it takes until each of these devices shows just the others, each once, and sees them move. */
-async function agree(what, devices) {
+/** Returns how long it takes until each of these members shows just the others, each once, and sees them move. */
+function agree(s, ms, promise, what, members) {
   const began = performance.now();
   const isCurrent = ({ user, state }) => movedAt[user][state.move - 1] > began;
-  const everybody = `${devices.map(({ user }) => user).sort()}`;
+  const everybody = `${members.map(({ user }) => user).sort()}`;
   const agrees = ({ user, room: { current } }) =>
     `${[user, ...current.others.map(({ user }) => user)].sort()}` === everybody && current.others.every(isCurrent);
-  await until(what, async () => devices.every(agrees));
-  const ms = Math.round(performance.now() - began);
-  say(`${what}: ${ms} ms`);
-  return ms;
+  return s.within(ms, promise, `agreeing on the room after ${what}`, () => members.every(agrees));
 }
 
-async function measure(c, seconds) {
+async function measure(s, seconds) {
   lags = { moves: [], commits: [] };
-  const db = await c.pg.connect("postgres", c.pg.primary.port);
   for (const end = Date.now() + 1000 * seconds; Date.now() < end; await sleep(20))
-    await db.query(`update canvas set stamp = ${performance.now()}`);
-  await db.end();
+    await s.run(`update canvas set stamp = ${performance.now()}`);
   return { move_ms: summary(lags.moves), commit_ms: summary(lags.commits) };
 }
 
-await scene({ more }, async (c) => {
-  const schema = c.generate();
-  // The first three know only one node each.
-  const devices = Array.from({ length: USERS }, (_, i) => join(schema, 1 + i, c.urls[i] ?? c.urls));
-  const without = (i) => devices.toSpliced(i, 1);
-  await until("all to enter", async () => devices.every(({ room }) => room.current.others.length === USERS - 1));
-  const still = await measure(c, 8);
-  devices.forEach(({ move }, i) => setTimeout(() => setInterval(move, MOVE_MS), i));
-  await agree("all move", devices);
-  const moving = await measure(c, 15);
+await stage({
+  sql: `create table canvas (id int primary key, stamp float8 not null); call oracle.record('canvas'); insert into canvas values (1, 0);
+    create table painter (id int primary key); insert into painter select generate_series(1, 100);`,
+  rules: {
+    canvas: { read: true, room: { exists: { from: "painter", where: ["id", "=", { auth: "sub" }] } } },
+    painter: {},
+  },
+  recorded: ["canvas"],
 
-  const ms = {};
-  await c.sql("delete from painter where id = 10");
-  ms.revoked = await agree("a user loses access", without(9));
-  await sleep(2 * REVOKED_MS);
-  const leaked = performance.now() - devices[9].heardAt < 2 * REVOKED_MS;
-  await c.sql("insert into painter values (10)");
-  ms.granted = await agree("the user has access again", devices);
+  async play(s) {
+    const { c } = s;
+    // The first three know only one node each.
+    const all = Array.from({ length: USERS }, (_, i) => join(s, 1 + i, c.urls[i] ?? c.urls));
+    const without = (i) => all.toSpliced(i, 1);
+    const recover = (what) => agree(s, RECOVERY_MS, "convergence", what, all);
+    const outlast = (what, members) => (s.struck++, agree(s, GONE_MS, "gone-in-time", what, members));
+    await s.within(RECOVERY_MS, "convergence", "entering", () =>
+      all.every(({ room }) => room.current.others.length === USERS - 1),
+    );
+    const still = await measure(s, 8);
+    all.forEach((member, i) => setTimeout(() => (member.timer = setInterval(member.move, MOVE_MS)), i));
+    await recover("the first moves");
+    const moving = await measure(s, 15);
+    if (!(moving.move_ms.p99 <= CURRENT_MS)) s.wrong("moves-in-time", `p99 is ${moving.move_ms.p99} ms`);
 
-  await c.nodes[0].stop();
-  ms.node_killed = await agree("a node is killed", without(0));
-  c.nodes[0].start();
-  await agree("it is back", devices);
-  c.nodes[1].signal("SIGSTOP");
-  ms.node_paused = await agree("a node is paused", without(1));
-  c.nodes[1].signal("SIGCONT");
-  await agree("it goes on", devices);
-  for (const log of c.logs) {
-    log.signal("SIGSTOP");
-    ms[`${log.name}_paused`] = await agree("a log server is paused", devices);
-    log.signal("SIGCONT");
-    await sleep(3000);
-  }
-  const inTime =
-    moving.move_ms.p99 <= CURRENT_MS && ms.revoked <= REVOKED_MS && Math.max(...Object.values(ms)) <= GONE_MS;
-  const crashes = c.all.flatMap((proc) => proc.crashes).length;
-  return [
-    inTime && !leaked && !crashes,
-    JSON.stringify({ ...moving, still_commit_ms: still.commit_ms, leaked, crashes, ms }),
-  ];
+    const ms = {};
+    await c.sql("delete from painter where id = 10");
+    ms.revoked = await agree(s, REVOKED_MS, "only-admitted", "a user lost access", without(9));
+    await sleep(2 * REVOKED_MS);
+    if (performance.now() - all[9].heardAt < 2 * REVOKED_MS)
+      s.wrong("only-admitted", "user 10 heard of the room after losing access");
+    await c.sql("insert into painter values (10)");
+    ms.granted = await outlast("the user had access again", all);
+
+    await c.nodes[0].stop();
+    ms.node_killed = await outlast("a node was killed", without(0));
+    c.nodes[0].start();
+    await recover("it was back");
+    c.nodes[1].signal("SIGSTOP");
+    ms.node_paused = await outlast("a node was paused", without(1));
+    c.nodes[1].signal("SIGCONT");
+    await recover("it went on");
+    for (const log of c.logs) {
+      log.signal("SIGSTOP");
+      ms[`${log.name}_paused`] = await outlast(`${log.name} was paused`, all);
+      log.signal("SIGCONT");
+      await sleep(3000);
+    }
+    for (const { timer } of all) clearInterval(timer);
+    Object.assign(s.figures, moving, { still_commit_ms: still.commit_ms, ms });
+  },
 });
