@@ -329,6 +329,7 @@ export async function stage({
   if (recovered)
     await Promise.all(
       alive.map(async (d) => {
+        if (d.user === null) return; // it is signed out, and so has no catchUp
         if (await Promise.race([d.client.catchUp().then(() => sleep(0)), sleep(RECOVERY_MS).then(() => true)]))
           return d.wrong("convergence", "its last catchUp took over 60 s");
         d.look();

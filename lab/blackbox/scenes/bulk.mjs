@@ -63,7 +63,7 @@ await stage({
           insert into crate select i, ${lane}, 0, i % 499 = 0 from generate_series(2 - ${lane}, 20000, 2) i on conflict do nothing;
           savepoint part; update crate set n = n + 1000 where ${own} and id % 5 <> ${++begun[lane] % 5};
           delete from crate where ${own} and id % 11 = ${rng.int(0, 10)}`);
-        const said = await meanwhile();
+        const said = await meanwhile(db);
         await db.query(ENDINGS[ending](lane));
         return said;
       } finally {
@@ -90,11 +90,15 @@ await stage({
 
     const rng = random(`${flags.seed} jobs`),
       other = faults(c, rng);
-    // The slot is confirmed past the job's rows before the fault, and the next tailer has them again before the job ends.
-    const amid = (fault) => () =>
-      sleep(2000)
-        .then(other[fault])
-        .finally(() => sleep(3000));
+    // The slot is confirmed past the job's rows before the fault, so Postgres spills them when it decodes them again.
+    // More rows then make it stream those, and it may fail to report their rollback.
+    const amid = (fault) => async (db) => {
+      await sleep(2000);
+      const said = await other[fault]();
+      await db.query("savepoint more; update crate set n = n + 50 where lane = 0 and id % 3 = 0");
+      await sleep(3000);
+      return said;
+    };
     const own = Object.fromEntries(
       STRIKES.map(([ending, fault]) => [
         `${fault}-and-${ending}`,
