@@ -232,7 +232,9 @@ class Stage {
   /** Waits for what a promise needs, and returns how long that took. */
   async within(ms, promise, what, test) {
     const from = Date.now();
-    await until(what, async () => test(), ms).catch(() => test() || this.wrong(promise, `${what} took over ${ms} ms`));
+    await until(what, async () => test(), ms).catch(
+      async () => (await test()) || this.wrong(promise, `${what} took over ${ms} ms`),
+    );
     return Date.now() - from;
   }
 

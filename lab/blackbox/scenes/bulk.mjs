@@ -1,7 +1,7 @@
 // Large transactions stay open, so that Postgres streams them. They commit, abort or undo a part, while tailers and nodes die.
 import { levada, random, sleep } from "../app.mjs";
 import { faults } from "../faults.mjs";
-import { flags, stage } from "../stage.mjs";
+import { RECOVERY_MS, flags, stage } from "../stage.mjs";
 const { count, sum } = await levada("client", "aggregates");
 
 const LANES = [0, 1];
@@ -86,14 +86,16 @@ await stage({
       const { staged_commits_total: staged = 0 } = await c.metrics(rng.pick(c.nodes));
       s.figures.most_staged_by_a_node = Math.max(s.figures.most_staged_by_a_node, staged);
     });
-    await s.within(60000, "harness", "staging a commit", () => s.figures.most_staged_by_a_node > 0 && jobs > 3);
+    await s.within(RECOVERY_MS, "harness", "staging a commit", () => s.figures.most_staged_by_a_node > 0 && jobs > 3);
 
     const rng = random(`${flags.seed} jobs`),
       other = faults(c, rng);
     // The slot is confirmed past the job's rows before the fault, so Postgres spills them when it decodes them again.
     // More rows then make it stream those, and it may fail to report their rollback.
     const amid = (fault) => async (db) => {
-      await sleep(2000);
+      const [{ lsn }] = await c.sql("select pg_current_wal_insert_lsn() lsn"),
+        confirmed = `select from pg_replication_slots where not temporary and confirmed_flush_lsn > '${lsn}'`;
+      await s.within(RECOVERY_MS, "convergence", "confirming the slot", async () => (await c.sql(confirmed)).length);
       const said = await other[fault]();
       await db.query("savepoint more; update crate set n = n + 50 where lane = 0 and id % 3 = 0");
       await sleep(3000);
