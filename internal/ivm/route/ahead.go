@@ -27,10 +27,7 @@ func (x *Index[V]) fetchBuckets(keys []Key) {
 // fetchOwners is fetchBuckets, and also starts to fetch the first few owners that have each key.
 func (x *Index[V]) fetchOwners(changed []changeKey) {
 	var room [keysAtOnce]Key
-	keys, spans := room[:min(len(changed), keysAtOnce)], make([]mapped.Span, 0, 8*keysAtOnce)
-	for i := range keys {
-		keys[i] = changed[i].key
-	}
+	keys, spans := firstKeys(&room, changed), make([]mapped.Span, 0, 8*keysAtOnce)
 	x.fetchBuckets(keys)
 	for _, key := range keys {
 		b, guard := x.bucketOf(key)
@@ -44,4 +41,12 @@ func (x *Index[V]) fetchOwners(changed []changeKey) {
 		guard.Unlock()
 	}
 	mapped.Fetch(spans...)
+}
+
+func firstKeys(room *[keysAtOnce]Key, of []changeKey) []Key {
+	keys := room[:min(len(of), keysAtOnce)]
+	for i := range keys {
+		keys[i] = of[i].key
+	}
+	return keys
 }

@@ -79,9 +79,10 @@ func (x *Index[V]) makeRoom(b *bucket, s *stripe) {
 	}
 }
 
+// isRegistered also reports true for the key of an owner that has gone, until a lookup has cleared that out.
 func (x *Index[V]) isRegistered(key Key) bool {
 	bucket, guard := x.bucketOf(key)
 	guard.Lock()
 	defer guard.Unlock()
-	return slices.ContainsFunc(bucket.all(), func(r registration) bool { return r.check == uint32(key>>32) && x.isLive(r.owner) })
+	return slices.ContainsFunc(bucket.all(), func(r registration) bool { return r.check == uint32(key>>32) })
 }

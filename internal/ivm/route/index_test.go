@@ -117,3 +117,27 @@ func TestALargeTickMakesNoKeyForAChangeThatNoPlanCaresFor(t *testing.T) {
 		}
 	}
 }
+
+func TestARowIsSplitOnlyForTheViewsThatMayLookInsideIt(t *testing.T) {
+	doc := storetest.IntTable("doc", 1, []string{"board", "body"})
+	doc.Columns[1].Type = row.Type{Kind: row.JSON, Name: "jsonb"}
+	byTag := NewTemplate(Template{Table: doc, Columns: []int{0}, Inside: &Inside{Column: 1, Path: []string{"tags"}}})
+	x := NewIndex[string](4)
+	x.AddTemplates([]*Template{byTag})
+	on := func(board int) row.Row { return storetest.IntRow(board).Append(row.Cell(`{"tags": [1, 2, 3]}`)) }
+	whole := byTag.Key(rows.Hasher{}, byTag.AppendValues(nil, on(7)), 0)
+	x.Add(x.NewOwner("view"), []Key{whole, byTag.MemberKey(rows.Hasher{}, doc.Type(1).Members(on(7).Cell(1), []string{"tags"}, 3).Cell(0), whole)})
+
+	for board, want := range map[int]struct{ keys, sorted, hits int }{7: {3, 1, 1}, 8: {1, 0, 0}} {
+		var got hits
+		var c Cursor[string]
+		b := change(doc, nil, on(board))
+		b.Apart = []*row.Table{doc}
+		x.Begin(b)
+		keys := x.StartApart(&c, b, b.Apart, 0, 1)
+		sorted := len(c.keys)
+		if x.Match(&c, &got, 100); keys != want.keys || sorted != want.sorted || len(got) != want.hits {
+			t.Errorf("a row of board %d has %d keys, of which %d are sorted, and %d hits; want %v", board, keys, sorted, len(got), want)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	if t.Children != nil {
 		return k.splitByChildren(keys, t.Children, r)
 	}
-	if t.Inside == nil {
+	if t.Inside == nil || k.isRegistered != nil && !k.isRegistered(keys[start].key) { // each view of a member has this key too
 		return keys
 	} else if t.Inside.Words != nil {
 		return k.splitByWords(keys, t, r)

@@ -73,6 +73,10 @@ func (x *Index[V]) Start(c *Cursor[V], b *Batch) (work int) {
 // runs of more than one.
 func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from, to int) (work int) {
 	c.room = b.appendKeys(c.room[:0], selection{from, to, tables, b.templates}, x.isRegistered)
+	made := len(c.room)
+	if slices.ContainsFunc(tables, b.Splits) { // nobody searches for most of a row's words, and sorting costs more than a look
+		c.room = x.keepRegistered(c.room)
+	}
 	slices.SortFunc(c.room, func(p, q changeKey) int {
 		if p.key != q.key {
 			return cmp.Compare(p.key, q.key)
@@ -80,7 +84,22 @@ func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from,
 		return cmp.Compare(p.point, q.point)
 	})
 	c.batch, c.keys, c.apart = b, c.room, true
-	return len(c.keys)
+	return made
+}
+
+// keepRegistered drops the keys that no view has.
+func (x *Index[V]) keepRegistered(keys []changeKey) []changeKey {
+	kept := keys[:0]
+	for some := range slices.Chunk(keys, keysAtOnce) {
+		var room [keysAtOnce]Key
+		x.fetchBuckets(firstKeys(&room, some))
+		for _, k := range some {
+			if x.isRegistered(k.key) {
+				kept = append(kept, k)
+			}
+		}
+	}
+	return kept
 }
 
 func (c *Cursor[V]) nextRun() (run Run) {
