@@ -134,8 +134,8 @@ func TestARelationThatARuleDeniesToAFewIsSharedByAllOthers(t *testing.T) {
 }
 
 // crowdOfOwnViews gives 5,000 users a view each that every change of notice 0 reaches, and returns the last in the line.
-func crowdOfOwnViews(t *testing.T) (*node, *device) {
-	n := newNode(t, slowReads(20))
+func crowdOfOwnViews(t *testing.T, tune ...func(*Config)) (*node, *device) {
+	n := newNode(t, append(tune, slowReads(20))...)
 	n.notices(10_000)
 	var last *device
 	for person := range 5000 {
@@ -194,6 +194,27 @@ func TestAnOrdinaryCommitThatComesWhileItsViewIsHeldIsNotLeftInTheLine(t *testin
 	n.advance(n.op(row.Update, "notice", 9999, 8))
 	n.slowest(d)
 	atMost(t, "repairs before its patch", n.stats.Repairs-repairs, 100)
+}
+
+// The list has to pass over some notices to find its next row. That takes several slices, and is within what its users may have.
+func TestALongRepairDoesNotWaitForTheBulkRepairsOfOthers(t *testing.T) {
+	for _, c := range []struct{ users, passed int }{{1, 150}, {100, 4000}} {
+		t.Run(fmt.Sprint(c.users, " users"), func(t *testing.T) {
+			n, _ := crowdOfOwnViews(t, func(c *Config) { c.Views.Env.Tuning.SliceWork = 60 })
+			var readers []*device
+			for person := range c.users {
+				readers = append(readers, n.connect(10_000+person))
+				readers[person].open(`{"from": "notice", "where": {"or": [["id", "=", 1], ["value", ">", {"param": "p"}]]}, "limit": 1}`, c.passed)
+			}
+			n.wait(time.Minute)
+			n.advance(n.op(row.Update, "notice", 0, 7))
+			n.runFor(time.Millisecond)
+			repairs := n.stats.Repairs
+			n.advance(n.op(row.Delete, "notice", 1))
+			n.slowest(readers...)
+			atMost(t, "of 5,000 bulk repairs, those before its patch", n.stats.Repairs-repairs, int64(c.passed/8))
+		})
+	}
 }
 
 // crowdThatGainsAccess has 600 users with five lists each, of projects that they are all about to join.

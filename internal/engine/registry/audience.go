@@ -70,20 +70,23 @@ func (a *audience) Users() int {
 	return len(users)
 }
 
-// account returns who pays for the view's next task: the subscriber that paid last, until that is in debt.
+// account returns who pays for the view's next task: the subscriber that paid last, until that is strained.
 func (a *audience) account(class sched.Class, now time.Duration) *sched.Client {
-	const mostAsked = 64
+	const fewAsked, mostAsked = 8, 64 // the latter only to find one who is not in debt
 	if a.crowd == nil {
 		return a.only[0].Payer(class)
 	}
 	var best *sched.Client
-	for range min(len(a.subscribers()), mostAsked) {
+	for asked := range min(len(a.subscribers()), mostAsked) {
 		c := a.crowd.paying().Payer(class)
-		if c.Debt(now) == 0 {
+		if c.Strain(now) == 0 {
 			return c
 		}
-		if a.crowd.payer++; best == nil || c.Debt(now) < best.Debt(now) {
+		if a.crowd.payer++; best == nil || c.Strain(now) < best.Strain(now) {
 			best = c
+		}
+		if asked >= fewAsked && best.Debt(now) == 0 {
+			break
 		}
 	}
 	return best

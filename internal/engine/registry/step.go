@@ -161,12 +161,18 @@ func (s *step) Run(run *sched.Run) {
 }
 
 // SliceEnded follows each slice of the view's task. If that is now paused, all that it holds counts as its user's
-// memory, since every user may have several such tasks.
+// memory, since every user may have several such tasks. And the next slice of a repair may go to another user's account.
 func (v *View) SliceEnded() {
-	if v.task.Begun() && v.state != ended && v.body.running != nil {
+	if !v.task.Begun() || v.state == ended {
+		return
+	}
+	if v.body.running != nil {
 		size := v.body.running.Size()
 		v.task.Holds(size)
 		v.setSize(max(v.Size(), size+viewSize))
+	}
+	if v.state != empty {
+		v.reviewPayer()
 	}
 }
 

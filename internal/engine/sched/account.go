@@ -39,6 +39,10 @@ type Account struct {
 // Debt returns for how long the account's tasks will still come after those of users who have kept to their share.
 func (a *Account) Debt(now time.Duration) time.Duration { return max(a.paidUntil-now, 0) }
 
+// Strain is like Debt, but counts from when half of the user's credit is gone. Work that another user could pay for should stop
+// there, or the user would be in debt by the time of the patch that it leads to.
+func (a *Account) Strain(now time.Duration) time.Duration { return a.Debt(now - credit/2) }
+
 // Heavy reports whether the user has lately taken far more than its share.
 func (a *Account) Heavy(now time.Duration) bool { return a.Debt(now) > deepDebt }
 
@@ -76,7 +80,7 @@ func (c *Client) Prefetch() { mapped.Prefetch(c.Account, 2) }
 // owesLess reports whether a task would be due sooner for this client than for another.
 func (c *Client) owesLess(now time.Duration, other *Client) bool {
 	if c.Account != other.Account {
-		return c.Debt(now) < other.Debt(now) || c.isPrompt(now)
+		return c.Strain(now) < other.Strain(now) || c.isPrompt(now)
 	}
 	return max(c.paidUntil, now) < other.paidUntil
 }
