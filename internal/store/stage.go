@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -94,7 +95,9 @@ func (g *Stage) Add(ops []row.Op) error {
 }
 
 // unfit hides the kind of its cause: what is damage in a commit may only show that a stage has been rolled back.
-func unfit(cause error) error { return fmt.Errorf("%w: %v", ErrUnfit, cause) }
+func unfit(cause error) error {
+	return fmt.Errorf("%w: %s", ErrUnfit, strings.Replace(cause.Error(), ErrDamaged.Error()+": ", "", 1))
+}
 
 func (g *Stage) apply(pieces []row.Transaction) (rest []row.Transaction, _ error) {
 	tick, err := g.own.apply(pieces)

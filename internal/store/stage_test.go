@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -248,7 +249,8 @@ func TestAStageThatDoesNotFitLeavesTheCopyWhole(t *testing.T) {
 	f := newStageFixture(t)
 	stage := f.stage(t, nil)
 	defer stage.Close()
-	if err := stage.Add(f.ops(row.Insert, 999, 1001, "twice")); !errors.Is(err, ErrUnfit) || errors.Is(err, ErrDamaged) {
+	if err := stage.Add(f.ops(row.Insert, 999, 1001, "twice")); !errors.Is(err, ErrUnfit) || errors.Is(err, ErrDamaged) ||
+		strings.Contains(err.Error(), "damaged") {
 		t.Fatalf("the piece gave %v", err)
 	}
 	f.checkStore(t, f.Store)
