@@ -41,7 +41,7 @@ prepare-race:
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
 STAGES = test-e2e:7 test-ts:6 race-timed:4 test-busy:4 race-store:3 known:4 race-upstream:4 \
-	test-lab:4 test-upstream:4 test-timed:3 test-release:3 race-lab:4 race-write:2 race-follow:3 race-go:3 test-go:3 \
+	test-lab:5 test-upstream:4 test-timed:3 test-release:3 race-lab:4 race-write:2 race-follow:3 race-go:3 test-go:3 \
 	test-huge:3 lint:2 upgrade:2
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
@@ -81,7 +81,7 @@ test-busy: prepare
 test-go: prepare
 	$(TEST_ENV) $(GO_TEST) -p $(call at_least,2,$(CORES) / 2) $$($(OTHERS) | grep -Ev '$(TIMED)|$(BUSY)')
 test-lab: prepare
-	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,3,$(CORES)) ./cmd/levada-lab
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,2,$(CORES) - 1) ./cmd/levada-lab
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 test-e2e: prepare
@@ -103,7 +103,7 @@ RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENAB
 race: prepare prepare-race
 	@$(SIDE_BY_SIDE) $(RACE_STAGES)
 race-store:
-	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race ./internal/store
+	$(RACE_ENV) $(GO_TEST) -race ./internal/store
 race-go:
 	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|/internal/store$$')
 # The detector makes these busy too, so each gets a core.

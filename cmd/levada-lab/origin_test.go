@@ -19,6 +19,7 @@ func TestAReportNamesTheCommitThatTheLinkerWasGivenOrWarns(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv("GIT_CEILING_DIRECTORIES", filepath.Dir(dir))
+	t.Setenv("GOFLAGS", "-trimpath=false") // with it, Go records no flags of the linker
 	for stamp, want := range map[string]report.Origin{
 		"": {}, "abc123": {Commit: "abc123"}, "abc123-dirty": {Commit: "abc123", Modified: true},
 	} {
