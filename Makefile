@@ -2,7 +2,7 @@
 
 .PHONY: build packages prepare dev release lint known mutants soak check upgrade browser docs postgres programs
 .PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-release
-.PHONY: race prepare-race race-upstream race-timed race-store race-go race-lab race-write race-follow
+.PHONY: race prepare-race race-upstream race-timed race-busy race-go race-lab race-write race-follow
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -40,9 +40,8 @@ prepare-race:
 
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
-STAGES = test-e2e:7 test-ts:6 race-timed:4 test-busy:4 race-store:3 known:4 race-upstream:4 \
-	test-lab:5 test-upstream:4 test-timed:3 test-release:3 race-lab:4 race-write:2 race-follow:3 race-go:3 test-go:3 \
-	test-huge:3 lint:2 upgrade:2
+STAGES = race-busy:4 test-ts:6 test-busy:4 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
+	race-timed:3 test-release:3 race-go:3 race-write:2 race-lab:3 race-follow:3 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
 
@@ -60,10 +59,11 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 # Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
 UPSTREAM = ./internal/pg/upstream
-TIMED = /internal/(changelog|engine|follow|session/gateway|node|session/record|pg/.*|write.*)$$
-BUSY = /(lab/oracle|internal/(engine/(hub|group)|ivm|ivm/.*|store))$$
+TIMED = /internal/(changelog|follow|session/gateway|node|session/record|pg/.*|write.*)$$
+BUSY = /(lab/oracle|internal/(engine|engine/(hub|group)|ivm|ivm/.*|store))$$
 OTHERS = go list ./... | grep -Ev '/(e2e|pg/upstream|cmd/levada-lab)$$'
 ROOMY = -parallel $(call at_least,2,$(CORES) / 4)
+TIMED_AT_ONCE = -p $(call at_least,2,$(CORES) / 2) $(ROOMY)
 SHARDED = scripts/shard.sh $(call at_least,3,$(CORES) * 3 / 4)
 
 # What .ci/run does.
@@ -93,7 +93,7 @@ test-huge: prepare
 test-upstream: prepare
 	$(TEST_ENV) $(SHARDED) $(GO_TEST) $(ROOMY) $(UPSTREAM)
 test-timed: prepare
-	$(TEST_ENV) $(GO_TEST) -p $(call at_least,2,$(CORES) * 3 / 4) $(ROOMY) ./internal/write $$($(OTHERS) | grep -E '$(TIMED)')
+	$(TEST_ENV) $(GO_TEST) $(TIMED_AT_ONCE) ./internal/write ./internal/follow $$($(OTHERS) | grep -E '$(TIMED)')
 
 # The race detector, on the packages that have goroutines, and on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
@@ -102,13 +102,12 @@ CONCURRENT = $(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev
 RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENABLED=1 GORACE=halt_on_error=1
 race: prepare prepare-race
 	@$(SIDE_BY_SIDE) $(RACE_STAGES)
-race-store:
-	$(RACE_ENV) $(GO_TEST) -race ./internal/store
+race-busy:
+	$(RACE_ENV) $(GO_TEST) -race $$($(CONCURRENT) | grep -E '$(BUSY)')
 race-go:
-	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|/internal/store$$')
-# The detector makes these busy too, so each gets a core.
+	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|$(BUSY)')
 race-timed:
-	$(RACE_ENV) $(GO_TEST) -race -p $(CORES) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
+	$(RACE_ENV) $(GO_TEST) -race $(TIMED_AT_ONCE) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
 # These bound the time to replace a connection and write again, which other packages on the same cores would use up.
 race-write:
 	$(RACE_ENV) $(GO_TEST) -race ./internal/write

@@ -2,7 +2,13 @@ module github.com/levada-sync/levada
 
 go 1.26.0
 
-ignore node_modules
+ignore (
+	// Tests make and remove folders in these, which would fail a ./... that is being expanded.
+	./bin
+	./packages/solid/scratch
+	./scratch
+	node_modules
+)
 
 require (
 	github.com/MicahParks/jwkset v0.11.4

@@ -14,13 +14,16 @@ var (
 	declaredFormat = regexp.MustCompile(`(?m)\b(?:installVersion|\w*(?i:format)(?:Version)?|\w*Magic) += (?:"levada [a-z ]+)?(\d+)(?:\\n")?;?(?: +//.*)?$`)
 	listedFormat   = regexp.MustCompile(`\| \[(\d+)\]\((\S+)\) \|`)
 	sourceFile     = regexp.MustCompile(`\.go$|^\.\./packages/[^/]+/src/`)
-	notOurs        = regexp.MustCompile(`_test\.go$|/node_modules/|/upstream/cell\.go$`) // which reads Postgres's jsonb
+	notOurs        = regexp.MustCompile(`_test\.go$|/upstream/cell\.go$`) // which reads Postgres's jsonb
 )
 
 func TestThePageOnUpgradesListsEveryStoredFormat(t *testing.T) {
 	declared, listed := map[string]string{}, map[string]string{} // versions, by file
 	for _, folder := range []string{"../internal", "../client", "../packages"} {
 		err := filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+			if filepath.Base(path) == "node_modules" || path == "../packages/solid/scratch" { // other tests write there
+				return fs.SkipDir
+			}
 			if err != nil || entry.IsDir() || !sourceFile.MatchString(path) || notOurs.MatchString(path) {
 				return err
 			}

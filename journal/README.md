@@ -692,3 +692,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1131](1131-a-billion-rows-on-paper.md) A billion rows, on paper
 - [1121](1121-why-a-bystander-waited.md) Why a client waited beside a large change
 - [1191](1191-three-equal-processes.md) Three equal processes
+- [1200](1200-a-copy-from-before-the-first-mark.md) A copy from before the first mark of a run
+- [1201](1201-room-for-tests-with-timeouts.md) Room for the tests that have timeouts

@@ -1,0 +1,33 @@
+# 1201: Room for the tests that have timeouts
+
+**Problem.** Three runs of CI in a row failed, each on another test with a real timeout. In [the last](1200-a-copy-from-before-the-first-mark.md), a restart of Postgres that should begin after one second began after six.
+Yet each stage had [cores of its own](935-stages-on-cores-of-their-own.md). CI had also grown to between 12.5 and 14 minutes, with many cores idle for the last third.
+
+## Three causes
+
+**The stages shared one session.** Linux can share a core out by session, and it spreads a session's weight over all the cores that the session uses. Each Postgres backend starts a session.
+So a backend had its whole weight on one core, while a node there had a sliver of the one weight of all CI. Pinning does not change that. We ran two busy loops on one core for 2 s:
+
+| one loop is in | the other is in | the first gets |
+|---|---|--:|
+| a session that is busy on all 32 cores | its own session, like a backend | 7% |
+| its own session | its own session | 50% |
+| its own session | its own session, under `nice -n 19` | 50% |
+
+Now each stage has a session, and so has each process of a local cluster. The second also holds in the lab, where the tailer and the log share cores with Postgres.
+So compare two builds only under the same lab.
+
+**The timed stages had no idle cores.** The lab's tours took 12 core-minutes in under four minutes, on four cores that also ran the simulation and the hub's tests. And the number of tests at once grew with a stage's cores,
+so more cores gave no room. Now the packages that only compute have stages of their own, and the others run fewer tests for each core.
+
+**`lint` could read a test's files.** The tests of Solid 2 write an app under `packages/solid/scratch`, which the linters did not ignore, and `lint` runs beside them. We found this by reading, and showed it with one such file.
+Git and Go now ignore every folder that tests write to.
+
+## Options
+
+- **Run the packages that compute at the lowest priority, on all cores.** By the last row above, `nice` does nothing between sessions. And a starved simulation, which asks Postgres too, would have timeouts of its own. Not built.
+- **Shard the store's tests under the race detector,** which were the longest stage. Two tests have most of the time, and their seeds already run side by side. They only needed more than two cores.
+- **One pool of cores (chosen).** Each stage asks for a number, and begins when that many are free. Before, `test` and `race` divided fixed shares, and could not use the nine cores of the short stages.
+  Those pay for the room. The log now says how busy each stage's cores were.
+
+**Wrong guess.** We first took the table's 7% for a mistake in the measurement.
