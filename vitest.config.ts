@@ -5,7 +5,7 @@ import { LastWords } from "./packages/testing/reporter.ts";
 const apart: Record<string, string> = {
   known: "packages/**/*.known.ts",
   measure: "lab/browser/measure.ts",
-  trial: "lab/browser/trial.ts",
+  trial: "lab/browser/{trial,features}.ts",
 };
 
 export default defineConfig(({ mode }) => ({

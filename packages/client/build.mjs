@@ -36,6 +36,31 @@ function canBeArrow(node) {
   return fits;
 }
 
+/** Whether a declaration is like `[a, b] = [x, y]`. */
+const pairsUp = ({ id, init }) =>
+  types.isArrayPattern(id) &&
+  id.elements.length === init?.elements?.length &&
+  [...id.elements, ...init.elements].every((part) => part && !/Rest|Spread/.test(part.type));
+
+/** Takes the variables that start with no value out of these statements, and gives one declaration of them all. */
+function takeUnset(statements) {
+  const lets = statements.filter(({ kind }) => kind === "let");
+  const unset = lets.flatMap(({ declarations }) => declarations.filter(({ init }) => !init));
+  for (const one of lets) one.declarations = one.declarations.filter(({ init }) => init);
+  return unset.length > 0 ? [types.variableDeclaration("let", unset)] : [];
+}
+
+/** Bundlers inline a constant only from a module that imports nothing, and a callback only into the very next statement. */
+function canBeInlined({ path, scope, referencePaths: [use, ...others] }) {
+  const { init } = path.node;
+  if (types.isNumericLiteral(init)) return true;
+  if (!use || others.length > 0) return false;
+  return (
+    types.isStringLiteral(init) ||
+    (types.isArrowFunctionExpression(init) && use.scope === scope && use.key !== "callee")
+  );
+}
+
 /** Values of the language, and functions that need no `this`. Under a name of their own, a minifier can shorten them. */
 const builtins = [
   ...["entries", "fromEntries", "keys", "values", "hasOwn", "assign"].map((name) => `Object.${name}`),
@@ -58,14 +83,11 @@ const visitor = {
     if (node.source) node.source = types.stringLiteral(node.source.value.replace(/\.ts$/, ".js"));
   },
 
-  // Bundlers inline a constant only from a module that imports nothing.
-  VariableDeclarator(path) {
-    const [{ id, init }, isExported] = [path.node, path.parentPath.parentPath.isExportDeclaration()];
-    const binding = path.scope.getBinding(id.name);
-    if (!binding?.constant || isExported) return;
-    if (!types.isNumericLiteral(init) && !(types.isStringLiteral(init) && binding.references === 1)) return;
-    for (const use of binding.referencePaths) use.replaceWith(path.node.init);
-    path.remove();
+  VariableDeclaration: {
+    exit({ node }) {
+      const apart = ({ id, init }) => id.elements.map((part, i) => types.variableDeclarator(part, init.elements[i]));
+      node.declarations = node.declarations.flatMap((one) => (pairsUp(one) ? apart(one) : one));
+    },
   },
 
   "Program|BlockStatement": {
@@ -79,10 +101,39 @@ const visitor = {
       }
       const aliases = types.isProgram(node) && file.metadata.aliases;
       if (aliases) imports.push(babel.template.ast(`import { ${[...aliases]} } from "${opts.builtinsPath}";`));
-      node.body = [...imports, ...functions, ...rest];
+      node.body = [
+        ...imports,
+        ...takeUnset(rest),
+        ...functions,
+        ...rest.filter((one) => one.declarations?.length !== 0),
+      ];
     },
   },
 };
+
+/** This is a pass of its own, which finds the arrow functions that the first has made. */
+const shortener = {
+  NewExpression(path) {
+    if (/^((Type|Range)?Error|RegExp)$/.test(path.node.callee.name)) path.node.type = "CallExpression";
+  },
+
+  VariableDeclarator(path) {
+    const [{ id, init }, isExported] = [path.node, path.parentPath.parentPath.isExportDeclaration()];
+    const binding = path.scope.getBinding(id.name);
+    if (!binding?.constant || isExported || !canBeInlined(binding)) return;
+    for (const use of binding.referencePaths) use.replaceWith(path.node.init);
+    path.remove();
+  },
+};
+
+// A bundle has the modules in the order in which they are first named. Gzip finds repeats only within 32 KB, so the entry
+// names them in an order that keeps similar ones together. order.mjs searches for it.
+const inOrder = read("module-order.txt")
+  .split("\n")
+  .flatMap((name) => (files.includes(`${name}.ts`) ? `export {} from "./${name}.ts";` : []));
+
+const rewrite = (code, plugin, sourceMaps) =>
+  babel.transformSync(code, { configFile: false, babelrc: false, sourceMaps, plugins: [plugin] });
 
 /** Tests may be reading dist while another build runs. */
 function writeIfChanged(path, text) {
@@ -94,7 +145,7 @@ function writeIfChanged(path, text) {
 writeIfChanged("dist/builtins.js", builtins.map((name) => `export const ${aliasOf(name)} = ${name};\n`).join(""));
 for (const file of files) {
   const [source, built] = [`src/${file}`, `dist/${file.replace(/ts$/, "js")}`];
-  const plain = transformSync(read(source), {
+  const plain = transformSync((file === "index.ts" ? inOrder.join("") : "") + read(source), {
     loader: "ts",
     target: "es2022",
     tsconfigRaw: { compilerOptions: { useDefineForClassFields: false, verbatimModuleSyntax: true } },
@@ -104,12 +155,9 @@ for (const file of files) {
     sourcefile: relative(dirname(built), source),
     sourcemap: "inline",
   });
-  const { code, map } = babel.transformSync(plain.code, {
-    configFile: false,
-    babelrc: false,
-    sourceMaps: true,
-    plugins: [[{ visitor }, { builtinsPath: `./${relative(dirname(built), "dist/builtins.js")}` }]],
-  });
+  const builtinsPath = `./${relative(dirname(built), "dist/builtins.js")}`;
+  const first = rewrite(plain.code, [{ visitor }, { builtinsPath }], "inline");
+  const { code, map } = rewrite(first.code, { visitor: shortener }, true);
   writeIfChanged(built, `${code}\n//# sourceMappingURL=${basename(built)}.map\n`);
   writeIfChanged(`${built}.map`, JSON.stringify(map));
 }

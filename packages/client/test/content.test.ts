@@ -1,8 +1,11 @@
 import { createHash } from "node:crypto";
 import { expect, test } from "vitest";
 import { cell, fromText } from "../src/replica/bytes.ts";
-import { encodeContent, fingerprint, saltedFingerprint } from "../src/sync/content.ts";
+import { atOnce } from "../src/slices.ts";
+import { encodingContent, fingerprint, saltedFingerprint } from "../src/sync/content.ts";
 import { Held } from "../src/sync/held.ts";
+
+const encodeContent = (...args: Parameters<typeof encodingContent>) => atOnce(encodingContent(...args));
 
 test("a replica's content has the bytes that the Go package gives", () => {
   const rows = [fingerprint("note", "\x02\x01"), fingerprint("note", "\x02\x02\xff"), fingerprint(fromText("é"), "")];

@@ -37,12 +37,13 @@ const top50 = (project: number, status?: number) =>
     .related("assignee")
     .related("comments", (comments) => comments.orderBy("id", "desc").limit(3).related("author"));
 
-/** Returns the time from the start of navigation until a top-50 has its rows. Without a token there is no network. */
+/** Returns the time from the start of navigation until all rows are held and a top-50 is shown. Without a token there is no network. */
 async function start({ url, token }: { url: string[]; token?: string }) {
   client = createClient({ url, user: 1, token: token ?? (() => new Promise(() => {})), schema, WebSocket: Timed });
   const preloads = [q.issue, q.comment, q.person].map((query) => client.preload(query).complete);
   if (token) await Promise.all(preloads);
   else await new Promise((shown) => client.watch(top50(1)).subscribe(({ data }) => data.length === 50 && shown(data)));
+  await client.loaded; // a preview may have shown the list earlier
   return { ms: performance.now(), rows: client.inspect().rows };
 }
 

@@ -311,21 +311,17 @@ export class QueryBuilder<
 
   /** Starts just after a row, or after any values for a leading part of the order. Call it after `orderBy`. */
   after(cursor: Cursor<S, T>): this {
-    return this.#with({ after: this.#cursorValues(cursor), start: undefined });
+    return this.#with({ after: this.#cursor(cursor), start: undefined });
   }
 
   /** Like `after`, but it starts with that row, or with the first that has those values. */
   start(cursor: Cursor<S, T>): this {
-    return this.#with({ start: this.#cursorValues(cursor), after: undefined });
-  }
-
-  #cursorValues(cursor: object) {
-    return Object.fromEntries(this.#cursor(cursor).map(([[column], value]) => [column, value]));
+    return this.#with({ start: this.#cursor(cursor), after: undefined });
   }
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
   through(cursor: Cursor<S, T>): this {
-    return this.#with({ through: [...(this.ast.through ?? []), this.#cursorValues(cursor)] });
+    return this.#with({ through: [...(this.ast.through ?? []), this.#cursor(cursor)] });
   }
 
   /** Keeps the first rows; in a relation, so many for each parent. A param needs a bound: `limit(p.rows.max(100))`. */
@@ -391,7 +387,7 @@ export class QueryBuilder<
       const place = given === 0 ? "the first column" : "a column";
       throw new TypeError(`a cursor needs ${order[given]![0]}, ${place} of the order; a pending row may lack it`);
     }
-    return order.slice(0, given).map((sort, i) => [sort, toLiteral(values[i])] as const);
+    return Object.fromEntries(order.slice(0, given).map(([column], i) => [column, toLiteral(values[i])]));
   }
 }
 

@@ -6,6 +6,9 @@
  */
 export type Bytes = string;
 
+/** One string in an unusual inner form would make `bytes.charCodeAt` look the method up for each byte of all later ones. */
+export const byteAt = (bytes: Bytes, at: number): number => "".charCodeAt.call(bytes, at);
+
 export function fromArray(array: Uint8Array): Bytes {
   let bytes = "";
   for (let i = 0; i < array.length; i += 8192) {
@@ -16,7 +19,7 @@ export function fromArray(array: Uint8Array): Bytes {
 
 export function toArray(bytes: Bytes): Uint8Array {
   const array = new Uint8Array(bytes.length);
-  for (let i = 0; i < bytes.length; i++) array[i] = bytes.charCodeAt(i);
+  for (let i = 0; i < bytes.length; i++) array[i] = byteAt(bytes, i);
   return array;
 }
 
@@ -59,9 +62,9 @@ export class Reader {
 
   varint(): number {
     // Most have one byte, and the loop's numbers are doubles.
-    if (this.bytes.charCodeAt(this.at) < 128) return this.bytes.charCodeAt(this.at++);
+    if (byteAt(this.bytes, this.at) < 128) return byteAt(this.bytes, this.at++);
     for (let n = 0, scale = 1; !this.done && scale < 2 ** 56; scale *= 128) {
-      const byte = this.bytes.charCodeAt(this.at++);
+      const byte = byteAt(this.bytes, this.at++);
       n += (byte & 127) * scale;
       if (byte < 128) return n;
     }
@@ -75,6 +78,13 @@ export class Reader {
   take(length: number): Bytes {
     this.skip(length);
     return this.bytes.slice(this.at - length, this.at);
+  }
+
+  /** Passes over so many cells, and returns where the value of the last began, or 0 if it is NULL. */
+  skipCells(cells: number): number {
+    let length = 0;
+    while (cells--) if ((length = this.varint())) this.skip(length - 1);
+    return length && this.at - length + 1;
   }
 
   cell(): Bytes | null {
@@ -108,7 +118,7 @@ const castagnoli = Int32Array.from({ length: 256 }, (_, crc) => {
 /** A row's or a key's term in a digest. Like a digest, it is kept as a signed 32-bit integer. */
 export function hash(table: number, bytes: Bytes): number {
   let h = -1;
-  for (let i = 0; i < bytes.length; i++) h = castagnoli[(h ^ bytes.charCodeAt(i)) & 255]! ^ (h >>> 8);
+  for (let i = 0, { length } = bytes; i < length; i++) h = castagnoli[(h ^ byteAt(bytes, i)) & 255]! ^ (h >>> 8);
   return mix((~h + Math.imul(table, 0x9e3779b1)) | 0);
 }
 

@@ -1,5 +1,5 @@
 /** Text in Levada's order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
-import { toText, type Bytes } from "./bytes.ts";
+import { byteAt, toText, type Bytes } from "./bytes.ts";
 import { packedTable } from "./collation.ts";
 
 const [alphabet, ...packedParts] = packedTable;
@@ -86,7 +86,7 @@ export function collationKey(text: Bytes): string {
 const firstLetters = new Map<Bytes, string>();
 
 function letterAt(text: Bytes, at: number): string {
-  const c = text.slice(at, at + (Math.clz32(~text.charCodeAt(at) << 24) || 1));
+  const c = text.slice(at, at + (Math.clz32(~byteAt(text, at) << 24) || 1));
   let letter = firstLetters.get(c);
   if (letter === undefined) {
     letter = collationKey(c).slice(0, 3);
@@ -99,8 +99,8 @@ function letterAt(text: Bytes, at: number): string {
 /** Compares two different texts as their keys do. The first characters that differ mostly decide, and then no key is made. */
 export function collatesBefore(a: Bytes, b: Bytes): boolean {
   let at = 0;
-  while (a.charCodeAt(at) === b.charCodeAt(at)) at++;
-  while (a.charCodeAt(at) >> 6 === 2) at--;
+  while (byteAt(a, at) === byteAt(b, at)) at++;
+  while (byteAt(a, at) >> 6 === 2) at--;
   const left = letterAt(a, at);
   const right = letterAt(b, at);
   return left && right && left !== right ? left < right : collationKey(a) < collationKey(b);

@@ -1,7 +1,7 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
 import { toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
-import { Reader, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
+import { Reader, byteAt, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collatesBefore } from "./collate.ts";
 import { foldText } from "./equality.ts";
 import { parseJson } from "./json.ts";
@@ -19,8 +19,8 @@ export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
 
 /** An integer is a number whenever one can hold it, so each has one form. */
 function readInt(bytes: Bytes, from: number, to: number): number | bigint {
-  let n = (bytes.charCodeAt(from) << 24) >> 24;
-  for (let i = from + 1; i < to; i++) n = n * 256 + bytes.charCodeAt(i);
+  let n = (byteAt(bytes, from) << 24) >> 24;
+  for (let i = from + 1; i < to; i++) n = n * 256 + byteAt(bytes, i);
   if (Number.isSafeInteger(n)) return n;
   if (to - from > 8 || to === from) throw new RangeError("an integer is malformed");
   const big = (BigInt(readInt(bytes, from, to - 4)) << 32n) + BigInt(Number(readInt(bytes, to - 4, to)) >>> 0);

@@ -1,6 +1,7 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
 import { appLayout } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
+import { atOnce, repeating } from "../slices.ts";
 import { Reader, detach, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
@@ -85,10 +86,10 @@ export class Replica {
 
   /** Changes the confirmed rows, and takes back all guesses if any depends on those. If it throws, the replica is of no further use. */
   apply(change: Change): void {
-    Array.from(this.applying([change]));
+    atOnce(this.applying([change]));
   }
 
-  /** The same, with a step for each row. Nothing may read the replica between the steps. */
+  /** The same, in steps. Nothing may read the replica between the steps. */
   *applying(changes: readonly Change[]): Generator<void> {
     for (const { layout, deletes, puts } of changes) {
       const size = deletes.length + puts.length;
@@ -99,24 +100,28 @@ export class Replica {
         if (bulk) table.dropIndexes();
         if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
       }
-      for (const reader = new Reader(deletes); !reader.done; yield) {
-        const table = this.table(reader.varint());
-        const key = reader.take(reader.varint());
+      yield* this.#visiting(deletes, (table, key) => {
         const id = table.idOfKey(table.families ? key.slice(0, -2) : key);
         const old = this.#release(table, id, key);
         const left = table.held(old?.bytes) & ~table.held(key);
         this.#confirm(table, id, left ? table.parse(table.join(old!.bytes, left)) : undefined);
-      }
-      for (const reader = new Reader(puts); !reader.done; yield) {
-        const table = this.table(reader.varint());
-        const bytes = reader.take(reader.varint());
+      });
+      yield* this.#visiting(puts, (table, bytes) => {
         const row = table.parse(layout || !this.#edits ? bytes : detach(bytes));
         const id = table.idOf(row);
         const old = this.#release(table, id, bytes);
         this.#confirm(table, id, table.families && old ? table.parse(table.join(bytes, table.held(bytes), old)) : row);
         this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
-      }
+      });
     }
+  }
+
+  #visiting(items: Bytes, visit: (table: Table, bytes: Bytes) => void): Generator<void> {
+    const reader = new Reader(items);
+    return repeating(
+      () => !reader.done,
+      () => visit(this.table(reader.varint()), reader.take(reader.varint())),
+    );
   }
 
   /** Returns the confirmed row that a key or a put names, once no guess covers it and the digest lacks its old piece. */
@@ -214,11 +219,14 @@ export class Replica {
     return (id) => (table.beneath.has(id) ? table.beneath : table.rows).get(id);
   }
 
-  /** Visits the confirmed rows as they are at its first step, with a step for each. */
+  /** Visits the confirmed rows as they are at its first step. */
   *visitingConfirmed(visit: (table: number, row: Bytes) => void): Generator<void> {
     const lists = this.confirmed(() => this.tables.map((table) => [table, [...table.rows.values()]] as const));
     for (const [table, rows] of lists)
-      for (const row of rows) for (const bytes of table.pieces(row)) yield visit(table.layout.id, bytes);
+      yield* repeating(
+        (i) => i < rows.length,
+        (i) => table.pieces(rows[i]!).forEach((bytes) => visit(table.layout.id, bytes)),
+      );
   }
 }
 

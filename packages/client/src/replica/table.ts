@@ -7,7 +7,7 @@
  */
 import { fieldOf, toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
-import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
+import { Reader, byteAt, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { parseLiteral } from "./literal.ts";
@@ -48,9 +48,8 @@ export class Row {
   /** The same, for a pass over all rows that need not leave anything in them. */
   cell(column: number): Sortable {
     const reader = new Reader(this.bytes);
-    let length = 0;
-    for (let i = 0; i <= column; i++) if ((length = reader.varint())) reader.skip(length - 1);
-    return length ? sortable(this.#types[column]!, this.bytes, reader.at - length + 1, reader.at) : null;
+    const from = reader.skipCells(column + 1);
+    return from ? sortable(this.#types[column]!, this.bytes, from, reader.at) : null;
   }
 }
 
@@ -132,7 +131,7 @@ export class Table {
 
   /** The families that a row, a piece or a piece's key has. */
   held(bytes = ""): number {
-    return this.families && this.families & bytes.charCodeAt(bytes.length - 1);
+    return this.families && this.families & byteAt(bytes, bytes.length - 1);
   }
 
   /** Returns the row with the key and some families from `bytes`, and all others from an older row. */
@@ -276,7 +275,8 @@ export class Table {
     const orders = this.#orders.get(source) ?? new Map<string, Ordered<Row> | undefined>();
     let ordered = orders.get(name);
     if (orders.delete(name)) ordered ??= newOrdered(rows, compare);
-    this.#orders.set(source, new Map([...orders.set(name, ordered)].slice(-MOST_ORDERS)));
+    this.#orders.set(source, orders.set(name, ordered));
+    if (orders.size > MOST_ORDERS) orders.delete(orders.keys().next().value!);
     return ordered?.runs() ?? [rows];
   }
 }

@@ -8,7 +8,7 @@ const Y2K = Date.UTC(2000, 0);
 const CYCLE_DAYS = 146_097;
 const INFINITY = 2n ** 63n - 1n;
 
-const pad = (n: number, digits: number) => String(n).padStart(digits, "0");
+const pad = (n: number, digits: number) => String(n | 0).padStart(digits, "0");
 
 function formatDate(days: number): string {
   const cycles = Math.floor(days / CYCLE_DAYS);
@@ -18,8 +18,8 @@ function formatDate(days: number): string {
 }
 
 function formatClock(micros: number): string {
-  const s = Math.floor(micros / 1e6);
-  return `${pad(Math.floor(s / 3600), 2)}:${pad(Math.floor(s / 60) % 60, 2)}:${pad(s % 60, 2)}.${pad(micros % 1e6, 6)}`;
+  const s = micros / 1e6;
+  return `${pad(s / 3600, 2)}:${pad((s / 60) % 60, 2)}:${pad(s % 60, 2)}.${pad(micros % 1e6, 6)}`;
 }
 
 export function formatTime({ kind }: ColumnType, value: bigint): string {

@@ -5,7 +5,7 @@
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
 import { drain } from "./drain.ts";
 import type { StorageDriver } from "./driver.ts";
-import { dropReserve, dropRows, markTold, readQueue, readState, takeReserve } from "./records.ts";
+import { dropReserve, dropRows, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
 import {
   firstState,
   inMemory,
@@ -69,7 +69,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
     }
   }
 
-  /** A commit for which there is no room gets the reserve's, and does without its snapshot. */
+  /** A commit for which there is no room gets the reserve's, and does without its snapshot and its preview. */
   async function makingRoom(request: Request): Promise<News> {
     let { commit } = request;
     try {
@@ -80,7 +80,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
     wantsReserve = false;
     await device!.delete(dropReserve);
     if (commit.snapshot) commit = { ...commit, snapshot: undefined, state: { ...commit.state, residue: true } };
-    return device!.exchange({ ...request, commit });
+    return device!.exchange({ ...request, commit: { ...commit, preview: undefined } });
   }
 
   /** If it fails, it is tried again until the tab closes. */
@@ -151,6 +151,8 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
       device = opened;
       home.where = "device";
     },
+
+    preview: () => device!.run("read", readPreview),
 
     /** From now on nothing is made on the device that would outlast its wiping. */
     logout(): void {

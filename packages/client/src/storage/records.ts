@@ -13,10 +13,12 @@ import {
   type Commit,
   type GroupState,
   type News,
+  type Preview,
   type Request,
   type Settlement,
 } from "./storage.ts";
 
+/** The log's record under this key is the preview. So whatever deletes the rows deletes that too, also in earlier releases. */
 const END = Number.MAX_SAFE_INTEGER;
 /** Room that a device takes once it has a queue, and gives back when it is full, to store what sending that queue needs. */
 const RESERVE_BYTES = 128 << 10;
@@ -40,7 +42,7 @@ interface LogEntry {
 }
 
 /** It does not depend on the order of fields, which a driver need not keep. */
-function checksum(value: unknown, seed = 0): number {
+export function checksum(value: unknown, seed = 0): number {
   if (!value || typeof value !== "object") return value === undefined ? 0 : hash(seed, JSON.stringify(value));
   return Object.entries(value).reduce((sum, [k, v]) => (k === "check" ? sum : sum ^ checksum(v, hash(seed, k))), 0);
 }
@@ -64,6 +66,18 @@ function isState(stored: unknown): stored is GroupState {
 export async function readState(tx: StorageTransaction): Promise<GroupState> {
   const stored = await tx.get("meta", "state");
   return isState(stored) ? stored : firstState;
+}
+
+/** Gives nothing unless the preview's rows are whole, of the stored version, and beneath no pending write. */
+export async function readPreview(tx: StorageTransaction): Promise<Preview | undefined> {
+  const [state, last, [record]] = await Promise.all([
+    readState(tx),
+    tx.get("meta", "last"),
+    tx.range("log", END - 1, END),
+  ]);
+  const { preview } = Object(record?.[1]);
+  const current = state.preview === checksum(preview) + state.commits && !((last as number) > state.settled);
+  return preview && current ? [preview, state.claims] : undefined;
 }
 
 const isOutcome = (record: unknown, number: number): record is [number, Settlement] =>
@@ -136,7 +150,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   const [stored, counter, log, writes, given, queries] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
-    tx.range("log", seen.commits, END),
+    tx.range("log", seen.commits, END - 1),
     tx.range("writes", seen.last, END),
     tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
@@ -197,6 +211,7 @@ function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: S
   if (snapshot || changes.length > 0) {
     tx.put("log", state.commits, { commit: state.commits, changes, snapshot } satisfies LogEntry);
   }
+  if (commit.preview) tx.put("log", END, { changes: [], preview: commit.preview });
   if (state.settled <= settledBefore) return;
   // An outcome takes its write's place, so no tab and no reload can find one without the other having gone.
   tx.delete("writes", settledBefore, state.settled);

@@ -47,6 +47,8 @@ export interface GroupState {
   logCost: number;
   /** The log has rows that have left the replica. If it is unset, any log may. */
   residue?: boolean;
+  /** The checksum of the stored preview plus `commits`, so that it fails after any commit that has not kept the preview current. */
+  preview?: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
   /** Which write made each block of `ids` that has real ids. */
@@ -71,11 +73,16 @@ export const firstState: Readonly<GroupState> = {
   logCost: 0,
 };
 
+/** A few rows of a large replica, which a start shows while it reads the rest. */
+export type Preview = readonly [rows: Change, claims: string];
+
 export interface Commit {
   readonly state: GroupState;
   readonly changes: readonly Change[];
   /** All rows after the changes, to take the place of the log. */
   readonly snapshot: Change | undefined;
+  /** Those rows after the changes that the leader shows, if they are to be stored anew. */
+  readonly preview?: Change | undefined;
   /** Of the writes that the state newly settles; the others were saved, and have nothing more to tell. */
   readonly outcomes: ReadonlyMap<number, Settlement>;
   /** The open queries, if they may have changed. */

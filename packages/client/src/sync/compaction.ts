@@ -1,17 +1,25 @@
-/** Decides when a snapshot replaces the stored log: once the log is slow to read, or has kept departed rows for too long. */
+/** Decides when a snapshot replaces the stored log: once the log is slow to read, or has kept departed rows for too long. It also keeps the preview of a large replica current. */
+import type { Bytes } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
+import type { Row, Table } from "../replica/table.ts";
+import { checksum } from "../storage/records.ts";
 import type { GroupState } from "../storage/storage.ts";
 import type { Held } from "./held.ts";
-import { LEAST_LOG_COST, LOG_ENTRY_COST, RESIDUE_MS } from "./limits.ts";
+import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, RESIDUE_MS } from "./limits.ts";
+
+export type ShownRows = readonly (readonly [Table, Row])[];
 
 export type Compaction = ReturnType<typeof newCompaction>;
 
-/** It keeps `logCost` and `residue` in the session's `state`. `commit` asks for a commit. */
+/** It keeps `logCost`, `residue` and `preview` in the session's `state`. `commit` asks for a commit. */
 export function newCompaction(state: GroupState, commit: () => void) {
   let demanded = (state.residue ??= state.logCost > 0);
   let timer: ReturnType<typeof setTimeout> | undefined;
+  /** The rows of the preview that this session last stored. */
+  let previewed: Bytes | undefined;
 
   function beginLog(): void {
+    previewed = undefined;
     compaction.stop();
     state.logCost = 0;
     state.residue = demanded = false;
@@ -36,6 +44,21 @@ export function newCompaction(state: GroupState, commit: () => void) {
       // The changes are stored beside a snapshot too, for the tabs that are up to date.
       state.residue ||= changes.some(({ deletes }) => deletes.length > 0);
       return due ? held.snapshot() : undefined;
+    },
+
+    /** To be called for each commit, once that has its number. Returns the preview that it is to store, if any. */
+    previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Change | undefined {
+      if (!held || held.bytes < PREVIEWED_BYTES) {
+        if (!changed && state.preview) state.preview++;
+        return (previewed = undefined);
+      }
+      let puts = "";
+      for (const [table, row] of shown())
+        for (const bytes of table.pieces(row)) puts += held.latest(table.layout.id, bytes);
+      if (puts === previewed) return void state.preview!++;
+      const preview = { layout: held.layout, deletes: "", puts: (previewed = puts) };
+      state.preview = checksum(preview) + state.commits;
+      return preview;
     },
 
     /** Storage has the last word on `residue`, since it leaves out a snapshot for which there is no room. */

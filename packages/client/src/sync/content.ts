@@ -2,7 +2,8 @@
  * Describes a replica's rows in 34 bits each, or if brief in about 14, for a node that cannot trust the replica's version.
  * The node answers with a bitmap of the rows to keep. protocol/README.md specifies the bytes, under "Resuming".
  */
-import { fromArray, mix, varint, type Bytes } from "../replica/bytes.ts";
+import { byteAt, fromArray, mix, varint, type Bytes } from "../replica/bytes.ts";
+import { repeating } from "../slices.ts";
 
 /** The high and the low half, unsigned. */
 export type Fingerprint = readonly [number, number];
@@ -14,7 +15,7 @@ export function fingerprint(table: Bytes, row: Bytes): Fingerprint {
   for (const bytes of [table, "\0", row]) {
     for (let i = 0; i < bytes.length; i++) {
       // The prime is 2^40 + 0x1b3. The product with the low half has at most 41 bits, so it is exact.
-      low = (low ^ bytes.charCodeAt(i)) >>> 0;
+      low = (low ^ byteAt(bytes, i)) >>> 0;
       const product = low * 0x1b3;
       high = (Math.imul(high, 0x1b3) + (low << 8) + Math.floor(product / 2 ** 32)) | 0;
       low = product >>> 0;
@@ -70,10 +71,7 @@ export function newSalt(): Bytes {
 
 /** Little-endian. */
 const wordAt = (bytes: Bytes, i: number) =>
-  bytes.charCodeAt(i) |
-  (bytes.charCodeAt(i + 1) << 8) |
-  (bytes.charCodeAt(i + 2) << 16) |
-  (bytes.charCodeAt(i + 3) << 24);
+  byteAt(bytes, i) | (byteAt(bytes, i + 1) << 8) | (byteAt(bytes, i + 2) << 16) | (byteAt(bytes, i + 3) << 24);
 
 const rotate = (word: number, by: number) => (word << by) | (word >>> (32 - by));
 
@@ -85,41 +83,47 @@ export const contentSize = (rows: number, brief: boolean): number => (rows * (2 
 interface Content {
   bytes: Bytes;
   /** For each place in the bytes, the index of its fingerprint. */
-  order: number[];
+  order: Uint32Array;
   /** Two rows have the same bucket and check, so a node would send both again. */
   tied: boolean;
 }
 
-export function encodeContent(fingerprints: readonly Fingerprint[], brief: boolean): Content {
+export function* encodingContent(fingerprints: readonly Fingerprint[], brief: boolean): Generator<unknown, Content> {
   const n = fingerprints.length;
+  const isRow = (i: number) => i < n;
   const width = checkBits(n, brief);
   const checks = 2 ** width;
   const keys = new Float64Array(n);
   // A counting sort by bucket. A bucket has about one row, so each is sorted by insertion.
   const starts = new Uint32Array(n + 1);
-  fingerprints.forEach((print, i) => {
-    keys[i] = (print[0] % n) * checks + ((print[1] & (checks - 1)) >>> 0);
-    starts[(print[0] % n) + 1]!++;
+  yield* repeating(isRow, (i) => {
+    const bucket = (fingerprints[i]![0] >>> 0) % n;
+    keys[i] = bucket * checks + ((fingerprints[i]![1] & (checks - 1)) >>> 0);
+    starts[bucket + 1]!++;
   });
   for (let i = 0; i < n; i++) starts[i + 1]! += starts[i]!;
-  const order: number[] = Array(n).fill(n);
-  let tied = false;
-  keys.forEach((key, i) => {
-    let place = starts[(key / checks) | 0]!++;
-    for (; keys[order[place - 1]!]! > key; place--) order[place] = order[place - 1]!;
-    tied ||= keys[order[place - 1]!] === key;
+  const [order, sorted] = [new Uint32Array(n), new Float64Array(n).fill(-1)];
+  yield* repeating(isRow, (i) => {
+    let place = starts[(keys[i]! / checks) | 0]!++;
+    for (; place && sorted[place - 1]! > keys[i]!; place--) {
+      order[place] = order[place - 1]!;
+      sorted[place] = sorted[place - 1]!;
+    }
     order[place] = i;
+    sorted[place] = keys[i]!;
   });
   const sizes = Math.ceil(n / 4);
   const bytes = new Uint8Array(sizes + Math.ceil((n * width) / 8));
   const set = (at: number, bits: number) => {
     for (; bits; bits >>>= 8 - (at & 7), at = (at | 7) + 1) bytes[at >> 3]! |= bits << (at & 7);
   };
-  order.forEach((i, place) => {
-    set(place + ((keys[i]! / checks) | 0), 1); // each earlier row has taken one bit, and so has each earlier bucket
-    set(8 * sizes + place * width, keys[i]! & (checks - 1));
+  let tied = false;
+  yield* repeating(isRow, (i) => {
+    tied ||= sorted[i] === sorted[i + 1];
+    set(i + ((sorted[i]! / checks) | 0), 1); // each earlier row has taken one bit, and so has each earlier bucket
+    set(8 * sizes + i * width, sorted[i]! & (checks - 1));
   });
   return { bytes: varint(n) + fromArray(bytes), order, tied };
 }
 
-export const hasBit = (bitmap: Bytes, i: number): boolean => ((bitmap.charCodeAt(i >> 3) >> (i & 7)) & 1) === 1;
+export const hasBit = (bitmap: Bytes, i: number): boolean => ((byteAt(bitmap, i >> 3) >> (i & 7)) & 1) === 1;

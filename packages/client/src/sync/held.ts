@@ -2,25 +2,18 @@
  * The confirmed rows as the session knows them, which is a little ahead of what is stored and shown. It checks each
  * patch before anything else sees it, and tells a node what the replica holds.
  */
-import {
-  Reader,
-  cell,
-  detach,
-  forEachItem,
-  fromText,
-  hash,
-  item,
-  splitCells,
-  toArray,
-  type Bytes,
-} from "../replica/bytes.ts";
+import { attempt } from "../attempt.ts";
+import { Reader, cell, detach, forEachItem, fromText, hash, item, toArray, type Bytes } from "../replica/bytes.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
-import { contentSize, encodeContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
+import { atOnce, repeating } from "../slices.ts";
+import { contentSize, encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
 
 interface Entry {
   readonly table: TableLayout;
+  /** The item that holds `cells`, which are those of the key. */
   readonly key: Bytes;
+  readonly cells: Bytes;
   readonly row: Bytes;
   /** Under the present salt, once it has been needed. */
   print: Fingerprint | undefined;
@@ -51,7 +44,7 @@ export class Held {
   readonly #moved = new Map<Bytes, number>();
   #since: number;
   /** The group's record is stored at `#since` or later. */
-  #recorded = false;
+  recorded = false;
 
   /** `digest` is that of the rows that the replica had at the step, which have been hashed once already. */
   constructor(layout: string, step: number, digest = 0) {
@@ -63,27 +56,29 @@ export class Held {
 
   /** Adds a row that the replica had at the step given to the constructor, or with `step` one that came later. */
   put(table: number, row: Bytes, step?: number): void {
-    const key = detach(this.#keyOf(table, row));
-    const entry = { table: this.#tables.get(table)!, key, row, print: undefined };
-    if (step === undefined) this.#print(entry); // now, while the work comes in slices, and not for the hello
-    if (!this.#remove(key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
+    const cells = this.#keyCells(table, row);
+    const key = detach(item(table, cells));
+    const entry = { table: this.#tables.get(table)!, key, cells, row, print: undefined };
+    if (step !== undefined && !this.#remove(key) && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, entry);
     this.#count(entry, 1, step === undefined);
   }
 
   /** Adds a row to the sums, or with the sign -1 takes it out. */
-  #count({ key, row }: Entry, sign: number, inDigest?: boolean): void {
-    forEachItem(key, (table, cells) => {
-      if (!inDigest) this.#digest = (this.#digest + sign * hash(table, row)) | 0;
-      this.#keyDigest = (this.#keyDigest + sign * hash(table, cells)) | 0;
-    });
+  #count({ table, cells, row }: Entry, sign: number, inDigest?: boolean): void {
+    if (!inDigest) this.#digest = (this.#digest + sign * hash(table.id, row)) | 0;
+    this.#keyDigest = (this.#keyDigest + sign * hash(table.id, cells)) | 0;
     this.bytes += sign * row.length;
   }
 
-  #keyOf(table: number, row: Bytes): Bytes {
-    const cells = splitCells(row);
-    const key = this.#tables.get(table)!.key.map((column) => cell(cells[column]!));
-    return item(table, key.join(""));
+  #keyCells(table: number, row: Bytes): Bytes {
+    let key = "";
+    for (const column of this.#tables.get(table)!.key) {
+      const reader = new Reader(row);
+      reader.skipCells(column);
+      key += cell(reader.cell());
+    }
+    return key;
   }
 
   #print(entry: Entry): Fingerprint {
@@ -141,45 +136,49 @@ export class Held {
     if (step < this.#since) return;
     for (const [key, at] of this.#moved) if (at <= step) this.#moved.delete(key);
     this.#since = step;
-    this.#recorded = true;
+    this.recorded = true;
   }
 
   forget(step: number): void {
     this.#moved.clear();
     this.#since = step;
-    this.#recorded = false;
+    this.recorded = false;
   }
 
-  /** Up to one salt in eight cannot tell two rows apart, and is replaced if `redraws` allows. */
-  #content(brief: boolean, redraws = 0): Description {
-    if (this.#described?.brief === brief && !(brief && redraws)) return this.#described;
-    const rows = [...this.#rows.values()];
-    const { bytes, order, tied } = encodeContent(
-      rows.map((entry) => this.#print(entry)),
-      brief,
+  /** No row may change between the steps. Up to one salt in eight cannot tell two rows apart, and is then replaced. */
+  *describing(brief: boolean, redraws = 4): Generator<unknown, Description> {
+    if (this.#described?.brief === brief) return this.#described;
+    const [rows, prints] = [[...this.#rows.values()], [] as Fingerprint[]];
+    yield* repeating(
+      (i) => i < rows.length,
+      (i) => prints.push(this.#print(rows[i]!)),
     );
-    if (tied && redraws) {
-      this.#salt = newSalt();
-      this.#described = undefined;
-      for (const entry of rows) entry.print = undefined;
-      return this.#content(brief, redraws - 1);
-    }
-    return (this.#described = { brief, bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) });
+    const { bytes, order, tied } = yield* encodingContent(prints, brief);
+    if (!tied || !redraws) return (this.#described = { brief, bytes, rows: rows.map((_, at) => rows[order[at]!]!) });
+    this.#salt = newSalt();
+    this.#described = undefined;
+    for (const entry of rows) entry.print = undefined;
+    return yield* this.describing(brief, redraws - 1);
+  }
+
+  #content(brief: boolean): Description {
+    return atOnce(this.describing(brief));
   }
 
   /** In base64. */
   content(brief: boolean): string {
-    return btoa(this.#content(brief, 4).bytes);
+    return btoa(this.#content(brief).bytes + this.#salt);
   }
 
   /** Whether the rows that a node keeps are the replica's own. By keys it gives their digest, and else their sum. */
   verify(kept: Bytes, sum: Bytes | number): boolean {
     if (typeof sum === "number") {
-      const rows: [table: number, key: Bytes, row: Bytes][] = [];
-      for (const { key, row } of this.#rows.values())
-        forEachItem(key, (table, cells) => rows.push([table, cells, row]));
-      rows.sort((a, b) => a[0] - b[0] || (a[1] < b[1] ? -1 : 1));
-      return !rows.reduce((rest, [table, , row], at) => (hasBit(kept, at) ? (rest - hash(table, row)) | 0 : rest), sum);
+      const rows = [...this.#rows.values()].sort((a, b) => a.table.id - b.table.id || (a.cells < b.cells ? -1 : 1));
+      const digest = rows.reduce(
+        (rest, { table, row }, at) => (hasBit(kept, at) ? rest : (rest - hash(table.id, row)) | 0),
+        this.#digest,
+      );
+      return digest === (sum | 0);
     }
     const rest = new DataView(toArray(sum).buffer);
     let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
@@ -196,7 +195,7 @@ export class Held {
         .rows.filter((_, place) => !hasBit(kept, place))
         .map(({ key }) => key),
     );
-    forEachItem(puts, (table, row) => unkept.delete(this.#keyOf(table, row)));
+    forEachItem(puts, (table, row) => unkept.delete(item(table, this.#keyCells(table, row))));
     return [...unkept].join("");
   }
 
@@ -216,10 +215,16 @@ export class Held {
     if (size > MAX_CONTENT_BYTES) return {};
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
     const [gained, lost] = [list(true), list(false)];
-    if (!this.#recorded || gained.length + lost.length > size) return { content: this.content(brief) };
+    if (!this.recorded || gained.length + lost.length > size) return { content: this.content(brief) };
     return {
       held: { digest: this.#keyDigest >>> 0, rows: this.#digest >>> 0, gained: btoa(gained), lost: btoa(lost) },
     };
+  }
+
+  /** The item of the held row that has the same key as another, or nothing. */
+  latest(table: number, row: Bytes): Bytes {
+    // The other row may be of another layout, or a guess in a table that no node has described.
+    return attempt(() => item(table, this.#rows.get(item(table, this.#keyCells(table, row)))!.row)) ?? "";
   }
 
   snapshot(): Change {

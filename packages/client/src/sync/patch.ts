@@ -1,5 +1,5 @@
 import type { Problem } from "../api.ts";
-import { Reader, type Bytes } from "../replica/bytes.ts";
+import { Reader, byteAt, type Bytes } from "../replica/bytes.ts";
 
 /** A node's word on a query: true if it is complete, or why it was refused. */
 export type Verdict = true | Problem;
@@ -34,7 +34,7 @@ export interface Ledger {
 /** Throws if the frame is malformed. */
 export function decodePatch(frame: Bytes): Patch {
   const r = new Reader(frame);
-  const byte = () => r.take(1).charCodeAt(0);
+  const byte = () => byteAt(r.take(1), 0);
   const problem = () => ({ code: r.text(), message: r.text() });
   const byId = <T>(read: () => T) => {
     const map = new Map<number, T>();
@@ -57,10 +57,10 @@ export function decodePatch(frame: Bytes): Patch {
   if (byte() !== 1) throw new RangeError("the frame is not a patch");
   const flags = byte();
   const patch: Patch = {
-    first: (flags & 1) !== 0,
-    reset: (flags & 2) !== 0,
-    claims: (flags & 8) !== 0,
-    brief: (flags & 32) !== 0,
+    first: !!(flags & 1),
+    reset: !!(flags & 2),
+    claims: !!(flags & 8),
+    brief: !!(flags & 32),
     fromVersion: r.varint(),
     fromStep: r.varint(),
     version: r.varint(),

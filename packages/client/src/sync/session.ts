@@ -14,7 +14,7 @@ import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
 import { Held } from "./held.ts";
-import { newCompaction } from "./compaction.ts";
+import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 import {
@@ -43,6 +43,8 @@ export interface SessionStart {
   readonly queries: readonly string[];
   readonly writes: StoredWrites;
   readonly offline: boolean;
+  /** The rows in the first few lists that the tab shows. */
+  shown(): ShownRows;
   /** There is something for `take`. */
   wake(): void;
   report(connection: Connection): void;
@@ -91,14 +93,17 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const { user } = config;
   /** Runs ahead of `stored`, by what `changes` and the commit in flight hold. */
   const state = { ...start.state };
-  const host = { wake: start.wake, report: start.report, toSeats: start.toSeats };
+  const host = { wake: start.wake, report: start.report, toSeats: start.toSeats, shown: start.shown };
   const link = newLink(config.urls, config.Socket, {
     wanted: () => !loading && !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
     earlyHello: canDeflate(),
     hello,
     prepare: () => introduce({ type: "prepare", token: tokens.current }, queries.list()),
     received: receive,
-    ended,
+    ended(reason) {
+      ended(reason);
+      if (!loading) void inSlices(describing()).then(() => link.dial());
+    },
   });
   const tokens = newTokens(config.token, tokenChanged);
   const queries = newSyncedQueries(start.queries, flush);
@@ -112,7 +117,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let gathering: ReturnType<typeof setTimeout> | undefined;
   /** Unset if the rows cannot be trusted, which asks for a reset. */
   let held: Held | undefined;
-  /** `held` is still being made of the stored rows. */
+  /** `held` is still being made of the stored rows, or described. */
   let loading = !!start.replica;
   /** Until the first patch, the verdicts of the session before still describe the rows. */
   let patched = false;
@@ -372,14 +377,22 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     return change;
   }
 
-  if (start.replica) {
-    const loaded = new Held(start.replica.layout, start.state.position.step, start.replica.digest);
-    void inSlices(start.replica.visitingConfirmed((table, row) => loaded.put(table, row))).then(() => {
-      held = loaded;
-      loading = false;
-      touch(); // it dials once that is stored, in a task of its own
-    });
+  /** Makes the next hello's content ahead of the dial. For a small replica, that is done before `inSlices` returns. */
+  function* describing() {
+    loading = true;
+    if (held && !held.recorded) yield* held.describing(link.brief(false));
+    loading = false;
   }
+
+  function* holding(replica: Replica) {
+    const loaded = new Held(replica.layout, state.position.step, replica.digest);
+    yield* replica.visitingConfirmed((table, row) => loaded.put(table, row));
+    held = loaded;
+    yield* describing();
+  }
+
+  // It dials once that commit is stored, in a task of its own.
+  if (start.replica) void inSlices(holding(start.replica)).then(touch);
   if (!state.client && state.sent > state.settled) {
     const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";
     newGroup({ code: "storage", message });
@@ -446,7 +459,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (open && patched) state.verdicts = queries.verdicts();
       const snapshot = compaction.snapshotFor(changes, held);
       state.commits++;
-      const commit = { state: { ...state }, changes, snapshot, outcomes: outbox.outcomes, queries: open };
+      const preview = compaction.previewFor(changes.length > 0, held, host.shown);
+      const commit = { state: { ...state }, changes, snapshot, preview, outcomes: outbox.outcomes, queries: open };
       changes = [];
       outbox.outcomes = new Map();
       unstoredBytes = 0;

@@ -76,6 +76,11 @@ export function joinGroup(config: GroupConfig): Group {
     return trader.trade(look).catch(throwLater);
   }
 
+  async function showPreview(): Promise<void> {
+    const preview = await home.preview();
+    if (preview) await screen.idle(() => screen.preview(...preview));
+  }
+
   async function open(): Promise<void> {
     const shared = driver?.sharedByTabs;
     if (!shared) lead.leave();
@@ -84,7 +89,7 @@ export function joinGroup(config: GroupConfig): Group {
     try {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       await home.open(() => void close(loggedOut));
-      if (shared) await lead.join(name);
+      await Promise.all([showPreview().catch(() => {}), shared && lead.join(name)]);
     } catch (error) {
       screen.status.set(failedStatus(error));
       lead.leave();

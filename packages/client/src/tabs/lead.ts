@@ -232,6 +232,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         writes,
         offline,
         wake,
+        shown: screen.watches.shown,
         toSeats: (message) => tellAll({ type: "toSeats", message }),
         report: (connection) => {
           if (!differ(shown, connection)) return;

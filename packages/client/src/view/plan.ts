@@ -3,6 +3,7 @@ import { conjuncts, malformed, nullsFirst, own, totalOrder, type ConditionAst, t
 import { fromText, type Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
+import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { knownCells, type Cells, type Row, type Table } from "../replica/table.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
@@ -233,9 +234,16 @@ export class Plan {
   }
 
   /** The candidates, in runs of which each comes wholly before the next. */
-  runs(parent: Row | undefined): Iterable<Iterable<Row>> {
+  runs(parent: Row | undefined): Iterable<Run<Row>> {
     const rows = this.candidates(parent);
     return this.limit < Infinity ? this.table.inOrder(rows, JSON.stringify(this.#order), this.compare) : [rows];
+  }
+
+  /** Whether a glance shows that the moves leave its answer as it is. Most do, where many lists are open. */
+  misses(moves: Moves): boolean {
+    const [equality] = this.#equalities;
+    const hits = (row: Row | undefined) => !equality || row?.at(equality[0]) === equality[1];
+    return !this.#below[0] && !this.aggregate && !moves.get(this.table)?.some((move) => move.some(hits));
   }
 
   /**

@@ -97,6 +97,13 @@ export class Screen {
     return action();
   }
 
+  /** Shows some of the stored rows, until `advance` is given them all. */
+  preview(rows: Change, claims: string): void {
+    this.#apply(rows);
+    this.advance({ ...firstState, claims }, []);
+    this.show();
+  }
+
   /** Reads a first load in slices, into a replica that nothing sees until `advance` is given the result. */
   async prepare(changes: readonly Change[]): Promise<readonly Prepared[]> {
     try {

@@ -11,6 +11,7 @@ import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { Plan, extensions } from "./plan.ts";
+import { rowsToPreview } from "./preview.ts";
 import { View, noAnswer } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
@@ -38,6 +39,8 @@ interface Watch extends Live<Result<unknown>> {
   readonly refusal: Verdict | undefined;
   /** Without moves, it starts anew. Returns whether the result changed. */
   update(shown: Shown, moves?: Moves): boolean;
+  /** Unset while it has no answer. */
+  view?: View | undefined;
   inspect(): InspectedQuery;
   close(): void;
 }
@@ -49,9 +52,6 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   const listeners = new Set<(value: Result<unknown>) => void>();
   /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
   let wasCounted = false;
-  let view: View | undefined;
-  /** The replica's, at the last update. */
-  let layout = "";
   /** The view threw, and is made anew at the next update. */
   let failed = false;
   let result: Result<unknown> = { data: noAnswer(ast), status: "partial" };
@@ -93,15 +93,14 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       let verdict = refusal ?? verdicts[watch.handle!];
       const counted = aggregates && (verdict ? verdict === true : wasCounted);
       if (counted !== wasCounted) [wasCounted, moves] = [counted, undefined];
-      if (layout !== replica.layout && (!view || view.plan.stale)) moves = undefined;
-      layout = replica.layout;
       try {
         const accepted = verdict === true;
-        if (moves && !failed && (view || !accepted)) view?.update(moves);
-        else view = answered ? compile(replica, ast, claims, counted, accepted) : undefined;
+        if (moves && !failed && (watch.view || !accepted)) watch.view?.update(moves);
+        else watch.view = answered ? compile(replica, ast, claims, counted, accepted) : undefined;
         failed = false;
       } catch (error) {
         failed = true;
+        watch.view = undefined;
         verdict = { code: "bad_query", message: `this device cannot answer it on its present rows: ${error}` };
       }
       computeMs += performance.now() - started;
@@ -109,7 +108,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       const reason = typeof verdict === "object" ? verdict : undefined;
       const refused = reason && !isOverloaded(reason);
       const status = refused ? "refused" : verdict === true ? "complete" : ast.local ? "local" : "partial";
-      const data = view && !refused ? view.answer : noAnswer(ast);
+      const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
       if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
       result = reason ? { data, status, reason } : { data, status };
       if (was.status === "complete" && data !== was.data) changes++;
@@ -134,7 +133,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     },
 
     close(): void {
-      watch.handle = view = undefined;
+      watch.handle = watch.view = undefined;
       wasCounted = false;
     },
   };
@@ -159,6 +158,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
   const all = new Set<Watch>();
   const byKey = new Map<string, Watch>();
   let openings = 0;
+  /** The replica's, at the last update. */
+  let layout = "";
   let padding = "";
   let probeHandle = "";
   let announcing = false;
@@ -216,6 +217,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       }, LINGER_MS);
     },
 
+    shown: () => rowsToPreview(all),
+
     get interests(): Interest[] {
       const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
       const interests = synced.map((watch): Interest => [watch.handle!, watch.wire, !watch.answered]);
@@ -239,10 +242,19 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const moves = next.replica.takeMoves();
       const anew = next.replica !== shown.replica;
       const newClaims = next.claims !== shown.claims;
+      const newVerdicts = next.verdicts !== shown.verdicts;
+      const newLayout = next.replica.layout !== layout;
       shown = next;
+      layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);
-        return watch.update(shown, anew || (newClaims && watch.wire.text.includes('"auth"')) ? undefined : moves);
+        if (
+          anew ||
+          (newClaims && watch.wire.text.includes('"auth"')) ||
+          (newLayout && (watch.view?.plan.stale ?? true))
+        )
+          return watch.update(shown);
+        return (newVerdicts || !watch.view?.plan.misses(moves)) && watch.update(shown, moves);
       });
       return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
     },

@@ -4,6 +4,8 @@ import type { Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
 const LEAST_SPARE = 16;
+/** Most new lists never lose a row, and an ordered index can give the next ones with no scan. */
+const INDEXED_SPARE = 4;
 
 export class Window {
   /** Every matching row up to `#edge`, or all of them if there is no edge. */
@@ -11,22 +13,23 @@ export class Window {
   #edge: Row | undefined;
   readonly #plan: Plan;
   readonly parent: Row | undefined;
-  readonly #capacity: number;
+  #capacity!: number;
 
   constructor(plan: Plan, parent: Row | undefined) {
     this.#plan = plan;
     this.parent = parent;
-    this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
-    this.fill();
+    this.fill(true);
   }
 
   /** Scans runs of candidates until it has enough rows, and sorts only those that beat the edge so far. */
-  fill(): void {
+  fill(first?: boolean): void {
     const plan = this.#plan;
     const rows: Row[] = (this.rows = []);
     this.#edge = undefined;
+    this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
     if (plan.aggregate) return;
     for (const run of plan.runs(this.parent)) {
+      if (first && run.notes) this.#capacity = plan.limit + INDEXED_SPARE;
       for (const row of plan.sieve(run)) {
         if (this.#belongs(row) && rows.push(row) > 2 * this.#capacity) {
           rows.sort(plan.compare);
