@@ -118,7 +118,7 @@ const shortener = {
   },
 
   VariableDeclarator(path) {
-    const [{ id, init }, isExported] = [path.node, path.parentPath.parentPath.isExportDeclaration()];
+    const [{ id }, isExported] = [path.node, path.parentPath.parentPath.isExportDeclaration()];
     const binding = path.scope.getBinding(id.name);
     if (!binding?.constant || isExported || !canBeInlined(binding)) return;
     for (const use of binding.referencePaths) use.replaceWith(path.node.init);

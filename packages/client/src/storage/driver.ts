@@ -1,6 +1,6 @@
 /** The interface behind which a client keeps its data. IndexedDB and SQLite implement it, and an app may do so too. */
 
-/** `meta` has a few records under names, and one under a number. `log` has changes to rows and `writes` has writes, under rising numbers from 1. */
+/** `meta` has a few records under names, and one under a number. `log` has changes to rows and `writes` has writes, under rising numbers from 1 to 2^53 - 1. */
 export type StoreName = "meta" | "log" | "writes";
 
 export interface StorageDriver {

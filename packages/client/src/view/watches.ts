@@ -29,7 +29,7 @@ export interface Shown {
 interface Watch extends Live<Result<unknown>> {
   readonly key: string;
   readonly ast: QueryAst;
-  readonly wire: WireQuery;
+  wire(): WireQuery;
   readonly answered: boolean;
   readonly listeners: ReadonlySet<(value: Result<unknown>) => void>;
   /** Unset while it is closed. */
@@ -47,8 +47,10 @@ interface Watch extends Live<Result<unknown>> {
 
 /** A preload is not `answered`: it has a status but no answer. */
 function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean): Watch {
-  const wire = toWire(owner.app.schema, ast);
-  const aggregates = wire.text.includes('"aggregate":[');
+  /** A local query seldom needs it. */
+  let wire: WireQuery | undefined;
+  const wired = () => (wire ??= toWire(owner.app.schema, ast));
+  const aggregates = key.includes('"aggregate":[');
   const listeners = new Set<(value: Result<unknown>) => void>();
   /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
   let wasCounted = false;
@@ -61,7 +63,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   let changes = 0;
 
   let refusal: Verdict | undefined;
-  if (fromText(bodyOf(wire)).length > MAX_BODY_BYTES - 32)
+  if (!ast.local && fromText(bodyOf(wired())).length > MAX_BODY_BYTES - 32)
     refusal = { code: "too_large", message: "the query is over 1 MiB" };
   if (aggregates && !extensions.aggregate)
     refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
@@ -69,7 +71,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   const watch: Watch = {
     key,
     ast,
-    wire,
+    wire: wired,
     answered,
     listeners,
     refusal,
@@ -114,7 +116,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       if (was.status === "complete" && data !== was.data) changes++;
       if (status === "complete") waitedMs ??= started - madeAt;
       if (reason && reason.code !== was.reason?.code) {
-        owner.app.report(`a query of ${ast.from} ${refused ? "was refused" : "waits"}`, reason, wire.text);
+        owner.app.report(`a query of ${ast.from} ${refused ? "was refused" : "waits"}`, reason, wired().text);
       }
       return true;
     },
@@ -122,7 +124,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     inspect(): InspectedQuery {
       return {
         table: ast.from,
-        ...wire,
+        ...wired(),
         ...result,
         preload: !answered,
         subscribers: listeners.size,
@@ -165,8 +167,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
   let announcing = false;
 
   /** Queries that open together are announced together, and so complete in one patch. */
-  function announce(): void {
-    if (announcing) return;
+  function announce(watch?: Watch): void {
+    if (announcing || watch?.ast.local) return;
     announcing = true;
     queueMicrotask(() => {
       announcing = false;
@@ -201,7 +203,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       all.add(watch);
       if (!byKey.has(watch.key)) byKey.set(watch.key, watch);
       watches.linger(watch);
-      announce();
+      announce(watch);
     },
 
     /** Closes the query soon, unless it has a subscriber by then. */
@@ -213,7 +215,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
         watch.close();
         all.delete(watch);
         if (byKey.get(watch.key) === watch) byKey.delete(watch.key);
-        announce();
+        announce(watch);
       }, LINGER_MS);
     },
 
@@ -221,8 +223,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
 
     get interests(): Interest[] {
       const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
-      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire, !watch.answered]);
-      const wire = padding && synced[0]?.wire;
+      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire(), !watch.answered]);
+      const wire = padding && synced[0]?.wire();
       if (wire) interests.push([probeHandle, { ...wire, params: wire.params + padding }]);
       return interests;
     },
@@ -248,11 +250,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);
-        if (
-          anew ||
-          (newClaims && watch.wire.text.includes('"auth"')) ||
-          (newLayout && (watch.view?.plan.stale ?? true))
-        )
+        if (anew || (newClaims && watch.key.includes('"auth"')) || (newLayout && (watch.view?.plan.stale ?? true)))
           return watch.update(shown);
         return (newVerdicts || !watch.view?.plan.misses(moves)) && watch.update(shown, moves);
       });
