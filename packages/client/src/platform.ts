@@ -23,6 +23,6 @@ export function isServer(): boolean {
 export const onServer: Problem = {
   code: "on_server",
   message:
-    "a client does not connect on a server, where all users' requests would share it. To render rows there, use " +
-    "prefetch from @levada/server. In a script or a test, give createClient the option connectOnServer: true",
+    "a client does not connect on a server, where all users would share it: use prefetch from @levada/server, " +
+    "or in a script the option connectOnServer: true",
 };

@@ -18,9 +18,7 @@ export function fromArray(array: Uint8Array): Bytes {
 }
 
 export function toArray(bytes: Bytes): Uint8Array {
-  const array = new Uint8Array(bytes.length);
-  for (let i = 0; i < bytes.length; i++) array[i] = byteAt(bytes, i);
-  return array;
+  return new Uint8Array(bytes.length).map((_, i) => byteAt(bytes, i));
 }
 
 const beyondAscii = /[\x80-\uffff]/;

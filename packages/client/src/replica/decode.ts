@@ -18,7 +18,7 @@ export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
 }
 
 /** An integer is a number whenever one can hold it, so each has one form. */
-function readInt(bytes: Bytes, from: number, to: number): number | bigint {
+export function readInt(bytes: Bytes, from: number, to: number): number | bigint {
   let n = (byteAt(bytes, from) << 24) >> 24;
   for (let i = from + 1; i < to; i++) n = n * 256 + byteAt(bytes, i);
   if (Number.isSafeInteger(n)) return n;
@@ -64,16 +64,13 @@ export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.le
     case "date":
     case "time":
       return readInt(bytes, from, to);
-    case "float":
-      return sortableFloat(bytes.slice(from, to));
-    case "numeric":
-      return sortableNumeric(bytes.slice(from, to));
-    case "enum":
-      return type.labels!.indexOf(toText(bytes.slice(from, to)));
-    default:
-      if (type.compares === "order") return sortableNumeric(intervalMicros(bytes.slice(from, to)) ?? "NaN");
-      return type.fold ? fromText(foldText(type, toText(bytes.slice(from, to)))) : bytes.slice(from, to);
   }
+  bytes = bytes.slice(from, to);
+  if (type.kind === "float") return sortableFloat(bytes);
+  if (type.kind === "numeric") return sortableNumeric(bytes);
+  if (type.kind === "enum") return type.labels!.indexOf(toText(bytes));
+  if (type.compares === "order") return sortableNumeric(intervalMicros(bytes) ?? "NaN");
+  return type.fold ? fromText(foldText(type, toText(bytes))) : bytes;
 }
 
 /** An array's length and lower bound in each dimension, and its elements as one list. */

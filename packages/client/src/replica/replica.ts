@@ -93,11 +93,10 @@ export class Replica {
   *applying(changes: readonly Change[]): Generator<void> {
     for (const { layout, deletes, puts } of changes) {
       const size = deletes.length + puts.length;
-      const bulk = layout || size > BULK_BYTES;
       if (layout || (size > TESTED_BYTES && this.tables.some((table) => table.reads[0]))) this.rebase();
       if (layout) this.digest = 0;
       for (const table of this.tables) {
-        if (bulk) table.dropIndexes();
+        if (layout || size > BULK_BYTES) table.dropIndexes();
         if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
       }
       yield* this.#visiting(deletes, (table, key) => {

@@ -102,7 +102,7 @@ export function* encodingContent(fingerprints: readonly Fingerprint[], brief: bo
     starts[bucket + 1]!++;
   });
   for (let i = 0; i < n; i++) starts[i + 1]! += starts[i]!;
-  const [order, sorted] = [new Uint32Array(n), new Float64Array(n).fill(-1)];
+  const [order, sorted] = [new Uint32Array(n), new Float64Array(n)];
   yield* repeating(isRow, (i) => {
     let place = starts[(keys[i]! / checks) | 0]!++;
     for (; place && sorted[place - 1]! > keys[i]!; place--) {

@@ -3,7 +3,8 @@
  * patch before anything else sees it, and tells a node what the replica holds.
  */
 import { attempt } from "../attempt.ts";
-import { Reader, cell, detach, forEachItem, fromText, hash, item, toArray, type Bytes } from "../replica/bytes.ts";
+import { Reader, cell, detach, forEachItem, fromText, hash, item, type Bytes } from "../replica/bytes.ts";
+import { readInt } from "../replica/decode.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
 import { atOnce, repeating } from "../slices.ts";
 import { contentSize, encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
@@ -180,8 +181,7 @@ export class Held {
       );
       return digest === (sum | 0);
     }
-    const rest = new DataView(toArray(sum).buffer);
-    let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
+    let [high, low] = [readInt(sum, 0, 4), readInt(sum, 4, 8)] as [number, number];
     this.#content(true).rows.forEach(({ print }, place) => {
       if (hasBit(kept, place)) [high, low] = [high ^ print![0], low ^ print![1]];
     });

@@ -93,7 +93,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const { user } = config;
   /** Runs ahead of `stored`, by what `changes` and the commit in flight hold. */
   const state = { ...start.state };
-  const host = { wake: start.wake, report: start.report, toSeats: start.toSeats, shown: start.shown };
+  // The session outlives the replica that it started from, and must not keep that alive.
+  const host = { ...start, replica: undefined };
   const link = newLink(config.urls, config.Socket, {
     wanted: () => !loading && !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
     earlyHello: canDeflate(),

@@ -44,7 +44,10 @@ function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]
 function nameOf({ schema }: Replica, [root, path]: Place): Bytes {
   const { text, params } = toWire(schema, root);
   const values = Object.entries(JSON.parse(params)).sort(([a], [b]) => (a < b ? -1 : 1));
-  const halves = fingerprint(path, fromText([text, ...values.map(([, value]) => JSON.stringify(value))].join("\0")));
+  const halves = fingerprint(
+    fromText(path),
+    fromText([text, ...values.map(([, value]) => JSON.stringify(value))].join("\0")),
+  );
   return String.fromCharCode(...halves.flatMap((half) => [24, 16, 8, 0].map((shift) => (half >> shift) & 255)));
 }
 

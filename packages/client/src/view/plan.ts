@@ -1,6 +1,6 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
 import { conjuncts, malformed, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
-import { fromText, type Bytes } from "../replica/bytes.ts";
+import type { Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
@@ -21,10 +21,10 @@ function any(parts: readonly Predicate[]): Predicate {
 }
 
 /**
- * Where a subquery is: the whole query, the relations that lead to it, whether the node has answered that query, and the
- * plans above it, from the root down.
+ * Where a subquery is: the whole query, the names of the relations that lead to it, whether the node has answered that
+ * query, and the plans above it, from the root down.
  */
-export type Place = readonly [root: QueryAst, path: Bytes, complete?: boolean, above?: readonly Plan[]];
+export type Place = readonly [root: QueryAst, path: string, complete?: boolean, above?: readonly Plan[]];
 
 /** Answers an aggregate for a parent row. It returns `before` if the answer is the same. */
 type Aggregate = (parent: Row | undefined, before?: unknown) => unknown;
@@ -112,12 +112,7 @@ export class Plan {
     const [root, path, complete, above = []] = place;
     this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
       name,
-      new Plan(replica, q, claims, table, [
-        root,
-        via ? path : `${path}\0${fromText(name)}`,
-        complete,
-        [...above, this],
-      ]),
+      new Plan(replica, q, claims, table, [root, via ? path : `${path}\0${name}`, complete, [...above, this]]),
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
     this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));
@@ -212,23 +207,19 @@ export class Plan {
   }
 
   #cellsJoin(cells: Cells, parent: Cells): boolean {
-    for (let i = 0; i < this.columns.length; i++) {
-      const value = cells.at(this.columns[i]!);
-      if (value === null || value !== parent.at(this.parentColumns[i]!)) return false;
-    }
-    return true;
+    return this.columns.every(
+      (column, i) => cells.at(column) !== null && cells.at(column) === parent.at(this.parentColumns[i]!),
+    );
   }
 
   /** At least the rows that match and join the parent, from the narrowest index. */
   candidates(parent: Row | undefined): Iterable<Row> {
     let best: readonly Row[] | undefined;
-    const joins = this.columns.length;
-    for (let i = 0; i < joins + this.#equalities.length && (!best || best.length > FEW_ROWS); i++) {
-      const rows =
-        i < joins
-          ? this.table.find(this.columns[i]!, parent!.at(this.parentColumns[i]!))
-          : this.table.find(...this.#equalities[i - joins]!);
+    const joins = this.columns.map((column, i) => [column, parent!.at(this.parentColumns[i]!)] as const);
+    for (const [column, value] of [...joins, ...this.#equalities]) {
+      const rows = this.table.find(column, value);
       if (!best || rows.length < best.length) best = rows;
+      if (best.length <= FEW_ROWS) break;
     }
     return best ?? this.table.rows.values();
   }

@@ -49,7 +49,7 @@ export class Screen {
     storage: "loading",
   });
   readonly watches: Watches;
-  replica: Replica;
+  replica!: Replica;
   /** The replica holds just the rows of `state`. Otherwise it holds none, or those of an earlier state. */
   sound = false;
   state: GroupState = firstState;
@@ -74,7 +74,7 @@ export class Screen {
     this.#app = app;
     this.signedOut = app.user === "";
     this.#claims = this.signedOut ? ({} as Claims) : { sub: app.user };
-    this.replica = new Replica(guessLayout(app.schema));
+    this.#empty();
     this.replica.takeMoves();
     this.watches = newWatches(
       tab,
