@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -29,6 +30,36 @@ func TestTheHeapAtMostDoublesHoweverLateGovernIs(t *testing.T) {
 	for _, live := range []uint64{256 << 20, 512 << 20, 8 << 30} {
 		if room := runtimeRoom(live, true); room > live {
 			t.Errorf("beside %d MiB that are live, the runtime allows %d of garbage", live>>20, room>>20)
+		}
+	}
+}
+
+func TestACrowdPutsOffCollectionsOnlyWithinItsShareOfMemory(t *testing.T) {
+	const mib, live = 1 << 20, 300 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	for name, c := range map[string]struct {
+		free       int64
+		crowdUntil uint64 // so much garbage has been made
+		dueAfter   uint64
+	}{
+		"memory to spare":    {64 << 30, 1 << 40, 1200 * mib},
+		"little memory":      {4000 * mib, 1 << 40, 500 * mib},
+		"no memory":          {0, 1 << 40, 200 * mib},
+		"a crowd that ended": {64 << 30, 700 * mib, 700 * mib},
+	} {
+		collector := collector{freeMemory: func() int64 { return c.free }}
+		var collect func()
+		heap := heapSize{live: live}
+		for collect == nil {
+			heap.allocated += mib
+			collect = collector.look(0, heap, heap.allocated <= c.crowdUntil)
+		}
+		threshold := runtimeRoom(live, true)
+		if heap.allocated != c.dueAfter+mib || threshold < c.dueAfter*3/2 || threshold > max(live, uint64(c.free)/5) {
+			t.Errorf("%s: it was due at %d MiB, and the runtime allowed %d", name, heap.allocated/mib, threshold/mib)
+		}
+		if collect(); runtimeRoom(live, true) != live {
+			t.Errorf("%s: afterwards the runtime allows %d MiB", name, runtimeRoom(live, true)/mib)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func Rush() {
 
 // Crowded says that a crowd of clients waits for the cores. It counts for a moment, in which chores are put off.
 func Crowded() {
-	const moment = 200 * time.Millisecond
+	const moment = time.Second // a crowd comes in waves
 	crowdedUntil.Store(int64(clock.Uptime() + moment))
 	Rush()
 }
@@ -84,9 +84,9 @@ func Govern(ctx context.Context) {
 			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
-		if collector.due(time.Since(started)) {
+		if collect := collector.due(time.Since(started)); collect != nil {
 			use(most)
-			collector.collect()
+			collect()
 			plan.rush(time.Since(started))
 		}
 		pause := lookEvery
