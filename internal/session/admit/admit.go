@@ -28,6 +28,8 @@ const (
 	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
 	// is only late they get a fifth, since a flood may be what makes it late, and honest dials wait among the flood's.
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
+	// Those shares hold only for a fast core and a cheap key. So if the node gets later still, the one gap grows to the other.
+	farBehind = 500 * time.Millisecond
 	// A client gives a dial 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
 	// than manyHandshakes wait. That also leaves each client's patches to be made for a shorter time.
 	manyHandshakes = 256
@@ -56,6 +58,7 @@ func Overloaded(retry time.Duration, format string, args ...any) *protocol.Error
 type Node struct {
 	Late       time.Duration // the longest that their work now waits: for a core, for the engine or for the link
 	Overloaded bool          // they are seconds behind, so nobody is to load
+	Lacks      float64       // how many of its cores it has not had lately although work waited for them
 	Opening    int           // views that are waiting to be opened
 }
 
@@ -97,7 +100,7 @@ type Controller struct {
 	// about to be given up (handshakes.go).
 	further, stale list.List
 	byNetwork      map[netip.Addr]int
-	shookAt        time.Time // when the last handshake began
+	shookAt        time.Time // when the last handshake fell due
 	review         *time.Timer
 	reviewing      bool
 
@@ -121,7 +124,10 @@ func New(cfg Config) *Controller { return &Controller{cfg: cfg, byNetwork: map[n
 
 // quickTurns is how many handshakes, and how many hellos, are computed at once. Go shares its cores equally among the
 // goroutines that can run, so thousands at once would keep ticks and heartbeats waiting for seconds.
-func (c *Controller) quickTurns() int { return max(c.cfg.Cores/2, 1) }
+func (c *Controller) quickTurns(node Node) int { return max(int(c.cores(node)+0.5)/2, 1) }
+
+// cores returns how many the node really gets. Other processes, a container's quota or the host may take the rest.
+func (c *Controller) cores(node Node) float64 { return max(float64(c.cfg.Cores)-node.Lacks, 1) }
 
 // loadTurns returns how many clients may load at once.
 func (c *Controller) loadTurns(node Node) int {
@@ -137,20 +143,21 @@ func (c *Controller) loadTurns(node Node) int {
 
 // dispatch gives out the turns that are free. The caller holds the lock.
 func (c *Controller) dispatch() {
-	for c.out[hello] < c.quickTurns() && c.waiters[hello].Len() > 0 {
-		c.answer(first(&c.waiters[hello]), true)
-	}
-	mayLoad := func(turns int) bool { return c.out[load] < turns && c.loads() > 0 }
-	mayShake := func() bool { return c.out[handshake] < c.quickTurns() && c.handshakes() > 0 }
-	if !mayLoad(c.cfg.Loading) && !mayShake() {
+	if c.waiters[hello].Len()+c.loads()+c.handshakes() == 0 {
 		return
 	}
 	node, now := c.cfg.Node(), time.Now()
+	for c.out[hello] < c.quickTurns(node) && c.waiters[hello].Len() > 0 {
+		c.answer(first(&c.waiters[hello]), true)
+	}
+	mayLoad := func(turns int) bool { return c.out[load] < turns && c.loads() > 0 }
+	mayShake := func() bool { return c.out[handshake] < c.quickTurns(node) && c.handshakes() > 0 }
 	for turns := c.loadTurns(node); mayLoad(turns); {
 		c.answer(c.nextLoad(), true)
 	}
-	for mayShake() && c.mayBegin(node, now) {
-		c.shookAt = now
+	for gap := time.Duration(float64(handshakeGap(node)) / c.cores(node)); mayShake() && now.Sub(c.shookAt) >= gap; {
+		// On several cores, several fall due between two reviews.
+		c.shookAt = now.Add(-min(now.Sub(c.shookAt)-gap, reviewGap-1))
 		c.answer(c.nextHandshake(now), true)
 	}
 	if (mayLoad(c.cfg.Loading) || mayShake()) && !c.reviewing {
@@ -158,16 +165,15 @@ func (c *Controller) dispatch() {
 	}
 }
 
-// mayBegin reports whether a further arrival is to be begun.
-func (c *Controller) mayBegin(node Node, now time.Time) bool {
-	rested := now.Sub(c.shookAt) * time.Duration(c.cfg.Cores)
+// handshakeGap returns how far apart handshakes are to begin on each core.
+func handshakeGap(node Node) time.Duration {
 	switch {
-	case node.Overloaded:
-		return rested >= trickleGap
+	case node.Overloaded, node.Late >= farBehind:
+		return trickleGap
 	case node.Late >= strained:
-		return rested >= lateGap
+		return lateGap + (trickleGap-lateGap)*(node.Late-strained)/(farBehind-strained)
 	}
-	return true
+	return 0
 }
 
 func (c *Controller) setReview() {

@@ -113,7 +113,9 @@ func TestACrowdsHandshakesComeBeforeItsLoading(t *testing.T) {
 }
 
 func TestAStrainedNodeSpendsLittleOnHandshakesHoweverLongTheyWait(t *testing.T) {
-	for node, gap := range map[Node]time.Duration{{Late: strained}: lateGap, {Overloaded: true}: trickleGap} {
+	for node, gap := range map[Node]time.Duration{
+		{Late: strained}: lateGap, {Late: strained + (farBehind-strained)/3}: 2 * lateGap, {Late: time.Second}: trickleGap, {Overloaded: true}: trickleGap,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
 			r.become(node)
@@ -126,6 +128,28 @@ func TestAStrainedNodeSpendsLittleOnHandshakesHoweverLongTheyWait(t *testing.T) 
 				t.Errorf("afterwards %d still wait", r.Counts().Handshakes)
 			}
 		})
+	}
+}
+
+func TestHandshakesShareOnlyTheCoresThatTheNodeGets(t *testing.T) {
+	begun := func(cores int, node Node) (paced int64, atOnce int) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, func(c *Config) { c.Cores = cores })
+			r.become(node)
+			r.dial(2000)
+			time.Sleep(time.Second)
+			synctest.Wait()
+			paced, atOnce = r.shaken.Load(), r.quickTurns(node)
+			r.become(Node{})
+		})
+		return paced, atOnce
+	}
+	paced, atOnce := begun(8, Node{Overloaded: true, Lacks: 6})
+	if onTwo, atOnceOnTwo := begun(2, Node{Overloaded: true}); paced != onTwo || atOnce != atOnceOnTwo {
+		t.Errorf("%d were begun, %d at a time, and on two cores %d and %d", paced, atOnce, onTwo, atOnceOnTwo)
+	}
+	if onEight, _ := begun(8, Node{Overloaded: true}); onEight < 4*(paced-1) {
+		t.Errorf("%d were begun on eight cores, and %d on two", onEight, paced)
 	}
 }
 

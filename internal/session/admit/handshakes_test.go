@@ -88,7 +88,7 @@ func TestTheLineOfHandshakesIsBounded(t *testing.T) {
 // The test of a real listener has this machine's cores, and with an even number it cannot tell how half is rounded.
 func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
 	for cores, want := range map[int]int{1: 1, 2: 1, 3: 1, 4: 2, 5: 2, 32: 16} {
-		if turns := New(Config{Cores: cores}).quickTurns(); turns != want {
+		if turns := New(Config{Cores: cores}).quickTurns(Node{}); turns != want {
 			t.Errorf("%d cores have %d turns, want %d", cores, turns, want)
 		}
 	}

@@ -175,10 +175,18 @@ func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
 
+// A node whose work has waited for coresShort uses every core that it can get.
+const coresShort = 30 * time.Millisecond
+
 // connected returns how the clients that the node has are doing.
 func (s *Server) connected() admit.Node {
 	state := s.cfg.Engine.State()
-	return admit.Node{Late: max(state.Late, s.load.Delay(), s.outbox.Delay()), Overloaded: state.Overloaded, Opening: state.Opening}
+	forCores := max(state.Late, s.load.Delay())
+	node := admit.Node{Late: max(forCores, s.outbox.Delay()), Overloaded: state.Overloaded, Opening: state.Opening}
+	if forCores > coresShort {
+		node.Lacks = (1 - s.load.Busy()) * float64(cores.Most())
+	}
+	return node
 }
 
 // Close ends every socket at once, and returns when each group has left the engine.
