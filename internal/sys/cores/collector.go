@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
@@ -103,17 +102,17 @@ func newCollector() *collector {
 }
 
 // due returns the collection that the caller is to run now, or nil. There never is one if the operator has set the pace.
-func (c *collector) due(now time.Duration) (collect func()) {
+func (c *collector) due(now time.Duration, busyCores float64) (collect func()) {
 	if c.operatorPaces {
 		return nil
 	}
 	metrics.Read(c.samples)
 	value := func(i int) uint64 { return c.samples[i].Value.Uint64() }
 	heap := heapSize{cycles: value(0), allocated: value(1), live: value(2), free: value(3)}
-	return c.look(now, heap, clock.Uptime() < time.Duration(crowdedUntil.Load()))
+	return c.look(now, heap, isCrowded(), busyCores)
 }
 
-func (c *collector) look(now time.Duration, heap heapSize, crowded bool) (collect func()) {
+func (c *collector) look(now time.Duration, heap heapSize, crowded bool, busyCores float64) (collect func()) {
 	if heap.cycles != c.cycles {
 		c.cycles, c.allocated, c.at = heap.cycles, heap.allocated, now
 	}
@@ -121,15 +120,13 @@ func (c *collector) look(now time.Duration, heap heapSize, crowded bool) (collec
 		crowdsRoom.Store(roomBesideCrowd(heap.live, c.freeMemory()))
 		setThreshold()
 	}
-	garbage, usual := heap.allocated-c.allocated, garbageRoom(heap.live)
+	garbage := heap.allocated - c.allocated
 	if !isDue(garbage, heap.live, now-c.at) || crowded && garbage <= crowdsRoom.Load() {
 		return nil
 	}
 	c.cycles, c.allocated, c.at = heap.cycles+1, heap.allocated, now
 	return func() {
-		// Memory goes back to the system once the crowd that grew the heap has gone, or if much of the heap is free even now that
-		// the garbage is at its most. The runtime would take many minutes to notice.
-		if !crowded && (garbage > backstop*usual || heap.free > max(usual/2, leastGarbage)) {
+		if !crowded && givesBack(heap, busyCores) {
 			debug.FreeOSMemory()
 		} else {
 			runtime.GC()
@@ -142,4 +139,12 @@ func (c *collector) look(now time.Duration, heap heapSize, crowded bool) (collec
 
 func isDue(garbage, live uint64, since time.Duration) bool {
 	return garbage > garbageRoom(live) || since > collectEvery
+}
+
+// givesBack reports whether a collection is to give memory back to the system, which the runtime takes minutes to do. That is
+// so if much of the heap is free even now that the garbage is at its most. But the whole process all but stands still for about
+// a second for each gigabyte. So a node that is at work leaves large amounts to the runtime.
+func givesBack(heap heapSize, busyCores float64) bool {
+	const atWork, large = 0.5, 256 << 20
+	return heap.free > max(garbageRoom(heap.live)/2, leastGarbage) && (heap.free < large || busyCores < atWork)
 }

@@ -52,7 +52,7 @@ func TestACrowdPutsOffCollectionsOnlyWithinItsShareOfMemory(t *testing.T) {
 		heap := heapSize{live: live}
 		for collect == nil {
 			heap.allocated += mib
-			collect = collector.look(0, heap, heap.allocated <= c.crowdUntil)
+			collect = collector.look(0, heap, heap.allocated <= c.crowdUntil, 3)
 		}
 		threshold := runtimeRoom(live, true)
 		if heap.allocated != c.dueAfter+mib || threshold < c.dueAfter*3/2 || threshold > max(live, uint64(c.free)/5) {
@@ -60,6 +60,18 @@ func TestACrowdPutsOffCollectionsOnlyWithinItsShareOfMemory(t *testing.T) {
 		}
 		if collect(); runtimeRoom(live, true) != live {
 			t.Errorf("%s: afterwards the runtime allows %d MiB", name, runtimeRoom(live, true)/mib)
+		}
+	}
+}
+
+func TestANodeAtWorkNeverStopsToGiveMuchMemoryBack(t *testing.T) {
+	for _, c := range []struct {
+		freeMiB uint64
+		cores   float64
+		want    bool
+	}{{50, 0.1, false}, {150, 2, true}, {1000, 2, false}, {1000, 0.1, true}} {
+		if got := givesBack(heapSize{live: 300 << 20, free: c.freeMiB << 20}, c.cores); got != c.want {
+			t.Errorf("%+v: %v", c, got)
 		}
 	}
 }

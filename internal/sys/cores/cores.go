@@ -28,7 +28,6 @@ var (
 	most   = runtime.GOMAXPROCS(0)
 	unused atomic.Int32 // how many fewer than the most the process runs on
 	rushes = make(chan struct{}, 1)
-	rushed atomic.Bool // since awaitCalm last looked
 )
 
 // Most returns how many cores the process may use. Size work by this, since runtime.GOMAXPROCS comes and goes.
@@ -39,7 +38,6 @@ func InUse() int { return most - int(unused.Load()) }
 
 // Rush says that work for every core is about to start.
 func Rush() {
-	rushed.Store(true)
 	select {
 	case rushes <- struct{}{}:
 	default:
@@ -84,7 +82,7 @@ func Govern(ctx context.Context) {
 			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
-		if collect := collector.due(time.Since(started)); collect != nil {
+		if collect := collector.due(time.Since(started), plan.busy); collect != nil {
 			use(most)
 			collect()
 			plan.rush(time.Since(started))
@@ -111,13 +109,7 @@ func keepHeapGathered(ctx context.Context) {
 	}
 }
 
-// awaitCalm returns once there has been no Rush for a while.
-func awaitCalm() {
-	const quiet = 500 * time.Millisecond
-	for rushed.Swap(false) {
-		time.Sleep(quiet)
-	}
-}
+func isCrowded() bool { return clock.Uptime() < time.Duration(crowdedUntil.Load()) }
 
 // use stops the world for a moment, unless nothing changes.
 func use(n int) {

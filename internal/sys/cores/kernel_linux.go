@@ -24,7 +24,9 @@ func slacken() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
-const gatherRest = 4
+// Gathering rests for gatherRest times as long as it works. It must not wait for the node to be calm: the busiest node never
+// is, and gains most.
+const gatherRest = 7
 
 // gatherHeap has the kernel put Go's heap and the slabs in huge pages. Each row, view and socket that a commit reaches lies in a
 // page of its own, and in a virtual machine finding a small page takes longer than reading from it.
@@ -44,14 +46,18 @@ func gatherHeap() {
 
 func gather(start, end uintptr) {
 	resident := make([]byte, mapped.HugePage/os.Getpagesize())
+	var worked time.Duration
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
 		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
-			awaitCalm() // page faults wait while a page is collapsed, and a crowd of clients causes many
+			for isCrowded() { // page faults wait while a page is collapsed, and a crowd of clients causes many
+				time.Sleep(idleLook)
+			}
 			began := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
-			if took := time.Since(began); took > time.Millisecond {
-				time.Sleep(gatherRest * took) // meanwhile it had a core, and page faults waited
+			if worked += time.Since(began); worked > time.Millisecond {
+				time.Sleep(gatherRest * worked) // meanwhile it had a core, and page faults waited
+				worked = 0
 			}
 		}
 	}
