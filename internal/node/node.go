@@ -304,7 +304,7 @@ func (n *Node) strain() follow.Strain {
 }
 
 func (n *Node) load() pace.Load {
-	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd()}
+	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), Line: n.gateway.Line()}
 }
 
 type writeQueue struct{ *write.Queue }

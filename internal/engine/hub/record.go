@@ -27,6 +27,7 @@ type recorder struct {
 	store func(*group.Record)
 	due   time.Duration // 0 if none is needed
 	paid  time.Duration // when the group will have earned all the records that it has had
+	late  bool          // the one that is due has given way to a crowd, which each does only once
 }
 
 // plan follows each patch.
@@ -37,9 +38,13 @@ func (r *recorder) plan(g *Group) {
 		churn, from, delay = 1, now, soon
 	}
 	if r.due == 0 && g.patcher.replica.churn >= churn {
-		r.due = from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
-		g.planChores(r.due)
+		r.planAfter(g, from, delay)
 	}
+}
+
+func (r *recorder) planAfter(g *Group, from, delay time.Duration) {
+	r.due = from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
+	g.planChores(r.due)
 }
 
 // recordStep hands over the account of what the client has been sent.
@@ -59,7 +64,12 @@ func (r *recorder) start(g *Group) sched.Step {
 	if g.state != live || !r.isDue(now) {
 		return nil
 	}
-	r.due, r.paid = 0, max(r.paid, now)+recordEvery
+	if g.hub.Pacer.SparesForCrowd() && !r.late {
+		r.late = true
+		r.planAfter(g, now, 2*recordDelay)
+		return nil
+	}
+	r.due, r.paid, r.late = 0, max(r.paid, now)+recordEvery, false
 	step := &recordStep{group: g, record: group.Record{Client: g.client, Position: g.patcher.replica.position}}
 	step.sets, g.patcher.reading = g.patcher.slots.sent, true
 	for _, s := range g.queries.all {

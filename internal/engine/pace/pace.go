@@ -30,6 +30,9 @@ const (
 	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
 	// is for frames. So beside a crowd they are held for crowdHold, or twice that on a full link, and ticks are crowdGap apart.
 	crowdHold, crowdGap = 140 * time.Millisecond, 4 * Beat
+	// A node that has little to spare even then would keep the crowd offline for tens of seconds. So between these waits of the
+	// first in line, the hold grows to longestHold.
+	shortLine, longLine, longestHold = 3500 * time.Millisecond, 5 * time.Second, 400 * time.Millisecond
 
 	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
 	// twentieth of the frames, and double the median wait.
@@ -39,8 +42,9 @@ const (
 
 // Load is how short of time a node is.
 type Load struct {
-	Cores, Link float64 // how much of each it has used lately, from 0 to 1
-	Crowd       bool    // many arrivals wait, and get all that the connected clients leave of both
+	Cores, Link float64       // how much of each it has used lately, from 0 to 1
+	Crowd       bool          // many arrivals wait, and get all that the connected clients leave of both
+	Line        time.Duration // how long the first of them has waited to load
 }
 
 // TickGap returns the least time from the start of one whole tick to that of the next.
@@ -58,6 +62,7 @@ func times(d time.Duration, x float64) time.Duration { return time.Duration(floa
 type Pacer struct {
 	hold   time.Duration
 	within time.Duration // the mean time between a client's changes, up to which they are held
+	crowd  bool
 }
 
 // New returns the pacer for a load, and for so many patches a second.
@@ -67,13 +72,17 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 	work := max(cores, ramp(l.Link, idle, atWork))
 	hold := times(budget, work+linkStretch*link)
 	if l.Crowd {
-		hold = max(hold, times(crowdHold, work+link))
+		long := ramp(float64(l.Line), float64(shortLine), float64(longLine))
+		hold = max(hold, times(crowdHold, work+link), times(longestHold, work*long))
 	}
-	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link)}
+	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link), crowd: l.Crowd && hold > budget}
 }
 
 // Hold returns for how long a change is now held at most.
 func (p Pacer) Hold() time.Duration { return p.hold }
+
+// SparesForCrowd reports whether the node is at work beside a crowd, so that what can wait for some seconds should.
+func (p Pacer) SparesForCrowd() bool { return p.crowd }
 
 // Change notes a change in a client's rhythm, and returns when it is due. That may be in the past.
 func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {

@@ -277,3 +277,13 @@ func (c *Controller) competing() int {
 
 // HasCrowd reports whether far more arrivals wait than do at ordinary times.
 func (c *Controller) HasCrowd() bool { return c.competing() > crowd }
+
+// Line returns how long the first client in line has waited to load. Neither strangers nor users who keep asking count.
+func (c *Controller) Line() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiters[load].Len() == 0 {
+		return 0
+	}
+	return time.Since(first(&c.waiters[load]).since)
+}

@@ -153,6 +153,22 @@ func TestHandshakesShareOnlyTheCoresThatTheNodeGets(t *testing.T) {
 	}
 }
 
+func TestTheLinesWaitLeavesOutStrangersAndUsersWhoKeepAsking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, greedy := newRig(t, func(c *Config) { c.Loading = 1 }), new(User)
+		r.Handshake(netip.Addr{})
+		defer r.EndHandshake()
+		r.dial(100)
+		r.arriveAs(greedy)
+		r.arriveAs(greedy)
+		time.Sleep(time.Second)
+		r.arrive(1)
+		if time.Sleep(time.Second / 2); r.Line() != time.Second/2 {
+			t.Errorf("the first in line has waited for %v", r.Line())
+		}
+	})
+}
+
 func TestAClientThatSteppedAsideGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(c *Config) { c.Loading = 1 })

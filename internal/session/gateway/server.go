@@ -175,6 +175,9 @@ func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
 
+// Line returns how long the first client in line has waited to be loaded.
+func (s *Server) Line() time.Duration { return s.admission.Line() }
+
 // A node whose work has waited for coresShort uses every core that it can get.
 const coresShort = 30 * time.Millisecond
 
