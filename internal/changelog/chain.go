@@ -24,6 +24,7 @@ type chain struct {
 	ready     []row.Transaction
 	sizes     []int // of each in ready
 	readySize int
+	takenSize int    // of all that has left ready
 	spool     *spool // a complete one follows ready
 
 	staging  *staging      // nil if nothing is staged
@@ -156,6 +157,7 @@ func (c *chain) take() ([]row.Transaction, error) {
 	}
 	taken := c.ready[:n:n]
 	c.ready, c.sizes, c.readySize = c.ready[n:], c.sizes[n:], c.readySize-size
+	c.takenSize += size
 	if len(c.ready) == 0 {
 		c.ready = nil
 	}

@@ -15,6 +15,8 @@ const (
 	// Others are dropped, and fetched later.
 	maxLive  = 512
 	maxAhead = 8 << 20
+	// maxBacklog bounds the bytes that AppendBacklog adds.
+	maxBacklog = 16 << 20
 
 	probeAfter = 1500 * time.Millisecond // after which a reader asks whether it has missed something
 	epochPause = time.Second
@@ -42,11 +44,16 @@ type Reader struct {
 	staging staging
 
 	heard uint64 // the latest version known to exist
+	// announced is the version of the latest live batch, even if that waits or was dropped. Awaited is what it was when Next began.
+	announced atomic.Uint64
+	awaited   uint64
 	// ahead is the live batches that came after a gap. Keeping them means that the gap does not grow while the reader
 	// waits to fill it.
 	ahead     []*live
 	aheadSize int
 	filling
+
+	putOff error // that AppendBacklog has met, for Next to return
 
 	otherEpoch     bool
 	otherEpochTold time.Time
@@ -77,6 +84,9 @@ func (l *Log) ReadAndStage(epoch string, version uint64, committed time.Time, di
 		if b.epoch == epoch {
 			r.staging.hear(b)
 		}
+		if b.epoch == epoch && b.whole() {
+			r.announced.Store(b.last)
+		}
 		select {
 		case r.live <- b:
 		default:
@@ -101,6 +111,11 @@ func (r *Reader) Close() {
 // touches what it has returned.
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
+	r.awaited = r.announced.Load()
+	if err := r.putOff; err != nil {
+		r.putOff = nil
+		return nil, err
+	}
 	if !r.chain.blocked() {
 		r.staging.passed.Store(r.chain.version)
 	}
@@ -138,6 +153,32 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 		}
 	}
 	return nil, context.Cause(ctx)
+}
+
+// AppendBacklog adds to what Next has just returned the later commits that are known to exist, as far as they come within
+// some time. It stops at a large commit.
+func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, within time.Duration) []row.Transaction {
+	known, before := max(r.heard, r.chain.version, r.awaited), r.chain.takenSize
+	goesOn := func() bool {
+		c := &r.chain
+		return (len(c.ready) > 0 || c.version < known) && !taken[len(taken)-1].More && !c.blocked() && c.takenSize-before < maxBacklog
+	}
+	if !goesOn() {
+		return taken
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for goesOn() {
+		more, err := r.Next(ctx)
+		if err != nil && err != context.Cause(ctx) {
+			r.putOff = err
+		}
+		if err != nil || more[0].Stage != 0 { // Next gives a stage's commit until that is made
+			break
+		}
+		taken = append(taken, more...)
+	}
+	return taken
 }
 
 // receive takes a live batch. One that the reader already has is not decoded.

@@ -65,6 +65,14 @@ func (e *Engine) Tick(t store.Tick) {
 	e.indexes.review(r)
 }
 
+// Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun.
+func (e *Engine) Pace(began time.Time) {
+	time.Sleep(e.config.Load().TickGap() - time.Since(began))
+	if r := e.run.Load(); r != nil {
+		r.awaitRound()
+	}
+}
+
 // renewal is as long as a client's back-off can get. A copy that takes longer is waited for by trying again.
 const renewal = 5 * time.Second
 
@@ -101,6 +109,6 @@ func (e *Engine) State() gateway.State {
 	state.Overloaded = behind > overloadedBehind || strained && state.Behind > overloadedBehind
 	state.Late = late
 	longAgo := int64(r.now() - overloadedBehind)
-	state.Stuck = r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
+	state.Stuck = !r.tickWaits.Load() && r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
 	return state
 }

@@ -49,6 +49,7 @@ func (r *run) abandon(crash *sched.Panic) {
 	r.stopped.Store(true)
 	r.alarm.Stop()
 	r.work.Broadcast()
+	r.roundOver.Broadcast()
 	r.hub.Abandon(errAbandoned, r.guard)
 	if crash.Fault() {
 		r.reportDamage(fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause))

@@ -29,26 +29,28 @@ type run struct {
 	running sync.WaitGroup // the workers, and those who have borrowed a snapshot
 
 	// What State reads without the lock.
-	schema   atomic.Pointer[gateway.State] // the part that only a migration changes
-	version  atomic.Uint64
-	late     atomic.Int64 // sched.Queue.Late
-	behind   atomic.Int64 // sched.Queue.Behind
-	opening  atomic.Int64 // tasks that wait to open queries
-	strained atomic.Int64 // when a tick last found tasks overdue
-	ticked   atomic.Int64 // when the last tick was taken
-	worked   atomic.Int64 // when a worker last finished a batch
-	stopped  atomic.Bool  // set under the lock
+	schema    atomic.Pointer[gateway.State] // the part that only a migration changes
+	version   atomic.Uint64
+	late      atomic.Int64 // sched.Queue.Late
+	behind    atomic.Int64 // sched.Queue.Behind
+	opening   atomic.Int64 // tasks that wait to open queries
+	strained  atomic.Int64 // when a tick last found tasks overdue
+	ticked    atomic.Int64 // when the last tick was taken, or the next was let in
+	tickWaits atomic.Bool  // for the end of a round
+	worked    atomic.Int64 // when a worker last finished a batch
+	stopped   atomic.Bool  // set under the lock
 
-	mu      spinLock
-	hub     *hub.Hub
-	work    sync.Cond
-	awake   int // workers that are not waiting for work, or have been told to stop waiting
-	unsure  int // those of them whose batch may take a whole slice
-	alarm   *time.Timer
-	alarmAt time.Duration
-	busy    time.Duration // all the time that workers have been awake
-	ticks   int64
-	patches pace.Rate
+	mu        spinLock
+	hub       *hub.Hub
+	work      sync.Cond
+	roundOver sync.Cond
+	awake     int // workers that are not waiting for work, or have been told to stop waiting
+	unsure    int // those of them whose batch may take a whole slice
+	alarm     *time.Timer
+	alarmAt   time.Duration
+	busy      time.Duration // all the time that workers have been awake
+	ticks     int64
+	patches   pace.Rate
 
 	abandoned bool // a panic has stopped it
 }
@@ -61,7 +63,7 @@ var (
 func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run {
 	views := config.Budget.views(&x.advisor)
 	r := &run{config: config, env: views.Env, limits: config.Budget.limits(), started: time.Now(), awake: config.Workers}
-	r.work.L = &r.mu
+	r.work.L, r.roundOver.L = &r.mu, &r.mu
 	r.strained.Store(int64(-time.Hour))
 	r.hub = hub.New(hub.Config{
 		Epoch: epoch, Compiler: compilers(config), Views: views, Limits: r.limits,
@@ -127,6 +129,11 @@ func (r *run) poll() {
 	if next := max(r.hub.Poll(), now+leastSleep); r.alarmAt == 0 || next < r.alarmAt {
 		r.alarmAt = next
 		r.alarm.Reset(next - now)
+	}
+	if r.tickWaits.Load() && r.hub.WantsTick() {
+		r.roundOver.Signal()
+	} else if r.tickWaits.Load() {
+		r.noteStrain(now)
 	}
 }
 
@@ -257,11 +264,29 @@ func (r *run) takeBatch(batch *[]*sched.Run) {
 // strainedWhenLate is how overdue tasks must be to show that the engine is short of cores.
 const strainedWhenLate = 20 * time.Millisecond
 
-func (r *run) tick(t store.Tick) {
+func (r *run) noteStrain(now time.Duration) {
 	if time.Duration(r.late.Load()) > strainedWhenLate {
-		r.strained.Store(int64(r.now()))
+		r.strained.Store(int64(now))
 	}
+}
+
+// awaitRound returns when the hub wants its next tick, or the run has stopped.
+func (r *run) awaitRound() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer r.tickWaits.Store(false)
+	for !r.stopped.Load() && !r.hub.WantsTick() {
+		r.tickWaits.Store(true)
+		r.roundOver.Wait()
+		r.ticked.Store(int64(r.now()))
+	}
+}
+
+func (r *run) tick(t store.Tick) {
+	r.noteStrain(r.now())
 	load := r.config.Load()
+	// A logical subscriber's commits have the times of their origin, which the follower's clock allows for.
+	load.Covered = min(max(t.Time.Sub(t.Oldest), 0), r.config.Behind())
 	if !r.do(func(h *hub.Hub) {
 		h.Pacer = pace.New(r.config.Hold, load, r.patches.Note(h.Queue().Now, h.Stats.Patches))
 		h.Stage(t)
@@ -298,6 +323,7 @@ func (r *run) stop(reason *protocol.Error) {
 	r.alarm.Stop()
 	r.hub.Shutdown(reason)
 	r.work.Broadcast()
+	r.roundOver.Broadcast()
 }
 
 // end returns when every snapshot has been released.

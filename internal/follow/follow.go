@@ -49,8 +49,8 @@ type Config struct {
 	Strain        func() Strain           // if set, slows what is given to another node
 	Idle          func() bool             // if set, reports that slowing it would protect fewer clients than it holds up
 
-	// TickGap, if set, returns the least time from the start of a whole tick to that of the next.
-	TickGap func() time.Duration
+	// Pace, if set, takes when a whole tick was begun, and returns when the next is wanted.
+	Pace func(began time.Time)
 
 	// Identified, if set, is told the installation's secret before each run of ticks. A restore can bring another.
 	Identified func(secret []byte)

@@ -15,6 +15,8 @@ import (
 const (
 	caughtUp      = time.Second // a round of catching up that takes less than this leaves the copy current
 	progressEvery = 5 * time.Second
+	// A copy that is behind waits a quarter as long again to get the whole backlog into one tick, but not longer than this.
+	longestGathering = time.Second
 
 	// A commit older than skewSuspectAge may only look so because a clock was set, so the clocks are compared again.
 	skewSuspectAge = time.Second
@@ -87,7 +89,9 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 		return t.rest, nil
 	}
 	if transactions, err = t.readRepair(); len(transactions) == 0 && err == nil {
-		transactions, err = t.readLog(ctx)
+		if transactions, err = t.readLog(ctx); err == nil {
+			transactions = t.reader.AppendBacklog(ctx, transactions, min(t.Behind()/4, longestGathering))
+		}
 	}
 	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
 		if err = t.repair(ctx, err); err == nil {
@@ -223,8 +227,8 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 			t.compared = began
 			go t.walEnd(ctx)
 		}
-		if gap := t.config.TickGap; gap != nil && !tick.More && len(t.rest) == 0 {
-			time.Sleep(gap() - time.Since(began))
+		if t.config.Pace != nil && !tick.More && len(t.rest) == 0 {
+			t.config.Pace(began)
 		}
 	}
 }

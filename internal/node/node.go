@@ -187,7 +187,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(secret []byte) { n.secret.Store(&secret) },
-		TickGap:    func() time.Duration { return n.load().TickGap() },
+		Pace:       func(began time.Time) { n.engine.Pace(began) },
 		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
 	})

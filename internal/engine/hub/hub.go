@@ -86,6 +86,7 @@ type Hub struct {
 	refusals refusals
 	waits    waitLog
 	survey   lagSurvey
+	round    round
 
 	// patchAlarms ring when a patch is due. The alarms for other chores are many and far off, and would make that heap deep.
 	patchAlarms, choreAlarms sched.Alarms[*Group]
@@ -202,7 +203,7 @@ func (h *Hub) Poll() (next time.Duration) {
 	}
 	h.freeMemory()
 	h.views.ReviewPayers()
-	return h.patchAlarms.Next(h.choreAlarms.Next(h.survey.poll(h, h.migrator.poll())))
+	return h.patchAlarms.Next(h.choreAlarms.Next(h.round.poll(&h.queue, h.survey.poll(h, h.migrator.poll()))))
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.
@@ -242,6 +243,7 @@ func (h *Hub) Publish() bool {
 	}
 	if !h.staged.More {
 		h.version = h.staged.Version
+		h.round.begin(h.now(), h.Pacer.Covered())
 	}
 	number, _ := h.views.Latest()
 	h.followLedger(h.staged, number)

@@ -45,6 +45,8 @@ type Load struct {
 	Cores, Link float64       // how much of each it has used lately, from 0 to 1
 	Crowd       bool          // many arrivals wait, and get all that the connected clients leave of both
 	Line        time.Duration // how long the first of them has waited to load
+	// Covered is the time from the first commit of the present tick to its last. Those have been merged by waiting for it.
+	Covered time.Duration
 }
 
 // TickGap returns the least time from the start of one whole tick to that of the next.
@@ -60,9 +62,10 @@ func times(d time.Duration, x float64) time.Duration { return time.Duration(floa
 
 // Pacer says when patches are due. The zero Pacer holds no change.
 type Pacer struct {
-	hold   time.Duration
-	within time.Duration // the mean time between a client's changes, up to which they are held
-	crowd  bool
+	hold    time.Duration
+	within  time.Duration // the mean time between a client's changes, up to which they are held
+	crowd   bool
+	covered time.Duration // as in a Load
 }
 
 // New returns the pacer for a load, and for so many patches a second.
@@ -75,7 +78,7 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 		long := ramp(float64(l.Line), float64(shortLine), float64(longLine))
 		hold = max(hold, times(crowdHold, work+link), times(longestHold, work*long))
 	}
-	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link), crowd: l.Crowd && hold > budget}
+	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link), crowd: l.Crowd && hold > budget, covered: l.Covered}
 }
 
 // Hold returns for how long a change is now held at most.
@@ -83,6 +86,9 @@ func (p Pacer) Hold() time.Duration { return p.hold }
 
 // SparesForCrowd reports whether the node is at work beside a crowd, so that what can wait for some seconds should.
 func (p Pacer) SparesForCrowd() bool { return p.crowd }
+
+// Covered returns that of the pacer's Load.
+func (p Pacer) Covered() time.Duration { return p.covered }
 
 // Change notes a change in a client's rhythm, and returns when it is due. That may be in the past.
 func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
@@ -94,7 +100,8 @@ func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
 
 // Unhurried returns when news is due for which no user waits, such as the drop of a closed query.
 func (p Pacer) Unhurried(since time.Duration) time.Duration {
-	return max((since+p.hold)/Beat*Beat, since)
+	waited := max(p.covered-crowdGap, 0) // beyond any gap between ticks
+	return max((since+p.hold-waited)/Beat*Beat, since)
 }
 
 // Partial returns when the answer to a query is due, if the client has others that are still to be answered.

@@ -73,8 +73,8 @@ const (
 	// would take a second whenever something else fills the node, as a garbage collection does.
 	lastStretch = 2
 
-	// mostSpread bounds how far into the future a class's backlog is spread.
-	mostSpread = 3 * time.Second
+	// MostSpread bounds how far into the future a class's backlog is spread.
+	MostSpread = 3 * time.Second
 )
 
 // Class says how urgent a task is.

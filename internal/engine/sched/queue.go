@@ -148,7 +148,7 @@ func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration
 			stretch = lastStretch
 		}
 		if b.tasks > 0 {
-			due = max(due, min(b.lastDue+stretch*expected, q.Now+mostSpread))
+			due = max(due, min(b.lastDue+stretch*expected, q.Now+MostSpread))
 		}
 		// A user's tasks hold places in the line only as far as its credit covers them. Otherwise a few users with many
 		// costly queries would fill the line before any of them is in debt.
@@ -392,6 +392,19 @@ func (q *Queue) holdsBack(a *Account) bool { return a.resumed >= fewCores && q.h
 
 // Idle reports whether there is no task for another core to take.
 func (q *Queue) Idle() bool { return len(q.accounts) == 0 }
+
+// HasDue reports whether a user whose turn was due by some time is still waiting for it.
+func (q *Queue) HasDue(by time.Duration) bool { return len(q.accounts) > 0 && q.accounts[0].key <= by }
+
+// HasUpkeep reports whether any task that follows from commits is waiting for its first slice.
+func (q *Queue) HasUpkeep() bool {
+	for class := range Class(classCount) {
+		if b := &q.classes[class]; class.KeepsUp() && b.tasks > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // Waiting returns how many tasks of some classes are waiting for a core, or of all classes if none is named.
 func (q *Queue) Waiting(of ...Class) (tasks int) {
