@@ -363,3 +363,33 @@ func TestLogOfAnotherDatabaseIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogIsTakenAsOneUpToALargeCommit(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+		var small []row.Transaction
+		for i := range uint64(2 * maxLive) {
+			small = append(small, commit(10+i, maxTake/maxLive*2))
+			s.send(small[i])
+			for len(s.commits) > 0 { // so that each has a batch to itself
+				runtime.Gosched()
+			}
+		}
+		later := append(pieces(5000, 3, maxTake), commit(6000, 1))
+		s.send(later...)
+		await(t, "the last batch", func() bool { return r.announced.Load() == 6000 })
+		first, err := r.Next(t.Context())
+		if err != nil || len(first) > len(small)/2 {
+			t.Fatalf("Next gave %d of %d commits: %v", len(first), len(small), err)
+		}
+		all := r.AppendBacklog(t.Context(), first, time.Minute)
+		if len(all) < len(small) || len(all) > len(small)+1 {
+			t.Fatalf("the backlog has %d transactions, of %d small ones", len(all), len(small))
+		}
+		rest, err := readThrough(t, r, 6000)
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantSame(t, append(all, rest...), append(small, later...))
+	})
+}

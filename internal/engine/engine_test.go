@@ -152,3 +152,37 @@ func TestChangesAreHeldOnlyByANodeThatIsAtWorkOnManyPatches(t *testing.T) {
 		})
 	}
 }
+
+func TestTheNextTickWaitsForTheRoundOrForTheEndOfTheRun(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		epoch, commit := newCounter(t)
+		synctest.Test(t, func(t *testing.T) {
+			e := begin(t, Config{Workers: 1}, epoch, commit())
+			var slow, wanted atomic.Bool
+			const clients, perPatch = 500, 20 * time.Millisecond
+			for i := range clients {
+				join(t, e, i, counterQuery(0, 0), listener(func(protocol.Patch) {
+					if slow.Load() {
+						time.Sleep(perPatch)
+					}
+				}))
+			}
+			time.Sleep(time.Second)
+			slow.Store(true)
+			e.Tick(commit())
+			go func() { e.Pace(time.Now()); wanted.Store(true) }()
+			time.Sleep(clients * perPatch / 2)
+			if state := e.State(); wanted.Load() || state.Stuck || !state.Overloaded {
+				t.Errorf("halfway, a tick is wanted: %v; the state is %+v", wanted.Load(), state)
+			}
+			if ends {
+				e.End(nil)
+			} else {
+				time.Sleep(clients * perPatch / 2)
+			}
+			if synctest.Wait(); !wanted.Load() {
+				t.Errorf("no tick is wanted; the run has ended: %v", ends)
+			}
+		})
+	}
+}

@@ -17,7 +17,9 @@ const surveyRound, surveyEvery = time.Second, 50 * time.Millisecond
 func (s *lagSurvey) poll(h *Hub, later time.Duration) time.Duration {
 	if passed := h.now() - s.at; passed >= surveyEvery {
 		s.at = h.now()
-		for range min(len(h.all), 1+len(h.all)*int(min(passed, surveyRound))/int(surveyRound)) {
+		// A look costs most on a node that is behind, whose own measure then has most of each client's lag.
+		round := surveyRound + 4*h.queue.Behind()
+		for range min(len(h.all), 1+len(h.all)*int(min(passed, round))/int(round)) {
 			s.place = (s.place + 1) % len(h.all)
 			if g := h.all[s.place]; g.lag != nil && g.state == live {
 				s.publish(g, g.patcher.waited())

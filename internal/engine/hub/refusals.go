@@ -38,6 +38,16 @@ func userHoldsTooMuch(limit int) error {
 		"close some, give them smaller limits, or raise budget.user_mib", ivm.ErrOverBudget, limit)
 }
 
+// deadline returns when a query that has waited since some time is refused. For a user who keeps to its share, the wait
+// counts only from when the node was last full. That user's tasks have their turn, and a refusal would only have them done again.
+func (g *Group) deadline(since time.Duration) time.Duration {
+	wait, full := g.hub.config.Limits.Wait, g.hub.waits.fullAt
+	if lately := full - wait/2; !g.user.HadDebt(lately) && !g.user.upkeep.HadDebt(lately) {
+		since = max(since, full)
+	}
+	return since + wait
+}
+
 func (g *Group) waitedTooLong() error {
 	h := g.hub
 	reason := "the node has had more work than its cores can do; add cores or a node"

@@ -14,36 +14,31 @@ import (
 //
 // A round waits only for tasks that are due, so a user who is in debt cannot prolong it, and nor can work that is spread out.
 type round struct {
-	// A pass ends when every task that was due at its start has had its turn. The first has the repairs, and the second the
+	// A pass ends when every task that was due by some time has had its turn. The first has the repairs, and the second the
 	// patches that those have queued.
 	passesLeft int
-	passBegan  time.Duration
-	// Up to this time the round also waits for the upkeep that is not yet due.
-	patientUntil time.Duration
+	dueBy      time.Duration
 }
 
-// begin takes how much of Postgres's time the tick covers. A tick that covers seconds is bulk work, but has no bystanders.
-// Each round covers about the one before, so this patience halves from one to the next.
+// begin takes how much of Postgres's time the tick covers. A tick that covers seconds is bulk work, but has no bystanders, so
+// its round waits for what is spread over half as long. Each tick covers about one round, so that patience soon shrinks to nothing.
 func (r *round) begin(now, covered time.Duration) {
-	*r = round{passesLeft: 2, passBegan: now, patientUntil: max(r.patientUntil, now) + covered/2}
-	r.patientUntil = min(r.patientUntil, now+mostPatience)
+	*r = round{passesLeft: 2, dueBy: min(max(r.dueBy, now)+covered/2, now+sched.MostSpread)}
 }
-
-// mostPatience is as far ahead as the queue spreads bulk work.
-const mostPatience = sched.MostSpread
 
 // poll ends the passes that are done. It returns when it has to be called again, or else a later time.
 func (r *round) poll(q *sched.Queue, later time.Duration) time.Duration {
-	for r.passesLeft > 0 && !q.HasDue(r.passBegan) {
-		r.passesLeft, r.passBegan = r.passesLeft-1, q.Now
+	for r.passesLeft > 0 && q.Now >= r.dueBy && !q.HasDue(r.dueBy) {
+		r.passesLeft, r.dueBy = r.passesLeft-1, q.Now
 	}
-	if !q.HasUpkeep() {
+	if r.passesLeft > 0 && !q.HasUpkeep() {
 		*r = round{}
-	} else if r.patientUntil > q.Now {
-		return min(later, r.patientUntil)
+	}
+	if r.dueBy > q.Now {
+		return min(later, r.dueBy)
 	}
 	return later
 }
 
 // WantsTick reports whether the last tick's round was over at the latest Poll. A tick that comes sooner only costs more.
-func (h *Hub) WantsTick() bool { return h.round.passesLeft == 0 && h.round.patientUntil <= h.now() }
+func (h *Hub) WantsTick() bool { return h.round.passesLeft == 0 }

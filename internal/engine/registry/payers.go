@@ -27,7 +27,7 @@ func (r *Registry) ReviewPayers() {
 	const mostLooks, looksPerTask = 1024, 4
 	const reviewEvery, restPerLook = 10 * time.Millisecond, 5 * time.Microsecond
 	p := &r.payers
-	if r.queue.Now < p.due {
+	if r.queue.Now < p.due+r.queue.Late()/2 { // a task that is moved still waits for the overdue ones
 		return
 	}
 	looks := 0

@@ -43,6 +43,9 @@ func (a *Account) Debt(now time.Duration) time.Duration { return max(a.paidUntil
 // there, or the user would be in debt by the time of the patch that it leads to.
 func (a *Account) Strain(now time.Duration) time.Duration { return a.Debt(now - credit/2) }
 
+// HadDebt reports whether the account has been in debt at any time since one.
+func (a *Account) HadDebt(since time.Duration) bool { return a.inDebtUntil > max(since, 0) }
+
 // Heavy reports whether the user has lately taken far more than its share.
 func (a *Account) Heavy(now time.Duration) bool { return a.Debt(now) > deepDebt }
 

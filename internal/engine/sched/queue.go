@@ -104,6 +104,7 @@ type Queue struct {
 	accounts   heap[*Account] // that have a task waiting and are not held back, by when their next is due
 	classes    [classCount]backlog
 	paused     int // tasks
+	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
@@ -396,14 +397,14 @@ func (q *Queue) Idle() bool { return len(q.accounts) == 0 }
 // HasDue reports whether a user whose turn was due by some time is still waiting for it.
 func (q *Queue) HasDue(by time.Duration) bool { return len(q.accounts) > 0 && q.accounts[0].key <= by }
 
-// HasUpkeep reports whether any task that follows from commits is waiting for its first slice.
+// HasUpkeep reports whether any task that follows from commits has yet to finish.
 func (q *Queue) HasUpkeep() bool {
-	for class := range Class(classCount) {
-		if b := &q.classes[class]; class.KeepsUp() && b.tasks > 0 {
+	for class := range classCount {
+		if class.KeepsUp() && q.classes[class].tasks > 0 {
 			return true
 		}
 	}
-	return false
+	return q.keepingUp > 0
 }
 
 // Waiting returns how many tasks of some classes are waiting for a core, or of all classes if none is named.

@@ -117,7 +117,9 @@ func (q *Queue) newRun(t *Task) *Run {
 		})
 	}
 	r.task, r.began, r.taken, r.expected = t, q.Now, q.Now, max(q.classes[t.class].mean, TaskPrice)
-	r.class = t.class
+	if r.class = t.class; r.class.KeepsUp() {
+		q.keepingUp++
+	}
 	r.slice = q.sliceFor(r)
 	return r
 }
@@ -135,6 +137,9 @@ func (r *Run) runStep(recovers bool) {
 
 func (q *Queue) recycle(r *Run) {
 	const mostSpare = 256
+	if r.class.KeepsUp() {
+		q.keepingUp--
+	}
 	*r = Run{resume: r.resume, yield: r.yield, stop: r.stop}
 	if len(q.spare) < mostSpare {
 		q.spare = append(q.spare, r)

@@ -51,7 +51,7 @@ func (s *Socket) Heard() {
 // has not been heard, and so must not be taken for idle. It reports whether a heartbeat was needed.
 //
 // The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
-// the burst itself, it serves as the heartbeat.
+// the burst itself, it serves as the heartbeat. So it does, however far behind the node is, if the socket is busy.
 func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -59,7 +59,7 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 	if s.heartbeat.silence < s.outbox.cfg.Idle {
 		urgency = vital
 	}
-	if s.queued != nil && behind <= FarBehind {
+	if s.Busy() || s.queued != nil && behind <= FarBehind {
 		s.priority = min(s.priority, urgency)
 		s.settle()
 		return false

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,4 +88,19 @@ func TestABurstIsPaced(t *testing.T) {
 			t.Errorf("the burst left in %v, and should have taken about %v", took, least)
 		}
 	})
+}
+
+func TestALargePatchThatIsDueAsAHeartbeatPassesItsBurst(t *testing.T) {
+	for _, behind := range []time.Duration{0, 2 * FarBehind} {
+		o, _ := queueOf(1000, inBurst)
+		o.cfg.Quick, o.cfg.Idle, o.cfg.Starved = time.Second, time.Minute, new(atomic.Bool)
+		s := &Socket{outbox: o}
+		for !s.Busy() {
+			s.SendPatch(make([]byte, BusyBytes/2), true)
+		}
+		added := s.SendHeartbeat(behind, true)
+		if batch, _ := o.next(nil); batch[0] != s || added {
+			t.Errorf("%v behind: its socket is first: %v; a frame was added: %v", behind, batch[0] == s, added)
+		}
+	}
 }

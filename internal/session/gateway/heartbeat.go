@@ -163,7 +163,7 @@ func (l *heartbeatLoop) behindFor(c *session) time.Duration {
 }
 
 func (l *heartbeatLoop) beat(c *session) {
-	if !c.socket.Busy() && !c.isUnserved() && c.socket.SendHeartbeat(l.behindFor(c), c.reader.input.doing.Load() == listening) {
+	if !c.isUnserved() && c.socket.SendHeartbeat(l.behindFor(c), c.reader.input.doing.Load() == listening) {
 		l.counters.beats.Add(1)
 	}
 }
