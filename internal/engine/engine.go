@@ -107,7 +107,7 @@ func (e *Engine) State() gateway.State {
 	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(r.opening.Load())
 	strained := r.now()-time.Duration(r.strained.Load()) < overloadedBehind
 	state.Overloaded = behind > overloadedBehind || strained && state.Behind > overloadedBehind
-	state.Late = late
+	state.Late = max(late, r.roundTime()/2) // a change waits for two turns, and so a round has two passes
 	longAgo := int64(r.now() - overloadedBehind)
 	state.Stuck = !r.tickWaits.Load() && r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
 	return state

@@ -29,16 +29,17 @@ type run struct {
 	running sync.WaitGroup // the workers, and those who have borrowed a snapshot
 
 	// What State reads without the lock.
-	schema    atomic.Pointer[gateway.State] // the part that only a migration changes
-	version   atomic.Uint64
-	late      atomic.Int64 // sched.Queue.Late
-	behind    atomic.Int64 // sched.Queue.Behind
-	opening   atomic.Int64 // tasks that wait to open queries
-	strained  atomic.Int64 // when a tick last found tasks overdue
-	ticked    atomic.Int64 // when the last tick was taken, or the next was let in
-	tickWaits atomic.Bool  // for the end of a round
-	worked    atomic.Int64 // when a worker last finished a batch
-	stopped   atomic.Bool  // set under the lock
+	schema     atomic.Pointer[gateway.State] // the part that only a migration changes
+	version    atomic.Uint64
+	late       atomic.Int64 // sched.Queue.Late
+	behind     atomic.Int64 // sched.Queue.Behind
+	opening    atomic.Int64 // tasks that wait to open queries
+	strained   atomic.Int64 // when a tick last found tasks overdue
+	ticked     atomic.Int64 // when the last tick was taken, or the next was let in
+	tickWaits  atomic.Bool  // for the end of a round
+	tickWaited atomic.Int64 // how long the last tick did
+	worked     atomic.Int64 // when a worker last finished a batch
+	stopped    atomic.Bool  // set under the lock
 
 	mu        spinLock
 	hub       *hub.Hub
@@ -274,12 +275,23 @@ func (r *run) noteStrain(now time.Duration) {
 func (r *run) awaitRound() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer r.tickWaits.Store(false)
+	began := r.now()
 	for !r.stopped.Load() && !r.hub.WantsTick() {
 		r.tickWaits.Store(true)
 		r.roundOver.Wait()
-		r.ticked.Store(int64(r.now()))
 	}
+	r.ticked.Store(int64(r.now()))
+	r.tickWaited.Store(int64(r.now() - began))
+	r.tickWaits.Store(false)
+}
+
+// roundTime returns how long ticks now wait for their rounds. The queue's own lateness starts from nothing in each.
+func (r *run) roundTime() time.Duration {
+	since, last := r.now()-time.Duration(r.ticked.Load()), time.Duration(r.tickWaited.Load())
+	if r.tickWaits.Load() {
+		return max(since, last)
+	}
+	return max(last-since, 0)
 }
 
 func (r *run) tick(t store.Tick) {

@@ -30,7 +30,7 @@ type State struct {
 	Public  *row.Public // of Epoch.Schema
 	Version uint64
 	Behind  time.Duration
-	Late    time.Duration // how overdue the most urgent task is
+	Late    time.Duration // how long connected clients' work waits for a turn
 	// Overloaded says that it is far behind for want of time, and not because Postgres or the log has stalled.
 	Overloaded bool
 	// Stuck says that it has lately had no tick, or has finished none of the tasks that are overdue.
