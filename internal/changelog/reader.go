@@ -155,25 +155,21 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 	return nil, context.Cause(ctx)
 }
 
-// AppendBacklog adds to what Next has just returned the later commits that are known to exist, as far as they come within
-// some time. It stops at a large commit.
-func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, within time.Duration) []row.Transaction {
+// AppendBacklog adds to what Next has just returned the later commits that are known to exist. It stops at a large
+// commit, or when nothing has come for as long as its patience.
+func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, patience time.Duration) []row.Transaction {
 	known, before := max(r.heard, r.chain.version, r.awaited), r.chain.takenSize
 	goesOn := func() bool {
 		c := &r.chain
 		return (len(c.ready) > 0 || c.version < known) && !taken[len(taken)-1].More && !c.blocked() && c.takenSize-before < maxBacklog
 	}
-	if !goesOn() {
-		return taken
-	}
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
 	for goesOn() {
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		more, err := r.Next(ctx)
 		if err != nil && err != context.Cause(ctx) {
 			r.putOff = err
 		}
-		if err != nil || more[0].Stage != 0 { // Next gives a stage's commit until that is made
+		if cancel(); err != nil || more[0].Stage != 0 { // Next gives a stage's commit until that is made
 			break
 		}
 		taken = append(taken, more...)

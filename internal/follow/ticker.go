@@ -15,8 +15,8 @@ import (
 const (
 	caughtUp      = time.Second // a round of catching up that takes less than this leaves the copy current
 	progressEvery = 5 * time.Second
-	// A copy that is behind waits a quarter as long again to get the whole backlog into one tick, but not longer than this.
-	longestGathering = time.Second
+	// A backlog becomes one tick. The wait for each further part is a quarter of how far the copy is behind, and at most this.
+	backlogPatience = time.Second
 
 	// A commit older than skewSuspectAge may only look so because a clock was set, so the clocks are compared again.
 	skewSuspectAge = time.Second
@@ -90,7 +90,7 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 	}
 	if transactions, err = t.readRepair(); len(transactions) == 0 && err == nil {
 		if transactions, err = t.readLog(ctx); err == nil {
-			transactions = t.reader.AppendBacklog(ctx, transactions, min(t.Behind()/4, longestGathering))
+			transactions = t.reader.AppendBacklog(ctx, transactions, min(t.Behind()/4, backlogPatience))
 		}
 	}
 	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
