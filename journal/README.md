@@ -695,3 +695,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1191](1191-three-equal-processes.md) Three equal processes
 - [1200](1200-a-copy-from-before-the-first-mark.md) A copy from before the first mark of a run
 - [1201](1201-room-for-tests-with-timeouts.md) Room for the tests that have timeouts
+- [1210](1210-a-tick-waits-for-the-last-ones-round.md) A tick waits for the last one's round
+- [1211](1211-whom-a-heartbeat-waits-for.md) Whom a heartbeat waits for
