@@ -64,7 +64,7 @@ The run without a report met our limit of 165 s after its load had ended. These 
 |---|---|
 | 1 and 2, on a core that other work shared | Still collapsed at three times, with 38 s of lag. The review and the survey took 13%, and 500 views a second were hydrated again, because a round ended before its bulk work had. |
 | … with 4, and with the passes after the wait for bulk work, on a core of its own | The review and the survey took under 3%, and no view was hydrated again. The p99 was 5.5 s: lateness now began from nothing in each round, so arrivals were let in. |
-| … with the wait as lateness | RESULT |
+| … with the wait as lateness | 39,000 deliveries a second, a p99 of 3.0 s and no miss. The old build ran beside it, and had 33,900, 6.9 s and 751. In a quieter minute the old build had 39,200, 2.1 s and none, so it is near its cliff here, and not always over it. |
 
 5 changed no run, since no round lasted 30 s. Only its test shows it.
 

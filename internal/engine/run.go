@@ -276,6 +276,9 @@ func (r *run) awaitRound() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	began := r.now()
+	if !r.stopped.Load() && !r.hub.WantsTick() { // the workers may be in their last slices, and not have polled since
+		r.guard(func() { r.hub.SetTime(began); r.poll(); r.dispatch() })
+	}
 	for !r.stopped.Load() && !r.hub.WantsTick() {
 		r.tickWaits.Store(true)
 		r.roundOver.Wait()

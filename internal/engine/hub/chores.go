@@ -56,11 +56,11 @@ func (g *Group) doChores() {
 		if s := g.queries.all[i]; s.state.unready() && g.schema.mustMove && g.schema.Version == h.schemas.Latest {
 			s.waits = now
 			g.planChores(now + h.config.Limits.Wait)
-		} else if s.state.unready() && after(g.deadline(s.waits+s.ran())) {
+		} else if s.state.unready() && after(g.user.deadline(h, s.waits+s.ran())) {
 			overdue = append(overdue, s)
 		}
 	}
-	if held := g.patcher.timer.heldSince; held != 0 && after(g.deadline(held)) {
+	if held := g.patcher.timer.heldSince; held != 0 && after(g.user.deadline(h, held)) {
 		stillHeld := now
 		for _, s := range g.queries.all {
 			s.views(func(v *registry.View) {

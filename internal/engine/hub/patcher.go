@@ -294,7 +294,7 @@ func (p *patcher) refusePassedOver() {
 		case s.state != ready || s.complete || s.awaitsCommit():
 		case s.passedOver == 0:
 			s.passedOver = max(now, 1)
-		case now >= g.deadline(s.passedOver):
+		case now >= g.user.deadline(p.hub, s.passedOver):
 			p.hub.waits.endWait(g, s.passedOver, forRepair, true)
 			s.refuse(g.waitedTooLong())
 		}
