@@ -58,6 +58,8 @@ type judge struct {
 func (j *judge) verdict(n *Node, cells row.Row) verdict {
 	if len(n.Source.Rest) == 0 {
 		return verdict{passes: true}
+	} else if s, t := n.shortcut, n.Query.Table; s != nil && j.run.Passes(t, s.Readable, cells) && !j.run.Passes(t, s.Costly, cells) {
+		return verdict{}
 	}
 	v := verdict{passes: j.decideParts(n, n.Source.Rest, false, cells)}
 	if size := len(j.evidence) + len(j.mentions); size > 0 {

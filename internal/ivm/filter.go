@@ -73,9 +73,11 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 // passes errs towards yes once the tests have taken too long.
 func (f *Filter) passes(n *Node, cells row.Row) bool {
 	f.row.Reset(cells)
-	return cells != nil && !slices.ContainsFunc(n.Source.Tests, func(test *query.Cond) bool {
+	fails := func(test *query.Cond) bool {
 		return !test.TestWith(n.Query.Table, &f.row, &f.args, &f.steps) && f.steps.Left > 0
-	})
+	}
+	return cells != nil && !slices.ContainsFunc(n.Source.Tests, fails) &&
+		(n.shortcut == nil || slices.ContainsFunc(n.shortcut.Readable, fails) || !slices.ContainsFunc(n.shortcut.Costly, fails))
 }
 
 // locate returns where a row is in a list. It is nowhere if it has no window.

@@ -68,6 +68,8 @@ type Node struct {
 	heeds    store.Columns  // those, and the columns of the families that it keeps (piece.go)
 	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
+	shortcut *query.Shortcut // of the Source's Rest; may be nil
+
 	// Of a subquery:
 	reverse        *access.Source // the parent's rows that one of its rows joins to
 	reverseInOrder *access.Source // the same in the parent's order, if that is a root with a limit and they can be many
@@ -148,6 +150,7 @@ func conjunction(tests []*query.Cond) *query.Cond { return &query.Cond{Op: query
 func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 	q := n.Query
 	n.Source = access.NewSource(q.Table, q.On, q.Where, readOrder, p.secret)
+	n.shortcut = query.ShortcutOf(n.Source.Rest)
 	p.nodes, p.tables = append(p.nodes, n), p.tables|rows.TableBit(q.Table.ID)
 	for _, j := range q.On {
 		n.decides = n.decides.With(j.Child)

@@ -76,3 +76,53 @@ func RulesFirst(conjuncts []*Cond) []*Cond {
 	slices.SortStableFunc(ordered, func(a, b *Cond) int { return rank(a) - rank(b) })
 	return ordered
 }
+
+// Shortcut is how the row alone can show that it fails a costly test, although that must come after subqueries.
+type Shortcut struct {
+	Readable []*Cond // Local; a row that passes these passes all that comes before the costly tests
+	Costly   []*Cond // Local
+}
+
+// ShortcutOf takes conjuncts in the order of RulesFirst. It returns nil if they have no Shortcut.
+func ShortcutOf(conjuncts []*Cond) *Shortcut {
+	var s Shortcut
+	for _, c := range conjuncts {
+		if c.Local() && c.Costly() {
+			s.Costly = append(s.Costly, c)
+		} else if s.Costly != nil {
+			break
+		} else if enough := c.sufficient(); enough.Op != False {
+			s.Readable = append(s.Readable, enough)
+		} else {
+			return nil
+		}
+	}
+	if s.Costly == nil {
+		return nil
+	}
+	return &s
+}
+
+// sufficient returns a condition that implies this one, and is Local and not costly. It is for a form that has a costly test,
+// and so is granted no token.
+func (c *Cond) sufficient() *Cond {
+	switch {
+	case c.Op == And || c.Op == Or:
+		all := &Cond{Op: c.Op}
+		for _, part := range c.Parts {
+			if enough := part.sufficient(); enough.Op != False {
+				all.Parts = append(all.Parts, enough)
+			} else if c.Op == And {
+				return enough
+			}
+		}
+		if all.Parts != nil {
+			return all
+		}
+	case c.Op == NotExists:
+		return constant(slices.ContainsFunc(c.Query.Where.Conjuncts(), func(test *Cond) bool { return test.Op == Mention }))
+	case c.Local() && !c.costly:
+		return c
+	}
+	return constant(false)
+}

@@ -120,3 +120,31 @@ func workBesideAHiddenDoc(t *testing.T, rules, docRule, text string, project int
 	})
 	return work
 }
+
+func TestASearchIsNotRepairedForARowThatIsPlainlyReadableAndDoesNotMatch(t *testing.T) {
+	const tagged = `{"exists": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}`
+	for name, rule := range map[string]string{
+		"a grant":  `{"or": [["public", "=", 1], ` + tagged + `]}`,
+		"a denial": `{"not": ` + tagged + `}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			doc := storetest.IntTable("doc", 1, []string{"id", "public", "title"})
+			doc.Columns[2].Type = row.Type{Kind: row.Text, Name: "text"}
+			n := newNodeOf(t, `{"doc": {"read": `+rule+`}}`, append(trackerTables(), doc))
+			add := func(id int, title string) {
+				op := n.op(row.Insert, "doc", id, 1)
+				op.Row = op.Row.Append(row.Cell(title))
+				n.commit(op)
+			}
+			d := n.connect(7)
+			d.open(`{"from": "doc", "where": ["title", "ilike", {"param": "p"}], "limit": 5}`, "%plan%")
+			n.wait(time.Second)
+			for id := range 20 {
+				add(id, "Minutes")
+			}
+			add(20, "The plan")
+			n.wait(time.Second)
+			n.expect("repairs and rows", []int{int(n.stats.Repairs), d.rows()}, []int{1, 1})
+		})
+	}
+}
