@@ -110,10 +110,11 @@ func (ss *slots) vacate(s *subscription) {
 	}
 }
 
-// narrow leaves the ticks of a span at which all the views have a result.
+// narrow leaves the ticks of a span at which all the views have a result. The span must not begin before the last patch, so
+// that only the views which have changed since then have to be read.
 func (ss *slots) narrow(views *registry.Registry, span *registry.Span) {
 	for _, id := range ss.ids {
-		if id != 0 {
+		if id != 0 && ss.isStale(views, id) {
 			span.Narrow(views.View(id))
 		}
 	}
@@ -132,11 +133,15 @@ func (ss *slots) areCurrent(views *registry.Registry) bool {
 // stale appends the places of the slots whose views may have other rows than were sent.
 func (ss *slots) stale(views *registry.Registry, places []int) []int {
 	for i, id := range ss.ids {
-		if ss.changed.mayHave(id) || !views.IsCurrent(id) {
+		if ss.isStale(views, id) {
 			places = append(places, i)
 		}
 	}
 	return places
+}
+
+func (ss *slots) isStale(views *registry.Registry, id registry.ID) bool {
+	return ss.changed.mayHave(id) || !views.IsCurrent(id)
 }
 
 // takeAt gives each slot its view's rows at a tick. It reports whether some view has news of later ticks, or is long overdue

@@ -15,7 +15,7 @@ func (s *step) publish() {
 	first, passed := v.state == empty, s.passedOver()
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
-	replaced, mentions := !first && out.Rows != v.newest.Rows, v.newest.Mentions
+	mentions := v.newest.Mentions
 	switch next := (result{at.number, out.Result}); {
 	case v.state != behind || factChanged:
 		v.begin(next)
@@ -37,7 +37,7 @@ func (s *step) publish() {
 	} else if out.RowsChanged {
 		news = OwnNews
 	}
-	if replaced || news != NoNews {
+	if !first {
 		v.tellRowsChanged(v.id, news, at.arrived)
 	}
 	v.tellMentioned(mentions, out.Mentions)

@@ -103,7 +103,7 @@ type viewKey struct {
 type Subscriber interface {
 	// Payer pays for the subscriber's views, in turn with their other subscribers.
 	Payer(sched.Class) *sched.Client
-	// RowsChanged says that one of its views has other rows as of some tick, or has long been behind and so may have.
+	// RowsChanged says that one of its views has another result as of some tick, or has long been behind and so may have.
 	// The time is when that tick arrived.
 	RowsChanged(ID, News, time.Duration)
 	// StateChanged says that one of its views has become ready or has failed, or that a gate has another fact.
