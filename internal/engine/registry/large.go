@@ -110,7 +110,7 @@ func (r *largeTicks) add(t *tick, routed []*row.Table) {
 }
 
 func (r *largeTicks) rangeSize(l *largeTick) int {
-	if slices.ContainsFunc(l.routed, l.Splits) {
+	if slices.ContainsFunc(l.routed, l.Splits) || slices.ContainsFunc(l.routed, l.Reads) {
 		return cmp.Or(r.config.LargeTick, changesAtOnce/8)
 	}
 	return cmp.Or(r.config.LargeTick, changesAtOnce)

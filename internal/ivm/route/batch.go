@@ -61,6 +61,11 @@ func (b *Batch) Splits(t *row.Table) bool {
 	return slices.ContainsFunc(b.templates[t], func(u *templateUse) bool { return u.Inside != nil })
 }
 
+// Reads reports whether the keys of a table's rows depend on their parents or children, which are read from the copy.
+func (b *Batch) Reads(t *row.Table) bool {
+	return slices.ContainsFunc(b.templates[t], func(u *templateUse) bool { return u.Parent != nil || u.Children != nil })
+}
+
 func (b *Batch) sieves(k *changeKey) bool {
 	c := &b.Changes[k.change]
 	return b.templates[c.Table][k.template].sieves(c)
