@@ -78,7 +78,7 @@ func (s *subscription) setChoices(views query.Views, revisions uint32) {
 			next.moves = old.moves
 		}
 		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) &&
-			g.hub.views.Watch(&next.watches[0], next.others, g, g.bindingClass()) {
+			g.hub.views.Watch(&next.watches[0], next.others, g, s.bindingClass()) {
 			s.common = next
 		}
 	}
@@ -102,7 +102,7 @@ func (s *subscription) chooseCommon() (chosen bool) {
 	case next == nil:
 		s.setParts(c.own)
 	default:
-		if views.Release(&c.watches[1].Use); views.Watch(&c.watches[1], next, g, g.bindingClass()) {
+		if views.Release(&c.watches[1].Use); views.Watch(&c.watches[1], next, g, s.bindingClass()) {
 			c.others = next
 			g.hub.Stats.LaterRounds++
 			return false

@@ -275,9 +275,9 @@ func (g *Group) bindingClass() sched.Class {
 		return sched.Background
 	case g.state == loading:
 		return sched.Arriving
-	case g.queries.count.unanswered > 0:
+	case g.queries.count.unanswered > 0 && g.queries.count.rebinding == 0:
 		return sched.Opening
-	case g.patcher.timer.prompt:
+	case g.patcher.timer.prompt, g.queries.count.unanswered > 0:
 		return sched.Awaited
 	case g.queries.count.unready == 0:
 		return sched.Rebinding

@@ -251,3 +251,19 @@ func TestAnOrdinaryCommitDoesNotWaitForTheNewViewsOfOthers(t *testing.T) {
 		n.runFor(50 * time.Millisecond)
 	}
 }
+
+func TestAnOrdinaryCommitDoesNotWaitForItsUsersCostlyNewQuery(t *testing.T) {
+	n, _ := crowdOfOwnViews(t)
+	n.insert("task", 3, func(i int) []int { return []int{i, 1, i} })
+	d := n.connect(10_000)
+	d.open(notice, 1)
+	d.open(board, 1)
+	n.wait(time.Minute)
+	d.open(scanAll, 0)
+	n.runFor(30 * time.Millisecond)
+	n.advance(n.op(row.Update, "notice", 0, 7))
+	n.runFor(time.Millisecond)
+	n.advance(n.op(row.Update, "notice", 1, 7), n.op(row.Insert, "member", 1, 10_000))
+	atMost(t, "work before its patch", n.slowest(d), promptly)
+	n.expect("its rows and its complete queries", []int{d.rows(), d.complete()}, []int{4, 2})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -204,12 +205,21 @@ func (s *subscription) becomeReady() {
 	}
 }
 
+// bindingClass is the class of the subscription's new views. Those of a complete query hold up every commit, so they are never
+// paid for by the account that a costly new query puts in debt. Nor is a new query paid for by the other.
+func (s *subscription) bindingClass() sched.Class {
+	if s.group.state == live && !s.complete {
+		return sched.Opening
+	}
+	return s.group.bindingClass()
+}
+
 // setGates gives the subscription the gates of a new compilation.
 func (s *subscription) setGates(gates []query.Form) {
 	views, old := s.group.hub.views, s.gates
 	s.bound, s.gates = false, make([]registry.Use, len(gates))
 	for i, form := range gates {
-		views.Acquire(&s.gates[i], form, nil, s.group, s.group.bindingClass())
+		views.Acquire(&s.gates[i], form, nil, s.group, s.bindingClass())
 	}
 	for i := range old {
 		views.Release(&old[i])
@@ -223,7 +233,7 @@ func (s *subscription) setParts(forms []query.Form) {
 	views.Move(&old[0], &s.parts[0])
 	views.Move(&old[1], &s.parts[1])
 	for i, form := range forms {
-		views.Acquire(&s.parts[i], form, s.parts[0].View, s.group, s.group.bindingClass())
+		views.Acquire(&s.parts[i], form, s.parts[0].View, s.group, s.bindingClass())
 	}
 	views.Release(&old[1])
 	views.Release(&old[0])
