@@ -267,3 +267,30 @@ func TestAnOrdinaryCommitDoesNotWaitForItsUsersCostlyNewQuery(t *testing.T) {
 	atMost(t, "work before its patch", n.slowest(d), promptly)
 	n.expect("its rows and its complete queries", []int{d.rows(), d.complete()}, []int{4, 2})
 }
+
+func TestOneUsersChangeOfAccessDoesNotWaitForTheBulkRepairsOfOthers(t *testing.T) {
+	const person = 10_000
+	for name, c := range map[string]struct {
+		table string
+		row   []int
+		patch []int
+	}{
+		"by a gate":    {"member", []int{2, person}, []int{2, 0}},
+		"by a mention": {"tag", []int{0, person}, []int{1, 1}}, // the tag is evidence
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := crowdOfOwnViews(t)
+			n.insert("task", 4, func(i int) []int { return []int{i, 1 + i/2, i} })
+			n.commit(n.op(row.Insert, "member", 1, person))
+			d := n.connect(person)
+			d.open(unhidden, 1)
+			d.open(unhidden, 2)
+			n.wait(time.Minute)
+			n.advance(n.op(row.Update, "notice", 0, 7))
+			n.runFor(time.Millisecond)
+			n.advance(n.op(row.Insert, c.table, c.row...))
+			atMost(t, "work before its patch", n.slowest(d), promptly)
+			n.expect("its puts and deletes", []int{d.last.PutCount, d.last.DeleteCount}, c.patch)
+		})
+	}
+}

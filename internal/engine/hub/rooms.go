@@ -79,7 +79,7 @@ func (r *RoomGate) Payer(class sched.Class) *sched.Client { return r.group.Payer
 
 // RowsChanged implements registry.Subscriber. A gate has no rows, so any news means that its view has long been behind.
 func (r *RoomGate) RowsChanged(_ registry.ID, news registry.News, _ time.Duration) {
-	if news != registry.NoNews {
+	if news != registry.NoNews && news != registry.ViewNews {
 		r.lagging = true
 		r.tell("", nil)
 		r.StateChanged()

@@ -20,6 +20,8 @@ const (
 	bulkReach = 512
 	// bulkHits is how many changes of one tick make the repair of a single view bulk work.
 	bulkHits = 32
+	// bulkRebindings is how many clients one tick may give other views, before that is bulk work for the rest.
+	bulkRebindings = 32
 )
 
 // reach has, for each change of a tick, the number of repairs and patches that it may cause.
@@ -80,6 +82,15 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 		}
 	}
 	return false
+}
+
+// newsOfRebinding returns what it means for some clients that a step of some class may have changed which views they need. A
+// grant to one user is as urgent as any ordinary commit. Without news, that work joins the line.
+func (t *tick) newsOfRebinding(class sched.Class, clients int) News {
+	if t.rebound += clients; class == sched.Bulk || t.rebound > bulkRebindings {
+		return NoNews
+	}
+	return ViewNews
 }
 
 // Hurry says that news which is due waits for the view's next repair, or for its first hydration.

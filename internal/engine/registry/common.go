@@ -101,7 +101,7 @@ func (b *balance) allows() bool {
 }
 
 // tellMentioned tells the watchers whose tokens a new result mentions, or no longer mentions.
-func (v *View) tellMentioned(before, after rows.Set) {
+func (v *View) tellMentioned(before, after rows.Set, at *tick, class sched.Class) {
 	var changed []uint32
 	rows.Diff(before, after, func(old, new rows.Row) {
 		if old.IsZero() {
@@ -118,6 +118,9 @@ func (v *View) tellMentioned(before, after rows.Set) {
 	for i := 0; i < len(v.subscribers()) && len(changed) > 0; i++ {
 		if w := v.subscribers()[i].watch; w != nil && slices.ContainsFunc(w.tokens, hasChanged) {
 			w.mentions++
+			if v.state == behind {
+				v.subscribers()[i].RowsChanged(v.id, at.newsOfRebinding(class, 1), at.arrived)
+			}
 			v.subscribers()[i].StateChanged()
 		}
 	}

@@ -29,9 +29,7 @@ func (s *step) publish() {
 	news := NoNews
 	if factChanged && !first {
 		v.extend().revision++
-	}
-	if first || factChanged {
-		v.tellStateChanged()
+		news = at.newsOfRebinding(class, len(v.subscribers()))
 	} else if out.RowsChanged && class == sched.Bulk {
 		news = BulkNews
 	} else if out.RowsChanged {
@@ -40,7 +38,10 @@ func (s *step) publish() {
 	if !first {
 		v.tellRowsChanged(v.id, news, at.arrived)
 	}
-	v.tellMentioned(mentions, out.Mentions)
+	if first || factChanged {
+		v.tellStateChanged()
+	}
+	v.tellMentioned(mentions, out.Mentions, at, class)
 	if exportsChanged && out.ExportsChanged {
 		feedDependents(v, at, s.feedChange, class)
 	}

@@ -118,6 +118,7 @@ const (
 	NoNews   News = iota // the client has nothing to learn: only a count has changed, for example
 	OwnNews              // the client needs a patch
 	BulkNews             // so do very many others, because of the same commit
+	ViewNews             // the client may need other views, and few others do
 )
 
 // Waiter is told, once, that what it gave to Await has moved on.

@@ -37,6 +37,7 @@ type tick struct {
 	arrived   time.Duration
 	feeds     []rows.Set // held for the hits that it has given personal parts
 	bytes     int        // of the old and new rows of its changes
+	rebound   int        // clients for which it may have changed which views they need
 	pins      int        // views for which this is the first tick that they have yet to finish
 }
 
