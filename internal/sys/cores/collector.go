@@ -138,7 +138,7 @@ func (c *collector) look(now time.Duration, heap heapSize, crowded bool, busyCor
 }
 
 func isDue(garbage, live uint64, since time.Duration) bool {
-	return garbage > garbageRoom(live) || since > collectEvery
+	return garbage > presentRoom(live) || since > collectEvery
 }
 
 // givesBack reports whether a collection is to give memory back to the system, which the runtime takes minutes to do. That is
