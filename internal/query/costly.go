@@ -91,7 +91,7 @@ func ShortcutOf(conjuncts []*Cond) *Shortcut {
 			s.Costly = append(s.Costly, c)
 		} else if s.Costly != nil {
 			break
-		} else if enough := c.sufficient(); enough.Op != False {
+		} else if enough := sufficientFor(c); enough.Op != False {
 			s.Readable = append(s.Readable, enough)
 		} else {
 			return nil
@@ -103,14 +103,14 @@ func ShortcutOf(conjuncts []*Cond) *Shortcut {
 	return &s
 }
 
-// sufficient returns a condition that implies this one, and is Local and not costly. It is for a form that has a costly test,
+// sufficientFor returns a condition that implies another, and is Local and not costly. It is for a form that has a costly test,
 // and so is granted no token.
-func (c *Cond) sufficient() *Cond {
+func sufficientFor(c *Cond) *Cond {
 	switch {
 	case c.Op == And || c.Op == Or:
 		all := &Cond{Op: c.Op}
 		for _, part := range c.Parts {
-			if enough := part.sufficient(); enough.Op != False {
+			if enough := sufficientFor(part); enough.Op != False {
 				all.Parts = append(all.Parts, enough)
 			} else if c.Op == And {
 				return enough
