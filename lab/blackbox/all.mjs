@@ -65,6 +65,9 @@ const RUNS = [
   [
     `--reloads --seconds 70 --calm 3 --clients 12 ${LOSSY} --in-order --faults failover-and-kill-scanner,drop-slot-and-kill-scanner,failover-and-kill-all-nodes,failover-and-cut-scanner`,
   ],
+  [
+    "--reloads --seconds 80 --calm 3 --clients 12 --equal --in-order --faults kill-node,wipe-node,rolling-restart,old-node-disk,pause-node,kill-all-nodes,flip-node-disk,old-node-disks,wipe-all-nodes",
+  ],
   ["--scene bulk --seconds 95"],
   ["--scene presence"],
   ["--scene sessions --seconds 50"],
@@ -185,7 +188,7 @@ const COVERS = {
   "catch-up": "76",
   "hands-over": "34",
   "caught-up-first": "B15 D22",
-  convergence: "22 26 41 65 84 D14 D16 D17 D18 D21",
+  convergence: "22 26 41 65 84 D14 D16 D17 D18 D21 D73",
   "says-so": "34 44",
   "majority-goes-on": "41",
   "whole-or-nothing": "3 31",
