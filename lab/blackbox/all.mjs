@@ -254,8 +254,8 @@ for (const signal of ["SIGINT", "SIGTERM"])
 
 async function lane(k, end = runs.length) {
   while (next < end) {
-    const i = next++,
-      [flags, version = "", caughtBy] = runs[i],
+    const i = all.indexOf(runs[next++]),
+      [flags, version = "", caughtBy] = all[i],
       out = `${dir}/${i}`,
       args = `${flags} --seed ${seed + i}`,
       log = openSync(`${out}.txt`, "w");
@@ -290,7 +290,7 @@ async function lane(k, end = runs.length) {
 lane(0, runs[0] === CROWD ? 1 : 0)
   .then(() => Promise.all(Array.from({ length: jobs }, (_, k) => lane(k))))
   .then(() => {
-    if (!plants)
+    if (!plants && runs.length === all.length)
       for (const name in COVERS)
         console.log(
           `${(broken[name] ? "BROKEN" : "held").padEnd(8)}${name.padEnd(24)}promises ${COVERS[name]}${broken[name] ? `; seeds ${broken[name].join(", ")}` : ""}`,
