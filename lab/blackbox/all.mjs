@@ -66,7 +66,7 @@ const RUNS = [
     `--reloads --seconds 70 --calm 3 --clients 12 ${LOSSY} --in-order --faults failover-and-kill-scanner,drop-slot-and-kill-scanner,failover-and-kill-all-nodes,failover-and-cut-scanner`,
   ],
   [
-    "--reloads --seconds 80 --calm 3 --clients 12 --equal --in-order --faults kill-node,wipe-node,rolling-restart,old-node-disk,pause-node,kill-all-nodes,flip-node-disk,old-node-disks,wipe-all-nodes",
+    "--reloads --seconds 100 --calm 3 --clients 12 --equal --in-order --faults kill-node,wipe-node,rolling-restart,old-node-disk,pause-node,kill-all-nodes,flip-node-disk,old-node-disks,wipe-all-nodes",
   ],
   ["--scene bulk --seconds 95"],
   ["--scene presence"],
