@@ -500,3 +500,30 @@ With 96 callers and the same seed, 275 did, and all held through six faults. The
 
 On a machine that did nothing else, all 31 runs held, with 900,008 states and 342 faults.
 We had added the scene `edits` as a 32nd run. It could not start, since it takes fixed ports, and we took it out again. Run alone on the same build, it held, and so did `presence`.
+
+## Seeds 940108 to 940110, at `ee0da3d7`
+
+Three short runs, by testers who had written none of that code. All held. We do not have their flags or figures.
+
+## The first runs of the new scenes
+
+[1250](1250-checking-the-new-designs-from-outside.md) describes these. They ran one at a time, on shared cores, at a load of 45 to 210. The first column of seeds is at `ee0da3d7` or a little later, and the second is at `319ca0aa`, with the flags of the pass.
+
+| run | seed | states; faults | outcome | seed | states; faults | outcome |
+|---|--:|--:|---|--:|--:|---|
+| `sessions` | 951001 | 8,746; 3 | held | 951205 | 23,687; 7 | held |
+| `edits` | 951002 | 12,976; 2 | held | 951207 | 15,774; 2 | held |
+| `bulk` | 951003 | 9,165; 4 | held | 951203 | 10,037; 9 | held |
+| … with only its first fault | 951106 | 6,141; 2 | held | | | |
+| `cold` | 951004 | 1,629; 8 | could not run, and then held | 951206 | 1,645; 10 | held |
+| `search` | 951005 | 4,825; 7 | held | 951208 | 4,907; 9 | held |
+| `presence` | 951006 | 42,337; 6 | held | 951204 | 28,737; 6 | held |
+| faults during repairs | 951007 | 19,058; 6 | held | 951202 | 14,540; 5 | held |
+| `guards` | 951008 | 4,251; 10 | could not run, and then held | 951209 | 4,586; 11 | held |
+| three equal processes | | | | 951301 | 22,349; 8 | held |
+| faults in order, with the stricter rule for epochs | | | | 951201 | 100,538; 11 | held |
+
+Both that could not run were the scene's own mistakes. `cold` gave `--copy-mib` less than its least, and `guards` called `catchUp` on a signed-out client.
+
+**The 18 new plants: 15 were caught at once** (seeds 951101 to 951115). `kept-abort` (951104), `trusted-stream` (951106, twice) and `stale-edit` (951108) were **not caught**. Each was, at the same seed, after the mends in 1250.
+The run with `ghosts` also broke `moves-in-time`, which that plant does not touch, at a load of over 100.

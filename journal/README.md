@@ -699,3 +699,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1211](1211-whom-a-heartbeat-waits-for.md) Whom a heartbeat waits for
 - [1240](1240-five-ways-into-the-wrong-line.md) Five ways in which an ordinary commit joined the wrong line
 - [1241](1241-where-a-large-change-waits.md) Where a large change waits, and why Quaydesk stalls
+- [1250](1250-checking-the-new-designs-from-outside.md) Checking the new designs from outside
