@@ -1,7 +1,9 @@
 package sqlgen
 
 import (
+	"crypto/sha256"
 	"regexp"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -53,10 +55,19 @@ func unqualified(sql string) string {
 	return needsPath.FindString(needsNoPath.ReplaceAllString(sql, " "))
 }
 
+// qualified has the hashes of the statements that have passed. Under the race detector, checking each again would take a
+// write a second, which tests with real timeouts do not have. Only builds with invariants fill it.
+var qualified sync.Map
+
 func mustBeQualified(statements []Statement) {
 	for _, s := range statements {
+		hash := sha256.Sum256([]byte(s.SQL))
+		if _, passed := qualified.Load(hash); passed {
+			continue
+		}
 		if part := unqualified(s.SQL); part != "" {
 			panic("the search path would decide what " + part + " is in " + s.SQL)
 		}
+		qualified.Store(hash, true)
 	}
 }
