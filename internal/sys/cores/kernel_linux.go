@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/levada-sync/levada/internal/sys/mapped"
-	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
 // timerSlack is how late the kernel may end any thread's sleep. After each pause in the work, the runtime's monitor
@@ -28,7 +27,7 @@ func slacken() {
 // is, and gains most.
 const gatherRest = 7
 
-// gatherHeap has the kernel put Go's heap and the slabs in huge pages. Each row, view and socket that a commit reaches lies in a
+// gatherHeap has the kernel put Go's heap in huge pages. Each view and socket that a commit reaches lies in a
 // page of its own, and in a virtual machine finding a small page takes longer than reading from it.
 //
 // It leaves alone the parts that are not nearly full, so memory that the runtime has given back stays so. It does
@@ -39,9 +38,6 @@ func gatherHeap() {
 		return // with "always" there is nothing to do
 	}
 	gather(heapMapping())
-	for _, start := range slab.Arenas() {
-		gather(start, start+slab.ArenaSize)
-	}
 }
 
 func gather(start, end uintptr) {

@@ -28,8 +28,8 @@ var (
 // space is the slabs of the process. Small ones are numbered upwards from 1, and large blocks downwards from the end.
 var space = struct {
 	sync.Mutex
-	small, large int              // how many numbers have ever been given out
-	arena        []byte           // the part of the latest mapping that is not yet a slab
+	small, large int // how many numbers have ever been given out
+	pages        pages
 	warm, cold   []number         // unused slabs that still have their pages, and those that have given them back
 	kept         map[int][]number // freed large blocks that are still mapped, by their mappedSize
 	unmapped     []number         // the numbers of the others
@@ -37,20 +37,7 @@ var space = struct {
 	taken        atomic.Int64
 }{kept: map[int][]number{}}
 
-// ArenaSize is how much is mapped for slabs at a time. One large reservation would fail under ulimit -v.
-const ArenaSize = 64 << 20
-
 const mostWarm = 64
-
-// Arenas returns where those mappings start. They last as long as the process.
-func Arenas() (starts []uintptr) {
-	space.Lock()
-	defer space.Unlock()
-	for n := 1; n <= space.small; n += ArenaSize / slabSize {
-		starts = append(starts, places[n].start)
-	}
-	return starts
-}
 
 // Full reports whether the process has used most of the numbers for blocks, which cover 16 GiB. Whoever takes on new work
 // must then refuse it, since Alloc panics once they are all gone.
@@ -95,15 +82,12 @@ func takeSlab(heap uint32, size int) number {
 	space.Lock()
 	defer space.Unlock()
 	n := pop(&space.warm)
-	if n == 0 {
+	if n == 0 && len(space.cold) > 0 {
 		n = pop(&space.cold)
-	}
-	if n == 0 {
-		if len(space.arena) == 0 {
-			space.arena = mustMap(ArenaSize)
-		}
+		space.pages.countHole(n, false)
+	} else if n == 0 {
 		n = number(newNumber(&space.small))
-		places[n].start, space.arena = startOf(space.arena), space.arena[slabSize:]
+		places[n].start = space.pages.carve(n)
 	}
 	places[n].size, places[n].heap, states[n] = uint32(size), heap, state{}
 	count(n, 1)
@@ -163,6 +147,7 @@ func giveBack(n number) {
 	switch space.Lock(); {
 	case size == slabSize:
 		space.cold = append(space.cold, n)
+		space.pages.countHole(n, true)
 	case size <= mostKept:
 		space.kept[size] = append(space.kept[size], n)
 	default:
