@@ -24,6 +24,7 @@ type heartbeat struct {
 	due       atomic.Int64  // the uptime at which its silence must end
 	silence   time.Duration // the silence that the socket's last frame has promised not to exceed
 	quickLeft uint8         // heartbeats before the socket counts as idle
+	turn      uint8         // its place among the sockets of a burst, when their heartbeats are spread out
 	patched   bool          // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
 }
 
@@ -74,6 +75,10 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
 }
 
 func (h *heartbeat) startSilence(now time.Duration) { h.due.Store(int64(now + h.silence)) }
+
+// leaveBurst follows startSilence for a frame that thousands of others get too, and takes up to half off that silence.
+// Their heartbeats would otherwise fall due together, as further bursts that pass every patch.
+func (h *heartbeat) leaveBurst() { h.due.Add(-int64(h.silence / 2 * time.Duration(h.turn) >> 8)) }
 
 // HeartbeatDue returns the uptime by which the client has been promised a frame.
 func (s *Socket) HeartbeatDue() time.Duration { return time.Duration(s.heartbeat.due.Load()) }

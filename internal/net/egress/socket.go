@@ -79,6 +79,7 @@ func (s *Socket) Init(conn net.Conn, o *Outbox, owner Owner) {
 	if peer != nil && o.cfg.BehindProxies {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}
+	s.heartbeat.turn = uint8(o.sockets.Add(1) - 1)
 	s.promise(true)
 	s.heartbeat.startSilence(clock.Uptime())
 }
@@ -201,7 +202,9 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	}
 	s.queued, s.writing, s.aside = nil, true, 0
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
-	s.heartbeat.startSilence(now)
+	if s.heartbeat.startSilence(now); s.priority == inBurst {
+		s.heartbeat.leaveBurst()
+	}
 	return f, s.compress
 }
 

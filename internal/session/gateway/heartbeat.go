@@ -18,7 +18,7 @@ const (
 	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
 	idleRounds, quickRounds = 15, 7
 	// A socket that the node has been late with for over lateRounds gets no heartbeat (starvation.go). To know that when
-	// one is due, the node looks at the socket lookAheadRounds before.
+	// one is due, the node looks at the socket lookAheadRounds before, or as soon after that as it can.
 	lateRounds, lookAheadRounds = 6, 4
 
 	// longestPassing is how long later frames may pass one that is not urgent.
@@ -139,10 +139,9 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 	plan := &l.heartbeats
 	saysBehind := l.slice/roundSlices%int(plan.idle/plan.round) == l.slice%roundSlices // once in a beat, for each slice
 	for i, c := range sessions {
-		const ahead = 8 // each session is in memory that nothing has read lately
-		next := sessions[min(i+ahead, len(sessions)-1)]
-		mapped.Prefetch(&next.socket, 3)
-		mapped.Prefetch(&next.credentials.expires, 1)
+		if i%fetchedAtOnce == 0 {
+			fetch(sessions[i:min(i+fetchedAtOnce, len(sessions))])
+		}
 		c.socket.OfferAgain()
 		switch due := c.socket.HeartbeatDue(); {
 		case c.credentials.expired(l.now):
@@ -152,9 +151,22 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 		case int((due-l.at)/l.step) < len(l.soon):
 			soon := &l.soon[(l.slice+int((due-l.at)/l.step))%len(l.soon)]
 			*soon = append(*soon, c)
-		case (due-l.at-1)/plan.round == lookAheadRounds:
+		case (due-l.at-1)/plan.round <= lookAheadRounds && c.mayCountAsUnserved(due):
 			c.lateness()
 		}
+	}
+}
+
+const fetchedAtOnce = 32
+
+// fetch overlaps the waits for sessions, which nothing has read lately. Their starts come first, since Go reads the start of
+// an object whenever it takes the address of a field, to check for nil.
+func fetch(sessions []*session) {
+	for _, c := range sessions {
+		mapped.Prefetch(c, 3)
+	}
+	for _, c := range sessions {
+		mapped.Prefetch(&c.credentials.expires, 1)
 	}
 }
 

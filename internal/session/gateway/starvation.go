@@ -41,6 +41,13 @@ func (c *session) isUnserved() bool {
 	return true
 }
 
+// mayCountAsUnserved reports whether the node's last good look at the socket will be too old for a heartbeat that is due at
+// some uptime, and comes a round late.
+func (c *session) mayCountAsUnserved(due time.Duration) bool {
+	plan := &c.server.heartbeats
+	return !c.server.cpu.atWork.Load() && due+plan.round-time.Duration(c.servedAt.Load()) > plan.mayBeLate
+}
+
 // lateness returns for how long at most the node has owed the client a drop or a hearing, going by its last look at which it
 // owed neither. It returns 0 on a node that is at work.
 func (c *session) lateness() time.Duration {
