@@ -219,7 +219,9 @@ func (g *Group) fail(reason *protocol.Error) {
 
 // Prefetch implements sched.Prefetcher.
 func (g *Group) Prefetch() {
-	mapped.Prefetch(&g.user.bytes, 1)
+	if u := g.user; u != nil { // see mapped.Prefetch
+		mapped.Prefetch(&u.bytes, 1)
+	}
 	mapped.Prefetch(g.patcher.unsent, 1)
 	mapped.PrefetchBehind(g.patcher.socket, 2)
 	g.patcher.slots.prefetch()

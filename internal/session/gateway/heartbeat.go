@@ -159,14 +159,13 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 
 const fetchedAtOnce = 32
 
-// fetch overlaps the waits for sessions, which nothing has read lately. Their starts come first, since Go reads the start of
-// an object whenever it takes the address of a field, to check for nil.
+// fetch overlaps the waits for sessions, which nothing has read lately.
 func fetch(sessions []*session) {
 	for _, c := range sessions {
-		mapped.Prefetch(c, 3)
-	}
-	for _, c := range sessions {
-		mapped.Prefetch(&c.credentials.expires, 1)
+		if c != nil { // see mapped.Prefetch
+			mapped.Prefetch(&c.socket, 3)
+			mapped.Prefetch(&c.credentials.expires, 1)
+		}
 	}
 }
 

@@ -76,6 +76,8 @@ func As[T any](b []byte) []T {
 }
 
 // Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
+//
+// To take the address of a field, Go checks its object for nil by reading it, and so waits for that. Test for nil first.
 func Prefetch[T any](at *T, lines int) { prefetch(uintptr(unsafe.Pointer(at)), lines) }
 
 // PrefetchSlice is Prefetch for the start of a slice, which is all of a short one.
