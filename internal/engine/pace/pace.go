@@ -32,7 +32,7 @@ const (
 	crowdHold, crowdGap = 140 * time.Millisecond, 4 * Beat
 	// A node that has little to spare even then would keep the crowd offline for tens of seconds. So between these waits of the
 	// first in line, the hold grows to longestHold.
-	shortLine, longLine, longestHold = 3500 * time.Millisecond, 5 * time.Second, 400 * time.Millisecond
+	shortLine, longLine, longestHold = 5500 * time.Millisecond, 7 * time.Second, 400 * time.Millisecond
 
 	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
 	// twentieth of the frames, and double the median wait.

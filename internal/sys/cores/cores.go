@@ -49,7 +49,7 @@ func Rush() {
 
 // Crowded says that a crowd of clients waits for the cores. It counts for a moment, in which chores are put off.
 func Crowded() {
-	const moment = time.Second // a crowd comes in waves
+	const moment = 200 * time.Millisecond
 	crowdedUntil.Store(int64(clock.Uptime() + moment))
 	Rush()
 }
@@ -83,9 +83,9 @@ func Govern(ctx context.Context) {
 			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
-		if collect := collector.due(time.Since(started), plan.busy); collect != nil {
+		if collector.due(time.Since(started)) {
 			use(most)
-			collect()
+			collector.collect(plan.busy)
 			plan.rush(time.Since(started))
 		}
 		pause := lookEvery
