@@ -160,7 +160,7 @@ func (r *run) dispatch() {
 		r.work.Signal()
 	}
 	if backlog > rushTime || r.hub.Views().IsMatching() {
-		cores.Rush()
+		cores.Burst()
 	}
 }
 

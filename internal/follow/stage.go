@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // stager makes one open transaction ready in the copy, beside the ticks.
@@ -31,6 +32,7 @@ func (s stager) Add(ctx context.Context, after uint64, ops []row.Op) error {
 			return err
 		}
 	}
+	cores.Rush() // this takes a core of its own, or the ticks would wait for it
 	if err := s.Stage.Add(ops); err != nil {
 		return err
 	}

@@ -292,10 +292,10 @@ func (q *Queue) End(r *Run) {
 		return
 	}
 	t.state, t.class = paused, max(t.class, Long)
-	// A repair stays as urgent as it was, and a query that has been begun is finished before later ones are. Both hold only for as
-	// long as the user's share allows.
+	// A repair goes on behind the tasks that are due now, and a query that has been begun is finished before later ones are. Both
+	// hold only for as long as the user's share allows.
 	if r.class.KeepsUp() {
-		t.due = q.Now + classes[r.class].delay
+		t.due = q.Now
 	} else if r.class != Opening && r.class != Arriving || t.payer.Debt(q.Now) > 0 {
 		t.due = q.Now + classes[t.class].delay
 	}

@@ -12,9 +12,11 @@ import (
 
 var burstUntil atomic.Int64 // an uptime
 
-func noteBurst() {
+// Burst is Rush for work that clients wait for.
+func Burst() {
 	const moment = 100 * time.Millisecond // its last patches have yet to be made and sent
 	burstUntil.Store(int64(clock.Uptime() + moment))
+	Rush()
 }
 
 // presentRoom is garbageRoom, or more during a burst.

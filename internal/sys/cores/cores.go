@@ -75,7 +75,6 @@ func Govern(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-rushes:
-			noteBurst()
 			use(plan.rush(time.Since(started)))
 		case <-alarm.C:
 			runtime.Gosched() // to the back of the line, to see how long that is
