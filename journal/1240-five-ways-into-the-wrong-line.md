@@ -7,7 +7,7 @@ Each way is now a test in `hub/large_test.go`. One simulated core has 5,000 bulk
 
 | the commit | why it waited | before | after |
 |---|---|--:|--:|
-| needs a repair of over half a millisecond | A task that had paused was due 200 ms later, whatever it was. A repair now keeps the delay of its own class. | 43 ms | 1.4 ms |
+| needs a repair of over half a millisecond | A task that had paused was due 200 ms later, whatever it was. A repair now goes only behind the tasks that are due. | 43 ms | 1.4 ms |
 | needs 33 ms of repair in a view that 100 users share | the same | 168 ms | 151 ms |
 | | Its payer ran out of credit after 2 ms, and was changed only every 10 ms. The payer can now change after each slice. | 151 ms | 129 ms |
 | | A subscriber paid until it was in debt, so its own patch came last. It now pays until half of its credit is gone. | 129 ms | 40 ms |
@@ -15,6 +15,8 @@ Each way is now a test in `hub/large_test.go`. One simulated core has 5,000 bulk
 | only grants one user something, or mentions that user in a shared list | A change of views was urgent only if rows had changed too. The first 32 of a tick now are, unless the commit is bulk work. | 150 ms | 0.2 ms |
 
 The last two are Quaydesk's daily work: its users search every few seconds, and each read mark or assignment can move a user off a common view.
+
+We first gave a paused repair the delay of its own class. In Bulkhaven the task then still stayed for most of the burst, presumably since bulk work's 10 ms came before each slice.
 
 **What it costs.** A long repair now takes turns with short ones while its user has credit, which is 2 ms. A shared one can do so for as long as any subscriber has credit. It still goes behind the waiting tasks after each slice.
 

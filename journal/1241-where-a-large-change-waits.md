@@ -20,18 +20,27 @@ No part of the profile is large, so we took the largest that were waste:
 | **Matching 1,024 rows took up to 30 ms** where their keys need parents or children. Such rows now go 128 at a time. | not measured |
 
 **Not done.** Running plain patterns on hidden rows too would spare the remaining repairs, but then the work on a hidden row would depend on its text.
-The list of incidents is private for each of 6,667 clients, since its common view passes over more than 512 hidden rows and gives up. And the garbage, 50 MB a second, has no source of over a sixth.
+The garbage, 50 MB a second, has no source of over a sixth. And the views that one ordinary tick hits are still queued in one hold of the lock, which took 26 ms for 6,667 during a collection.
+
+| quiet runs of about 40 s | commit: median, p99, longest | a bystander | node cores | KB a client |
+|---|--:|--:|--:|--:|
+| with only the mends of long repairs in 1240 | 44, 583, 3,300 | 1,281 | 2.19 | 99 |
+| with the rest of 1240, the three above, and collections put off | 17, 311, 771 | 272 | 1.86 | 99 |
+| **not kept:** also 4,096 mentions, and ticks that wait for their round | 21, 395, 883 | 883 | 1.84 | 91 |
+
+The p99 is now that of new incidents. That list is private for each of 6,667 clients, since its common view passes over more than 512 hidden rows and gives up. The last row allows it more.
+That saved memory, and showed no gain in the waits, so the limit stays. Earlier runs of one build differed tenfold in p99, so these single runs prove little.
 
 ## Bulkhaven and Earshot
 
 - **Half of matching was sorting.** Each of Bulkhaven's 14,400 rows has dozens of keys for its words. A row is now split only if somebody searches under its other columns, and keys that no view has are dropped before the sort.
   In small runs, matching took 191 ms, and now 77.
-- **A large change brings on a collection,** by its own garbage. In quiet runs, Bulkhaven's last client waited 483 ms with one in the burst, and 344 without. During one, Earshot hydrates a fifth as many views.
-  A collection now waits for the end of a burst, until the garbage is half as much again.
-- **What is left** of Bulkhaven's 344 ms: 35 until the tick, 70 of matching, 150 for 8,000 repairs, and the rest for the last 3,000 patches. All three cores are busy throughout.
+- **A large change brings on a collection,** by its own garbage. During one, Earshot hydrates a fifth as many views.
+  A collection now waits for the end of a burst, until the garbage is half as much again. We have not shown what that gains. Staging a large transaction makes more garbage than that, so a collection can still begin just before its commit.
+- **Staging often shared one core with the ticks.** Bulkhaven's large tick then began 76 and 114 ms after its commit, against 35 and 48 on three cores. Staging now asks for all cores.
+- **What is left.** Bulkhaven's last client waited 344 ms in the best of four such commits, and up to 532. Of the 344, about 35 pass until the tick, 70 in matching, 150 in 8,000 repairs, and the rest in the last 3,000 patches. All three cores are busy throughout.
 
-**Two wrong guesses.** We thought that the node went back to one core during a change of access, since the queue shows only the first small task of each client. The log showed three.
-And asking for all cores while a transaction is staged changed nothing that we could see in Earshot, so we left that out.
+**A wrong guess.** We thought that the node went back to one core during a change of access, since the queue shows only the first small task of each client. The log showed three.
 
 ## Nine more apps
 
