@@ -31,3 +31,23 @@ Git and Go now ignore every folder that tests write to.
   Those pay for the room. The log now says how busy each stage's cores were.
 
 **Wrong guess.** We first took the table's 7% for a mistake in the measurement.
+
+## The hunt
+
+We then ran most stages on three cores of a busy, shared machine, with as many tests at once as they have in CI. Two more tests failed by chance.
+
+| test | cause | now |
+|---|---|---|
+| A silent connection is replaced within 5 s, under the race detector: 5.04 s | Builds with invariants check each statement of a write with two regular expressions. The detector made that a third of the test's processor time. [935](935-stages-on-cores-of-their-own.md) had blamed the test's neighbours. | Each text is checked once. Each case takes 3.4 s in all, from 6.6. The test is unchanged. |
+| Random bulk jobs: "no resume was by a record" | Only the device's first return can use its record, as logged hellos showed. A node waits 0.5 s for one, and may first have to connect. That this wait ran out is from reading. | Three devices return, and each is compared with SQL. The test of resumes had the same cold read, and now has the node connect first. |
+
+| stage | core-minutes, on that machine | cores before | now |
+|---|--:|---|--:|
+| `test-ts` | 30 | 4 | 6 |
+| `test-e2e` | 27 to 30 | 5 | 7 |
+| `race-upstream` | 19 | 3 | 5 |
+| `test-upstream` | 15 | 2 | 5 |
+| `test-lab` | 12 | 4, shared | 5 |
+
+**What is left.** Under the race detector, the follower's test of a million rows used about 70 s of a wait that ends at 120 s, on crowded cores. Its stage has a fourth core now.
+A rolling restart behind HAProxy may delay a commit by 1 s, and took 0.24 to 0.46 s. A machine that stands still for a second can fail that, and [the lab's short runs](440-a-lab-that-does-not-fail-by-chance.md).
