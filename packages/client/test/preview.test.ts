@@ -12,6 +12,7 @@ const comments = "INSERT INTO comment SELECT n, 0, 1, repeat('x', 110000) FROM g
 beforeAll(async () => void (rig = await startRig({ sql: someIssues + comments })));
 afterAll(() => rig.stop());
 
+const KEY = Number.MAX_SAFE_INTEGER;
 let projects = 0;
 
 /** A device that has a large replica, and a visit that shows a project of its own. */
@@ -31,7 +32,9 @@ async function newDevice() {
   }
   const { client } = visit(false);
   await client.preload(q.comment).complete;
-  await client.catchUp();
+  const previews = (text: string) =>
+    expect.poll(() => db.prepare("SELECT value FROM levada WHERE key = ?").get(KEY)?.value).toContain(text);
+  await previews("person 5");
   /** Ends the visit. Gives what the next shows while it loads, and then. */
   async function reload(meanwhile = "") {
     await client.close();
@@ -41,7 +44,7 @@ async function newDevice() {
     await next.client.close();
     return { early: next.early, loaded: next.live.current };
   }
-  return { client, db, reload, first: 100 * project };
+  return { client, previews, reload, first: 100 * project };
 }
 
 test("a list is shown early, with its related rows, also after a visit without a network", async () => {
@@ -54,15 +57,25 @@ test("a list is shown early, with its related rows, also after a visit without a
   }
 });
 
-test("it has the last patch's change, and lacks the row which that patch revoked", async () => {
-  const { client, reload, first } = await newDevice();
+test.for([false, true])("no row is shown as it was before a change or a revocation (stored anew: %s)", async (anew) => {
+  const { client, previews, reload, first } = await newDevice();
   await rig.sql(`BEGIN; UPDATE issue SET project_id = 1000 WHERE id = ${first};
-    UPDATE issue SET title = 'last' WHERE id = ${first + 1}; COMMIT`);
-  const changed = client.watch(q.issue.where("title", "=", "last").local());
+    UPDATE issue SET title = 'changed' WHERE id = ${first + 1}; COMMIT`);
+  const changed = client.watch(q.issue.where("title", "=", "changed").local());
   await expect.poll(() => changed.current.data).toHaveLength(1);
+  if (anew) await previews("issue 5");
   const { early, loaded } = await reload();
-  expect(loaded.data[0]!.title).toBe("last");
-  expect(early[0]!.data.slice(0, 4)).toEqual(loaded.data.slice(0, 4));
+  expect(loaded.data[0]!.title).toBe("changed");
+  for (const { data } of early) expect(data.slice(0, 4)).toEqual(loaded.data.slice(0, 4));
+  if (anew) expect(early).toEqual([loaded]);
+});
+
+test("a change to another row leaves it valid", async () => {
+  const { client, reload } = await newDevice();
+  await rig.sql("UPDATE comment SET author_id = 2 WHERE id = 1");
+  await expect.poll(() => client.watch(q.comment.one().local()).current.data?.author_id).toBe(2n);
+  const { early, loaded } = await reload();
+  expect(early).toEqual([loaded]);
 });
 
 test("nothing is shown early beneath a stored write", async () => {
@@ -73,7 +86,7 @@ test("nothing is shown early beneath a stored write", async () => {
 });
 
 test.for([
-  ["it is damaged", `UPDATE levada SET value = replace(value, 'issue 1', 'ISSUE 1') WHERE key = ${2 ** 53 - 1}`],
+  ["it is damaged", `UPDATE levada SET value = replace(value, 'issue 1', 'ISSUE 1') WHERE key = ${KEY}`],
   [
     "a release that keeps none has committed",
     "UPDATE levada SET value = json_remove(json_set(value, '$.commits', (value ->> 'commits') + 1), '$.check') WHERE key = 'state'",

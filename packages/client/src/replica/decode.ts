@@ -1,5 +1,4 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
-import { toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { Reader, byteAt, fromArray, fromText, splitCells, toArray, toText, type Bytes } from "./bytes.ts";
 import { collatesBefore } from "./collate.ts";
@@ -102,6 +101,14 @@ export function storedIn(type: ColumnType, bytes: Bytes | null | undefined): Sto
   return { lower, texts: type.elem.kind === "json" ? elements.map((text) => text && toText(text)) : [] };
 }
 
+function uuidText(bytes: Bytes): string {
+  let text = "";
+  for (let i = 0; i < 16; i += 2)
+    text +=
+      (i > 2 && i < 12 ? "-" : "") + (byteAt(bytes, i) * 256 + byteAt(bytes, i + 1)).toString(16).padStart(4, "0");
+  return text;
+}
+
 export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
   if (bytes === null) return null;
   switch (type.kind) {
@@ -116,7 +123,7 @@ export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
     case "timestamp":
       return formatTime(type, BigInt(readInt(bytes, 0, bytes.length)));
     case "uuid":
-      return (toLiteral(toArray(bytes)) as string).replace(/\\x(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+      return uuidText(bytes);
     case "json":
       return parseJson(toText(bytes));
     case "bytes":

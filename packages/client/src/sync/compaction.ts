@@ -1,11 +1,10 @@
 /** Decides when a snapshot replaces the stored log: once the log is slow to read, or has kept departed rows for too long. It also keeps the preview of a large replica current. */
-import type { Bytes } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { checksum } from "../storage/records.ts";
 import type { GroupState } from "../storage/storage.ts";
-import type { Held } from "./held.ts";
-import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, RESIDUE_MS } from "./limits.ts";
+import type { Entry, Held } from "./held.ts";
+import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, PREVIEW_GAP_MS, RESIDUE_MS } from "./limits.ts";
 
 export type ShownRows = readonly (readonly [Table, Row])[];
 
@@ -16,11 +15,14 @@ export function newCompaction(state: GroupState, commit: () => void) {
   let demanded = (state.residue ??= state.logCost > 0);
   let timer: ReturnType<typeof setTimeout> | undefined;
   /** The rows of the preview that this session last stored. */
-  let previewed: Bytes | undefined;
+  let previewed: readonly Entry[] | undefined;
+  let previewDue = true;
+  let previewTimer: typeof timer;
 
   function beginLog(): void {
-    previewed = undefined;
     compaction.stop();
+    state.preview = undefined; // it goes with the log
+    previewDue = true;
     state.logCost = 0;
     state.residue = demanded = false;
   }
@@ -46,19 +48,28 @@ export function newCompaction(state: GroupState, commit: () => void) {
       return due ? held.snapshot() : undefined;
     },
 
-    /** To be called for each commit, once that has its number. Returns the preview that it is to store, if any. */
+    /**
+     * To be called for each commit, once that has its number. Returns the preview that it is to store, if any. A commit
+     * that changes a row of the stored preview leaves that invalid, until it is stored anew a little later.
+     */
     previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Change | undefined {
-      if (!held || held.bytes < PREVIEWED_BYTES) {
-        if (!changed && state.preview) state.preview++;
-        return (previewed = undefined);
+      if (state.preview && (!changed || (previewed && held?.holds(previewed)))) state.preview++;
+      if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
+      if (!previewDue) {
+        previewTimer ??= setTimeout(() => {
+          previewDue = true;
+          commit();
+        }, PREVIEW_GAP_MS);
+        return undefined;
       }
-      let puts = "";
-      for (const [table, row] of shown())
-        for (const bytes of table.pieces(row)) puts += held.latest(table.layout.id, bytes);
-      if (puts === previewed) return void state.preview!++;
-      const preview = { layout: held.layout, deletes: "", puts: (previewed = puts) };
+      previewDue = false;
+      previewTimer = void clearTimeout(previewTimer);
+      previewed = shown().flatMap(([table, row]) =>
+        table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)),
+      );
+      const [preview, before] = [held.snapshot(previewed), state.preview];
       state.preview = checksum(preview) + state.commits;
-      return preview;
+      return state.preview === before ? undefined : preview;
     },
 
     /** Storage has the last word on `residue`, since it leaves out a snapshot for which there is no room. */
@@ -70,7 +81,8 @@ export function newCompaction(state: GroupState, commit: () => void) {
 
     stop(): void {
       clearTimeout(timer);
-      timer = undefined;
+      clearTimeout(previewTimer);
+      timer = previewTimer = undefined;
     },
   };
   return compaction;

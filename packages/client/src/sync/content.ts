@@ -36,7 +36,7 @@ export function saltedFingerprint(salt: Bytes, table: Bytes, row: Bytes): Finger
   let c = a ^ 0x6c796765;
   d ^= 0x74656462;
   const length = table.length + 1 + row.length;
-  const bytes = `${table}\0${row}\0\0\0\0`;
+  const bytes = [table, row, "\0\0\0"].join("\0"); // unlike a sum of strings, this is read with no detour
   const words = (length >> 2) + 1;
   let low = 0;
   // Each turn has two rounds. One takes each word, and two more give each half. A closure for them would box the state.

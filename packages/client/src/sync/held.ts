@@ -10,11 +10,11 @@ import { atOnce, repeating } from "../slices.ts";
 import { contentSize, encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
 
-interface Entry {
+export interface Entry {
   readonly table: TableLayout;
-  /** The item that holds `cells`, which are those of the key. */
-  readonly key: Bytes;
-  readonly cells: Bytes;
+  /** The item that holds `cells`, which are those of the key. Both are empty until `keying`. */
+  key: Bytes;
+  cells: Bytes;
   readonly row: Bytes;
   /** Under the present salt, once it has been needed. */
   print: Fingerprint | undefined;
@@ -36,6 +36,7 @@ export class Held {
   readonly #tables: ReadonlyMap<number, TableLayout>;
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Entry>();
+  readonly #unkeyed: Entry[] = [];
   #digest: number;
   #keyDigest = 0;
   #salt = newSalt();
@@ -57,19 +58,36 @@ export class Held {
 
   /** Adds a row that the replica had at the step given to the constructor, or with `step` one that came later. */
   put(table: number, row: Bytes, step?: number): void {
-    const cells = this.#keyCells(table, row);
-    const key = detach(item(table, cells));
-    const entry = { table: this.#tables.get(table)!, key, cells, row, print: undefined };
+    const entry = { table: this.#tables.get(table)!, key: "", cells: "", row, print: undefined };
+    this.bytes += row.length;
+    if (step === undefined) this.#unkeyed.push(entry);
+    else this.#add(entry, step);
+  }
+
+  /** A hello needs no keys, so they are made while the node works. This must be done before a patch is applied. */
+  keying(): Generator<void> {
+    return repeating(
+      () => this.#unkeyed.length > 0,
+      () => this.#add(this.#unkeyed.pop()!),
+    );
+  }
+
+  #add(entry: Entry, step?: number): void {
+    entry.cells = this.#keyCells(entry.table.id, entry.row);
+    const key = (entry.key = detach(item(entry.table.id, entry.cells)));
     if (step !== undefined && !this.#remove(key) && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, entry);
     this.#count(entry, 1, step === undefined);
+  }
+
+  #all(): Entry[] {
+    return [...this.#rows.values()].concat(this.#unkeyed);
   }
 
   /** Adds a row to the sums, or with the sign -1 takes it out. */
   #count({ table, cells, row }: Entry, sign: number, inDigest?: boolean): void {
     if (!inDigest) this.#digest = (this.#digest + sign * hash(table.id, row)) | 0;
     this.#keyDigest = (this.#keyDigest + sign * hash(table.id, cells)) | 0;
-    this.bytes += sign * row.length;
   }
 
   #keyCells(table: number, row: Bytes): Bytes {
@@ -101,6 +119,7 @@ export class Held {
     const entry = this.#rows.get(key);
     if (!entry) return false;
     this.#count(entry, -1);
+    this.bytes -= entry.row.length;
     this.wasted += entry.row.length;
     return this.#rows.delete(key);
   }
@@ -149,7 +168,7 @@ export class Held {
   /** No row may change between the steps. Up to one salt in eight cannot tell two rows apart, and is then replaced. */
   *describing(brief: boolean, redraws = 4): Generator<unknown, Description> {
     if (this.#described?.brief === brief) return this.#described;
-    const [rows, prints] = [[...this.#rows.values()], [] as Fingerprint[]];
+    const [rows, prints] = [this.#all(), [] as Fingerprint[]];
     yield* repeating(
       (i) => i < rows.length,
       (i) => prints.push(this.#print(rows[i]!)),
@@ -211,7 +230,7 @@ export class Held {
 
   /** Describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset. */
   offer(brief: boolean): { held?: object; content?: string } {
-    const size = contentSize(this.#rows.size, brief);
+    const size = contentSize(this.#rows.size + this.#unkeyed.length, brief);
     if (size > MAX_CONTENT_BYTES) return {};
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
     const [gained, lost] = [list(true), list(false)];
@@ -221,14 +240,17 @@ export class Held {
     };
   }
 
-  /** The item of the held row that has the same key as another, or nothing. */
-  latest(table: number, row: Bytes): Bytes {
+  /** The held row that has the same key as another, if there is one. */
+  latest(table: number, row: Bytes): Entry | [] {
     // The other row may be of another layout, or a guess in a table that no node has described.
-    return attempt(() => item(table, this.#rows.get(item(table, this.#keyCells(table, row)))!.row)) ?? "";
+    return attempt(() => this.#rows.get(item(table, this.#keyCells(table, row)))) ?? [];
   }
 
-  snapshot(): Change {
-    const puts = Array.from(this.#rows.values(), ({ table, row }) => item(table.id, row));
-    return { layout: this.layout, deletes: "", puts: puts.join("") };
+  holds(rows: readonly Entry[]): boolean {
+    return rows.every((entry) => this.#rows.get(entry.key) === entry);
+  }
+
+  snapshot(rows: readonly Entry[] = this.#all()): Change {
+    return { layout: this.layout, deletes: "", puts: rows.map(({ table, row }) => item(table.id, row)).join("") };
   }
 }

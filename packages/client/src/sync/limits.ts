@@ -92,6 +92,8 @@ export const LOG_ENTRY_COST = 1000;
 export const LEAST_LOG_COST = 262_144;
 // A replica of over so many bytes has a preview. A smaller one is read in a few milliseconds.
 export const PREVIEWED_BYTES = 1_048_576;
+// To store the preview with each patch would cost a sixth of that patch's time.
+export const PREVIEW_GAP_MS = 1000;
 /** A row that leaves the replica may have been revoked. It leaves the log within this time, or when a session next starts. */
 export const RESIDUE_MS = 3_600_000;
 

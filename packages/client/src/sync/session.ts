@@ -8,7 +8,7 @@ import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
-import { inSlices } from "../slices.ts";
+import { atOnce, inSlices } from "../slices.ts";
 import { newLink } from "./link.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
@@ -282,6 +282,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (welcome.beat_ms) link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, link.beatMs);
     flush();
+    if (held) void inSlices(held.keying());
     const named = !state.client;
     state.client = welcome.client;
     if (outbox.hear(welcome.former) || named) touch();
@@ -363,6 +364,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       throw new Error("a patch that goes back");
     const trusted = kept !== undefined ? first : welcome.epoch === at.epoch && welcome.history === at.history;
     if (!reset && (!held || !trusted)) throw new Error("a patch that keeps another history's rows");
+    if (!reset) atOnce(held!.keying());
     if (!reset && welcome.schema_id !== schemaId) {
       // What is stored and shown is all the rows, as after a reset, so that no tab needs the old layout to read them.
       const [old, layout, step] = [held!, JSON.stringify(welcome.schema), fromStep + 1];
@@ -460,7 +462,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (open && patched) state.verdicts = queries.verdicts();
       const snapshot = compaction.snapshotFor(changes, held);
       state.commits++;
-      const preview = compaction.previewFor(changes.length > 0, held, host.shown);
+      const preview = compaction.previewFor(changes.length > 0, patched ? held : undefined, host.shown);
       const commit = { state: { ...state }, changes, snapshot, preview, outcomes: outbox.outcomes, queries: open };
       changes = [];
       outbox.outcomes = new Map();
