@@ -57,6 +57,7 @@ function canBeInlined({ path, scope, referencePaths: [use, ...others] }) {
   if (!use || others.length > 0) return false;
   return (
     types.isStringLiteral(init) ||
+    (types.isRegExpLiteral(init) && !/[gy]/.test(init.flags)) ||
     (types.isArrowFunctionExpression(init) && use.scope === scope && use.key !== "callee")
   );
 }

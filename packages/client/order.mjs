@@ -1,11 +1,15 @@
 // Searches for a better module-order.txt, for a minute. Run it after a build, and build again.
+// Its sizes are estimates, since a minifier's names change with the order too. Keep the result only if the bundle shrinks.
 import { writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
 
 const { outputFiles, metafile } = buildSync({
   absWorkingDir: `${import.meta.dirname}/dist`,
-  entryPoints: ["index.js"],
+  stdin: {
+    contents: 'export * from "@levada/client"; export * from "@levada/react";',
+    resolveDir: import.meta.dirname,
+  },
   bundle: true,
   minify: true,
   format: "esm",
@@ -17,7 +21,10 @@ let best = Object.entries(Object.values(metafile.outputs)[0].inputs)
   .map(([path, { bytesInOutput }]) => ({ path, bytes: outputFiles[0].contents.subarray(at, (at += bytesInOutput)) }))
   .filter(({ bytes }) => bytes.length > 0);
 
-const sizeOf = (order) => gzipSync(Buffer.concat(order.map(({ bytes }) => bytes))).length;
+/** These come after all that the client's entry can name. */
+const bindings = best.splice(best.findIndex(({ path }) => path === "binding.js"));
+
+const sizeOf = (order) => gzipSync(Buffer.concat([...order, ...bindings].map(({ bytes }) => bytes))).length;
 const draw = (n) => Math.floor(Math.random() * n);
 const importsComeFirst = (paths) =>
   paths.every((path, i) => metafile.inputs[path].imports.every((other) => paths.indexOf(other.path) < i));

@@ -78,14 +78,9 @@ export class Reader {
     return this.bytes.slice(this.at - length, this.at);
   }
 
-  /** Passes over so many cells, and returns where the value of the last began, or 0 if it is NULL. */
-  skipCells(cells: number): number {
-    let length = 0;
-    while (cells--) if ((length = this.varint())) this.skip(length - 1);
-    return length && this.at - length + 1;
-  }
-
-  cell(): Bytes | null {
+  /** With `after`, it first passes over so many cells. */
+  cell(after = 0): Bytes | null {
+    while (after--) this.skip((this.varint() || 1) - 1);
     const length = this.varint();
     return length === 0 ? null : this.take(length - 1);
   }

@@ -17,7 +17,7 @@ export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
 }
 
 /** An integer is a number whenever one can hold it, so each has one form. */
-export function readInt(bytes: Bytes, from: number, to: number): number | bigint {
+export function readInt(bytes: Bytes, from = 0, to = bytes.length): number | bigint {
   let n = (byteAt(bytes, from) << 24) >> 24;
   for (let i = from + 1; i < to; i++) n = n * 256 + byteAt(bytes, i);
   if (Number.isSafeInteger(n)) return n;
@@ -55,21 +55,25 @@ function sortableNumeric(text: string): string {
   return text[0] === "-" ? `1${magnitude.replace(/\d/g, (digit) => String(9 - Number(digit)))}~` : `3${magnitude}`;
 }
 
-export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.length): Sortable {
+export function sortable(type: ColumnType, bytes: Bytes | null): Sortable {
+  if (bytes === null) return null;
   switch (type.kind) {
-    case "int":
-    case "timestamp":
     case "bool":
+    case "int":
     case "date":
     case "time":
-      return readInt(bytes, from, to);
+    case "timestamp":
+      return readInt(bytes);
+    case "float":
+      return sortableFloat(bytes);
+    case "numeric":
+      return sortableNumeric(bytes);
+    case "enum":
+      return type.labels!.indexOf(toText(bytes));
+    default:
+      if (type.compares === "order") return sortableNumeric(intervalMicros(bytes) ?? "NaN");
+      return type.fold ? fromText(foldText(type, toText(bytes))) : bytes;
   }
-  bytes = bytes.slice(from, to);
-  if (type.kind === "float") return sortableFloat(bytes);
-  if (type.kind === "numeric") return sortableNumeric(bytes);
-  if (type.kind === "enum") return type.labels!.indexOf(toText(bytes));
-  if (type.compares === "order") return sortableNumeric(intervalMicros(bytes) ?? "NaN");
-  return type.fold ? fromText(foldText(type, toText(bytes))) : bytes;
 }
 
 /** An array's length and lower bound in each dimension, and its elements as one list. */
@@ -115,13 +119,13 @@ export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
     case "bool":
       return bytes !== "\0";
     case "int":
-      return (type.name === "int8" ? BigInt : Number)(readInt(bytes, 0, bytes.length));
+      return (type.name === "int8" ? BigInt : Number)(readInt(bytes));
     case "float":
       return type.name === "float4" ? shortestReal(readFloat(bytes)) : readFloat(bytes);
     case "date":
     case "time":
     case "timestamp":
-      return formatTime(type, BigInt(readInt(bytes, 0, bytes.length)));
+      return formatTime(type, BigInt(readInt(bytes)));
     case "uuid":
       return uuidText(bytes);
     case "json":

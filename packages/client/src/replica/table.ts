@@ -47,9 +47,7 @@ export class Row {
 
   /** The same, for a pass over all rows that need not leave anything in them. */
   cell(column: number): Sortable {
-    const reader = new Reader(this.bytes);
-    const from = reader.skipCells(column + 1);
-    return from ? sortable(this.#types[column]!, this.bytes, from, reader.at) : null;
+    return sortable(this.#types[column]!, new Reader(this.bytes).cell(column));
   }
 }
 
@@ -61,12 +59,7 @@ export function knownCells(row: Row | undefined): Cells {
 /** One value that is equal for two rows just if these cells are. */
 export function combine(cells: Cells, columns: readonly number[]): Sortable {
   if (columns.length === 1) return cells.at(columns[0]!)!;
-  let combined = "";
-  for (const column of columns) {
-    const value = cells.at(column);
-    combined += value === null ? "\u0101" : `${value}\u0100`;
-  }
-  return combined;
+  return columns.map((column) => cells.at(column) ?? "\u0101").join("\u0100");
 }
 
 type Index = Map<Sortable, Row[]>;

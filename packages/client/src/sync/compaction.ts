@@ -57,13 +57,13 @@ export function newCompaction(state: GroupState, commit: () => void) {
       if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
       if (!previewDue) {
         previewTimer ??= setTimeout(() => {
+          previewTimer = undefined;
           previewDue = true;
           commit();
         }, PREVIEW_GAP_MS);
         return undefined;
       }
       previewDue = false;
-      previewTimer = void clearTimeout(previewTimer);
       previewed = shown().flatMap(([table, row]) =>
         table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)),
       );

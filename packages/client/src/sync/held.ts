@@ -60,8 +60,8 @@ export class Held {
   put(table: number, row: Bytes, step?: number): void {
     const entry = { table: this.#tables.get(table)!, key: "", cells: "", row, print: undefined };
     this.bytes += row.length;
-    if (step === undefined) this.#unkeyed.push(entry);
-    else this.#add(entry, step);
+    if (step) this.#add(entry, step);
+    else this.#unkeyed.push(entry);
   }
 
   /** A hello needs no keys, so they are made while the node works. This must be done before a patch is applied. */
@@ -75,9 +75,9 @@ export class Held {
   #add(entry: Entry, step?: number): void {
     entry.cells = this.#keyCells(entry.table.id, entry.row);
     const key = (entry.key = detach(item(entry.table.id, entry.cells)));
-    if (step !== undefined && !this.#remove(key) && step > this.#since) this.#moved.set(key, step);
+    if (step && !this.#remove(key) && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, entry);
-    this.#count(entry, 1, step === undefined);
+    this.#count(entry, 1, !step);
   }
 
   #all(): Entry[] {
@@ -92,11 +92,7 @@ export class Held {
 
   #keyCells(table: number, row: Bytes): Bytes {
     let key = "";
-    for (const column of this.#tables.get(table)!.key) {
-      const reader = new Reader(row);
-      reader.skipCells(column);
-      key += cell(reader.cell());
-    }
+    for (const column of this.#tables.get(table)!.key) key += cell(new Reader(row).cell(column));
     return key;
   }
 
@@ -209,11 +205,10 @@ export class Held {
 
   /** Returns the deletes by which an ordinary patch would do what one by content does, under the same layout. */
   deletes(kept: Bytes, brief: boolean, puts: Bytes): Bytes {
-    const unkept = new Set(
-      this.#content(brief)
-        .rows.filter((_, place) => !hasBit(kept, place))
-        .map(({ key }) => key),
-    );
+    const unkept = new Set<Bytes>();
+    this.#content(brief).rows.forEach((entry, place) => {
+      if (!hasBit(kept, place)) unkept.add(entry.key);
+    });
     forEachItem(puts, (table, row) => unkept.delete(item(table, this.#keyCells(table, row))));
     return [...unkept].join("");
   }
@@ -230,7 +225,7 @@ export class Held {
 
   /** Describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset. */
   offer(brief: boolean): { held?: object; content?: string } {
-    const size = contentSize(this.#rows.size + this.#unkeyed.length, brief);
+    const size = contentSize(this.#all().length, brief);
     if (size > MAX_CONTENT_BYTES) return {};
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
     const [gained, lost] = [list(true), list(false)];

@@ -41,5 +41,5 @@ export function elementsAt(type: ColumnType, cell: Sortable, path: readonly stri
     const part = partAt(cell as Bytes, path);
     return Array.isArray(part) ? part.map(partScalar) : null;
   }
-  return splitArray(cell as Bytes)[2].map((element) => (element === null ? null : sortable(type.elem!, element)));
+  return splitArray(cell as Bytes)[2].map((element) => sortable(type.elem!, element));
 }

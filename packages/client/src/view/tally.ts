@@ -18,7 +18,7 @@ export interface Measure {
 export const isSum = (name: string | undefined) => name === "sum" || name === "avg";
 
 export const compareCells = (type: ColumnType, a: Bytes | null, b: Bytes | null) =>
-  compare(type, a === null ? a : sortable(type, a), b === null ? b : sortable(type, b));
+  compare(type, sortable(type, a), sortable(type, b));
 
 /** An absent value counts for nothing, as NULL does. */
 export const knownBytes = ({ bytes, absent }: Row) =>

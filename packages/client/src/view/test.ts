@@ -14,9 +14,7 @@ export type Predicate = (row: Row) => boolean;
 export type ClaimValues = Readonly<Record<string, Json>>;
 
 function literalValue(type: ColumnType, literal: Json): Sortable {
-  if (type.kind === "json") return scalar(literal);
-  const bytes = parseLiteral(type, literal);
-  return bytes === null ? null : sortable(type, bytes);
+  return type.kind === "json" ? scalar(literal) : sortable(type, parseLiteral(type, literal));
 }
 
 export function operandValue(type: ColumnType, operand: Operand, claims: ClaimValues): Sortable {
