@@ -104,7 +104,7 @@ test("a large replica is kept through the deaths of nodes, and a reload shows it
     const node = await killNodeOf(tab);
     await rig.sql(`UPDATE mark SET total = 1 WHERE id % 1000 = ${round}; UPDATE doc SET status = ${round + 1}`);
     await shows(tab, () => featured.doc()?.status).toBe(round + 1);
-    await sleep(200); // for the observer of tasks
+    await sleep(3000); // for the observer of tasks, and for the preview to be stored anew
     const { rows, bytes, longestTask } = await seen(tab);
     report({ visit, longestAtStart, longestInFailover: longestTask, bytes });
     expect([rows, await tab.evaluate(() => featured.marked())]).toEqual([MARKS + 1, 100 * (round + 1)]);

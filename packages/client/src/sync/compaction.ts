@@ -55,7 +55,8 @@ export function newCompaction(state: GroupState, commit: () => void) {
     previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Change | undefined {
       if (state.preview && (!changed || (previewed && held?.holds(previewed)))) state.preview++;
       if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
-      if (!previewDue) {
+      // The tab does not yet show this commit's changes, so it could not name the rows that they bring into its lists.
+      if (!previewDue || changed) {
         previewTimer ??= setTimeout(() => {
           previewTimer = undefined;
           previewDue = true;
