@@ -33,6 +33,8 @@ const (
 	// A node that has little to spare even then would keep the crowd offline for tens of seconds. So between these waits of the
 	// first in line, the hold grows to longestHold.
 	shortLine, longLine, longestHold = 5500 * time.Millisecond, 7 * time.Second, 400 * time.Millisecond
+	// provenLine is a wait that a node with cores to spare does not cause.
+	provenLine = 500 * time.Millisecond
 
 	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
 	// twentieth of the frames, and double the median wait.
@@ -75,6 +77,8 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 	work := max(cores, ramp(l.Link, idle, atWork))
 	hold := times(budget, work+linkStretch*link)
 	if l.Crowd {
+		// A node that gets only a few of its cores looks idle. A line shows that it is not.
+		work = max(work, min(ramp(l.Line.Seconds(), 0, provenLine.Seconds()), ramp(patches, fewPatches, manyPatches)))
 		long := ramp(float64(l.Line), float64(shortLine), float64(longLine))
 		hold = max(hold, times(crowdHold, work+link), times(longestHold, work*long))
 	}

@@ -30,6 +30,7 @@ func TestACrowdLengthensTheHoldOnlyWhereThatFreesTime(t *testing.T) {
 		{Load{Cores: 1, Crowd: true, Line: shortLine}, 20_000, crowdHold},
 		{Load{Cores: 1, Link: 1, Crowd: true, Line: time.Minute}, 20_000, longestHold},
 		{Load{Cores: 1, Crowd: true, Line: time.Minute}, 100, 0},
+		{Load{Cores: 0.05, Crowd: true, Line: time.Second}, 20_000, crowdHold},
 		{Load{Link: 1, Crowd: true}, 20_000, 2 * crowdHold},
 		{Load{Cores: 1, Crowd: true}, 100, 0},
 		{Load{Crowd: true}, 20_000, 0},
