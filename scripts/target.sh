@@ -18,7 +18,7 @@ shift 2
 : "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${LOAD_PROCESSES:=14}"
 mkdir -p "$KEYS" "$WORK" "$REPORTS"
 workload=examples/tallyboard/workload
-writers=16 # each has eight connections, since a direct write takes several round trips
+writers=28 # each has eight connections, since a direct write takes several round trips
 slots=$(seq 0 $((NODES_EACH - 1)))
 
 # list joins words with commas, each in a format.
