@@ -27,7 +27,7 @@ The node had three cores to itself on a **busy, shared machine**, where a crowd 
 | Go's scheduler, and the rest | 0.08 |
 | idle | 0.2 |
 
-Each row is typical of four profiles, so they add up to a little over three. The idle time comes only while clients load. A trace shows workers asleep on the engine's lock for about as long.
+Each row is typical of four profiles, so they add up to a little over three. The idle time comes only while clients load. We believe that it is the engine's lock, on which a trace of the first 3 s has workers asleep for about as long.
 
 So the crowd gets about one core, even with its hold of 140 ms.
 With all three cores, and half a second until the first dial, it would take 3.1 s. **No order of work meets the bound.** Frames and resumes must both cost about half.
@@ -83,7 +83,7 @@ We have no figure for this alone.
 |---|---|
 | 32 or 48 turns to load, in place of 96; arrivals due after 20 ms; full turns while handshakes wait | within the noise |
 | 200 turns; two handshakes at once | 11.8 and 10.9 s, beside 8.1; one crowd each |
-| fewer threads on a node that gets few cores | three crowds of three took over 14 s, and spinning on the engine's lock rose to a tenth of the time |
+| fewer threads on a node that gets few cores | three crowds of three took over 14 s, against three of eight; spinning on the engine's lock rose to a tenth of the time |
 
 **Not built,** as each is 2% of a resume or less: growing an arrival's stacks at once, and reusing the tables of its keys.
 The share resent follows the time. It was under 10% whenever half of the crowd was back within 3 s, at a quarter of the commits.
