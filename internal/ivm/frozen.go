@@ -207,6 +207,7 @@ func (f *freezer) routes(s *routeState) {
 	flags := withFlag(int(s.narrowedAt), s.drivers)
 	f.numbers(int(s.registered), int(s.windows), int(s.firstKeys), int(s.wasted), int(s.axis), flags, len(s.keys))
 	f.numbers(int(s.bounds.Low), int(^s.bounds.High)) // both are 0 for route.Everything
+	f.numbers(int(s.templates))
 	for _, key := range s.keys {
 		f.word(uint64(key))
 	}
@@ -220,6 +221,7 @@ func (t *thawer) routes(s *routeState) {
 	s.narrowedAt = int32(flags)
 	s.keys, s.driven = openGap(s.keys, 0, t.number()), t.driven
 	s.bounds = route.Range{Low: uint64(t.number()), High: ^uint64(t.number())}
+	s.templates = TemplateSet(t.number())
 	for i := range s.keys {
 		s.keys[i] = route.Key(t.word())
 	}

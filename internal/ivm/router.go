@@ -1,6 +1,7 @@
 package ivm
 
 import (
+	"math"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
@@ -155,7 +156,10 @@ func (r *router) publish() {
 	}
 	out.Recheck, state.registered = out.Keys, state.registered+int32(len(out.Keys))
 
-	if out.Range = r.bounds(); !r.run.fresh && out.Range.High > state.bounds.High {
+	// A key of a further template may equal one that the view has. Later ticks may still have been matched without that template.
+	further := out.Templates&^state.templates != 0
+	state.templates |= out.Templates &^ templateBit(math.MaxInt)
+	if out.Range = r.bounds(); !r.run.fresh && (further || out.Range.High > state.bounds.High) {
 		out.Recheck = slices.Concat(state.keys, r.windowKeys)
 		slices.Sort(out.Recheck)
 	}

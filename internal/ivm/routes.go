@@ -77,6 +77,8 @@ type routeState struct {
 	driven []drivenSite // the sites that have a key for each row of a driver
 	bounds route.Range
 
+	templates TemplateSet // that it is sure to have used
+
 	registered int32 // keys, since they were last replaced
 	windows    int32 // how many of them were those of live windows then
 	firstKeys  int32 // len(keys) after hydration
