@@ -178,7 +178,7 @@ func TestTheNextTickWaitsForTheRoundOrForTheEndOfTheRun(t *testing.T) {
 			if ends {
 				e.End(nil)
 			} else {
-				time.Sleep(clients * perPatch / 2)
+				time.Sleep(clients*perPatch/2 + perPatch)
 			}
 			if synctest.Wait(); !wanted.Load() {
 				t.Errorf("no tick is wanted; the run has ended: %v", ends)

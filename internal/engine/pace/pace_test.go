@@ -96,3 +96,14 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForATickCountsAsPartOfTheHold(t *testing.T) {
+	for covered, want := range map[time.Duration]time.Duration{
+		2 * Beat: DefaultBudget, crowdGap + 2*Beat: DefaultBudget - 2*Beat, time.Second: 0,
+	} {
+		p := New(DefaultBudget, Load{Cores: 1, Covered: covered}, 20_000)
+		if got := p.Unhurried(time.Hour) - time.Hour; got != want {
+			t.Errorf("after a tick that covers %v, news is held for %v; want %v", covered, got, want)
+		}
+	}
+}
