@@ -68,7 +68,17 @@ The run without a report met our limit of 165 s after its load had ended. These 
 
 5 changed no run, since no round lasted 30 s. Only its test shows it.
 
-Catching up took about 9 s of a core for 105,000 commits. That is 0.09 ms a commit, where steady work takes 0.4. Applying the backlog to the copy is a third of the time, and is on one core.
+Catching up took about 9 s of a core for 105,000 commits. That is 0.09 ms a commit, where steady work takes 0.4. Applying the backlog to the copy is a quarter of the time, and is on one core.
+
+## Further runs
+
+These are of `18cb728a`, one each, on a busy, shared machine.
+
+- **Three times the load:** 42,300 deliveries a second, a p99 of 1.8 s and no miss.
+- **A large change,** where we feared that rounds would hold up bystanders. Bulkhaven ran beside the build before. The commit p99 was 679 ms against 724, and the longest wait of a bystander 478 against 564. There was only one such change.
+- **Answers after a tick of 30 s:** Quaydesk with 600 clients and 400 commits a second. 300 states and 285 snapshots agreed with SQL.
+- **A lost slot,** with two nodes of one core that were 90% full, at 2,000 commits a second. No commit waited over 7.2 s, no query was refused, and 30 states agreed with SQL.
+  **That run failed,** since 2 of its 3,000 clients took their node for silent. They left while the copies were being compared, before the backlog was taken. We did not find why, or try the build before; see [1211](1211-whom-a-heartbeat-waits-for.md).
 
 ## What is left
 
