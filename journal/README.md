@@ -704,3 +704,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1250](1250-checking-the-new-designs-from-outside.md) Checking the new designs from outside
 - [1260](1260-a-preview-of-a-large-replica.md) A preview of a large replica
 - [1261](1261-trying-features-from-a-browser.md) Six features, from a browser, through a node's death
+- [1230](1230-the-echoes-of-a-hot-row.md) The echoes of a hot row, and four ideas that lost
+- [1231](1231-huge-pages-from-the-start.md) Slabs get huge pages from the start

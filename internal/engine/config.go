@@ -31,7 +31,6 @@ type Config struct {
 	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
 	Restart func(error)             // is told when the engine needs its run of ticks ended, and another begun
-	Courier func() Courier          // makes one for each worker
 	Log     *slog.Logger
 
 	recovers bool // from its own bugs; builds with the tag invariants let those end the process

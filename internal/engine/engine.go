@@ -41,9 +41,6 @@ func New(config Config) *Engine {
 	if config.Load == nil {
 		config.Load = func() pace.Load { return pace.Load{} }
 	}
-	if config.Courier == nil {
-		config.Courier = func() Courier { return noCourier{} }
-	}
 	return &Engine{config: config, indexes: newIndexes(config)}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,7 +167,6 @@ func (r *run) dispatch() {
 
 func (r *run) runWorker() {
 	var batch []*sched.Run
-	courier := r.config.Courier()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for since := r.now(); !r.stopped.Load(); {
@@ -193,7 +193,7 @@ func (r *run) runWorker() {
 		r.unsure += count(unsure)
 		r.dispatch()
 		r.mu.Unlock()
-		batch = r.runSlices(batch, courier)
+		batch = slices.DeleteFunc(batch, r.stepsAside)
 		r.env.Rows.Sweep()
 		if now := r.now(); now-since > workerTurn(time.Duration(r.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers

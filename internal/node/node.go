@@ -277,7 +277,6 @@ func (n *Node) openGateway() error {
 		Hold: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
 		Load:    n.load,
-		Courier: func() engine.Courier { return n.gateway.NewCourier() },
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	n.gateway = gateway.New(gateway.Config{

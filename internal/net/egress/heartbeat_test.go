@@ -14,7 +14,9 @@ func TestOnlyTheHeartbeatsAfterABurstComeEarlyAndThoseAreSpreadOut(t *testing.T)
 		const sockets, quick, slot = 1024, 1400 * time.Millisecond, 20 * time.Millisecond
 		o := &Outbox{awake: 1, cfg: Config{Starved: new(atomic.Bool), Quick: quick, Idle: 3 * time.Second}}
 		silence := func(burst bool) time.Duration {
-			s := patchNew(o, burst)
+			s := new(Socket)
+			s.Init(sink{}, o, sink{})
+			s.SendPatch([]byte("row"), burst)
 			s.take(clock.Uptime())
 			return s.HeartbeatDue() - clock.Uptime()
 		}

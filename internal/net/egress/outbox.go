@@ -1,5 +1,5 @@
-// Package egress sends what a node has for its clients. It queues each socket's frames, and writes them at a pace that the
-// node's link can carry: on the goroutines that made them (courier.go), or on a few senders that all sockets share.
+// Package egress sends what a node has for its clients. It queues each socket's frames, and writes them on a few
+// goroutines that all sockets share, at a pace that the node's link can carry.
 //
 // It promises that a socket's frames leave in order, that queuing one never blocks, and that a client which does not
 // read holds only bounded memory. Any goroutine may call an Outbox or a Socket.
@@ -77,12 +77,9 @@ type Outbox struct {
 	sockets     atomic.Uint32 // that it has ever had
 	compressor  *compressor
 	senders     int
-	running     sync.WaitGroup // the senders, and the couriers that are writing
+	running     sync.WaitGroup // the senders
 	compressing sync.WaitGroup
 	started     time.Time
-
-	promised, delivering atomic.Int32 // couriers that have yet to take a batch, and those that are writing one
-	linkIsShort          atomic.Bool  // from a wait for the link until the senders have emptied the queues without one
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -129,7 +126,7 @@ func (o *Outbox) push(s *Socket, u priority) {
 	}
 	s.queues |= 1 << u
 	o.queues[u].push(waiter{s, due, s.peer})
-	if o.awake == 0 && (u == vital || o.promised.Load() == 0) || o.queues[u].length()%wakeEvery == 0 {
+	if o.awake == 0 || o.queues[u].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
 }
@@ -179,12 +176,7 @@ func (o *Outbox) next(batch []*Socket) (_ []*Socket, left int) {
 	if o.stopped {
 		return nil, -1
 	}
-	batch = o.fill(batch[:0])
-	return batch, o.waiting()
-}
-
-func (o *Outbox) fill(batch []*Socket) []*Socket {
-	for len(batch) < sendBatch && o.waiting() > 0 {
+	for batch = batch[:0]; len(batch) < sendBatch && o.waiting() > 0; {
 		u := o.dueFirst()
 		if u == prompt && len(batch) >= sendBatch-burstShare && o.queues[inBurst].length() > 0 {
 			u = inBurst
@@ -193,7 +185,7 @@ func (o *Outbox) fill(batch []*Socket) []*Socket {
 		s.queues &^= 1 << u
 		batch = append(batch, s)
 	}
-	return batch
+	return batch, o.waiting()
 }
 
 // dueFirst lets a burst pass the idle frames that came just before it, most of which it will then take along.
@@ -215,11 +207,8 @@ func (o *Outbox) runSender() {
 	batch, left := o.next(make([]*Socket, 0, sendBatch))
 	for yieldAt := time.Now(); left >= 0; batch, left = o.next(batch) {
 		if pacedWrites, sample := o.write(w, batch); pacedWrites > 0 {
-			wait := o.Link.charge(time.Now(), pacedWrites, sample, left >= burstLength)
-			o.linkIsShort.Store(wait > 0 || left > 0 && o.linkIsShort.Load())
-			time.Sleep(wait)
+			time.Sleep(o.Link.charge(time.Now(), pacedWrites, sample, left >= burstLength))
 			for o.Link.mustWait(time.Now()) {
-				o.linkIsShort.Store(true)
 				time.Sleep(time.Millisecond)
 			}
 		}

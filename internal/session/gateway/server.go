@@ -166,9 +166,6 @@ func (s *Server) Serve(l net.Listener) error {
 // Load returns the measure of the whole process's load.
 func (s *Server) Load() *load.Meter { return &s.load }
 
-// NewCourier returns the way for one goroutine to write the patches that it makes.
-func (s *Server) NewCourier() *egress.Courier { return s.outbox.NewCourier() }
-
 // LinkUse returns how much of its link the node has used lately, from 0 to 1.
 func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
 
