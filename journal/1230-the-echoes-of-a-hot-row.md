@@ -4,7 +4,7 @@
 **We found one cause of long waits, and no saving of cores or memory. Those bounds are still missed.**
 
 A run on a shared machine varies by more than any of these changes gains. So one node switched four of them on and off every 5 s, in all 16 combinations, and we divided its profile by those phases.
-That run had the full slice and twelve cores to itself, but the **rest of the machine was overloaded**, which made all work about a fifth slower. Clients checked their digests. It was cut short before the comparison with SQL.
+That run had the full slice and twelve cores to itself, but the **rest of the machine was overloaded**, so the node used 1.6 cores where it usually uses 1.4. Clients checked their digests. It was cut short before the comparison with SQL.
 
 ## Heartbeats come back together
 
@@ -22,7 +22,7 @@ The later commit also has the couriers that are described below, and [huge slabs
 |---|--:|--:|
 | seconds for which the VM's cores waited for the host | 1; 1; 27 | 0; 39 |
 | commit without the hot row, p99 | 64; 59; 91 | 56; 68 |
-| … seconds, of 40, in which that was over 65 | 10; 8; 10 | 1; 6 |
+| … seconds, of 40, in which that was over 65 | 12; 8; 9 | 1; 6 |
 | commit, p99 | 99; 108; 131 | 120; 185 |
 | the hot row's median try | 104; 118; 124 | 132; 137 |
 | clients a core | 10,744; 10,131; 9,957 | 10,752; 10,017 |
@@ -36,7 +36,7 @@ On [the target's links](1190-the-target-on-the-flat-engine.md), a node has 30,00
 
 | | by itself | |
 |---|---|---|
-| **Couriers:** a worker writes the patches that it has just made, and wakes no sender (`76ca4465`) | 1,491 ms a second for 1,500, apart from the collector. A hot row's frames took 160 ms for 145, as the median of 13 and 12 tries. | deleted |
+| **Couriers:** a worker writes the patches that it has just made, and wakes no sender (`76ca4465`) | 1,491 ms a second for 1,500, apart from the collector. A hot row's frames took about 160 ms for 145, as the median of 13 and 12 tries. | deleted |
 | Workers take 300 µs of tasks at once, for 100 | 1,478 for 1,510, but handshakes were 2% quicker in those phases too | not kept |
 | Ticks 3 ms apart, so that none waits for the tailer's next batch | 1,496 for 1,494. The run gave no waits. | not kept |
 | Ticks 10 ms apart | In 36 single seconds of another such run, 1.30 cores for 1.35, and a p99 of 64 ms for 55 | not kept |
@@ -46,6 +46,8 @@ With senders, a burst kept 2.9 cores busy. With couriers it kept about 2.5, sinc
 We suspect the timer slack of 1 ms, which also lengthens Go's pause before it steals a goroutine that has just been woken. We did not test that.
 
 ## The floors
+
+These are from the run with the phases, so the work is dearer than on a quiet machine.
 
 | stage | ms a second | floor ([1014](1014-where-a-nodes-time-goes.md)'s, at these rates) | ms during one hot row |
 |---|--:|--:|--:|
@@ -64,7 +66,7 @@ We suspect the timer slack of 1 ms, which also lengthens Go's pause before it st
 **The p99.** It is the 88th percentile of the hot row. Writing 8,800 frames takes 95 ms at the kernel's floor, and the steady work leaves 1.8 cores for that. So they take 53 ms, after the 14 ms in which a commit reaches the engine.
 The bound of 70 ms thus leaves 3 ms for making 8,800 patches, which takes about 30. Only a node with more cores, or with far less steady work, meets it. Stopping other work during a burst would break the bound on opens, since bursts fill 2% of the time.
 
-**Cores.** 20,000 clients a core allow 667 ms a second. Frames and handshakes take 430 as measured, and no other line of code has over 1.1% of a calm profile, but for the prefetches. The largest source of garbage has under 4% of it.
+**Cores.** 20,000 clients a core allow 667 ms a second. Frames and handshakes take 430 as measured, and in a smaller slice's profile no other line of Go had over 1%, but for the prefetches. The largest source of garbage has under 4% of it.
 
 **Memory.** The full slice has 650 MB of slabs, or 49 KB a client. With a quarter of the data, clients share more rows, and the same code takes 68 KB in all.
 
