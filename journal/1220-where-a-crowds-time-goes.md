@@ -49,7 +49,7 @@ Then both ran in turn on a quiet, fresh VM, by `scripts/measure.sh crash --tls -
 | the nodes' memory, MB | 1,617; 1,606; 1,591 | 2,164; 2,285; 2,150 |
 
 Collecting costs 2 to 4 ms for each MB of garbage. In a small test, touching a fresh MB cost 0.7 ms, and once 3.6 ms in huge pages, presumably as the host had to find them too.
-We believe that this is why a fresh VM gained nothing. **We took it out.** What we kept has had no run on a quiet machine.
+We believe that this is why a fresh VM gained nothing. **We took it out.**
 
 ## What we kept
 
@@ -76,6 +76,9 @@ It began from 3.5 s there and in the quiet runs, where it is the likely cause of
 
 **Huge pages are gathered on a busy node too.** Gathering waited for half a second without a backlog, which a busy node never has. One had 3% of its memory in huge pages. It now waits only for a crowd, and takes an eighth of a core at most.
 We have no figure for this alone.
+
+**The kept code has had no run on a quiet machine.** On the busy one, `4713ffbc` took 14.9 s, with the others at 1,614 ms and 13.7% resent. Its p99 was 225 to 459 ms before the kill, and the lab itself lagged by 490.
+6,000 clients with an RSA certificate came back to one core in 27 and 26 s, against 24 and 25 before these changes.
 
 ## What made no difference, or lost
 
