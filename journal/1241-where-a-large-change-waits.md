@@ -27,8 +27,9 @@ The garbage, 50 MB a second, has no source of over a sixth. And the views that o
 | with only the mends of long repairs in 1240 | 44, 583, 3,300 | 1,281 | 2.19 | 99 |
 | with the rest of 1240, the three above, and collections put off | 17, 311, 771 | 272 | 1.86 | 99 |
 | **not kept:** also 4,096 mentions, and ticks that wait for their round | 21, 395, 883 | 883 | 1.84 | 91 |
+| `30265160`, with all other work up to there | 17, 215, 380 | 175 | 1.80 | 88 |
 
-The p99 is now that of new incidents. That list is private for each of 6,667 clients, since its common view passes over more than 512 hidden rows and gives up. The last row allows it more.
+The p99 of the second row is that of new incidents. That list is private for each of 6,667 clients, since its common view passes over more than 512 hidden rows and gives up. The third row allows it more.
 That saved memory, and showed no gain in the waits, so the limit stays. Earlier runs of one build differed tenfold in p99, so these single runs prove little.
 
 ## Bulkhaven and Earshot
@@ -39,6 +40,7 @@ That saved memory, and showed no gain in the waits, so the limit stays. Earlier 
   A collection now waits for the end of a burst, until the garbage is half as much again. We have not shown what that gains. Staging a large transaction makes more garbage than that, so a collection can still begin just before its commit.
 - **Staging often shared one core with the ticks.** Bulkhaven's large tick then began 76 and 114 ms after its commit, against 35 and 48 on three cores. Staging now asks for all cores.
 - **What is left.** Bulkhaven's last client waited 344 ms in the best of four such commits, and up to 532. Of the 344, about 35 pass until the tick, 70 in matching, 150 in 8,000 repairs, and the rest in the last 3,000 patches. All three cores are busy throughout.
+  One run of `30265160` had a p99 of 2,186 ms. Its machine was disturbed: the node got under one core while tasks waited, and the lab itself lagged by 277 ms. So Bulkhaven has no good figure for the final build.
 
 **A wrong guess.** We thought that the node went back to one core during a change of access, since the queue shows only the first small task of each client. The log showed three.
 

@@ -45,7 +45,7 @@ func (s Columns) WithOrder(order []row.Sort) Columns {
 // Alters reports whether the change adds or removes its row, or alters one of some columns. Thousands of views may ask
 // that, so the rows are compared only once. Any goroutine may call it.
 func (c *Change) Alters(columns Columns) bool {
-	if c.Old.Row == nil || c.New.Row == nil {
+	if c.Old.Row == nil || c.New.Row == nil || c.detoured&columns.bits != 0 {
 		return true
 	}
 	altered := atomic.LoadUint64(&c.altered)
@@ -65,6 +65,20 @@ func (c *Change) Alters(columns Columns) bool {
 		}
 	}
 	return false
+}
+
+// noteDetour comes before New is replaced by a later version of the same tick. A client may resume from a commit in between, so
+// the piece of a family needs a new version even if its cells have changed back.
+func (c *Change) noteDetour() {
+	switch {
+	case c.Old.Row == nil || c.Table.Families() == 0:
+	case c.New.Row == nil:
+		c.detoured = ^uint64(0)
+	case c.New.Version != c.Old.Version:
+		for column := range c.alteredColumns {
+			c.detoured |= bitOf(column)
+		}
+	}
 }
 
 func (c *Change) alteredColumns(yield func(int) bool) {

@@ -110,12 +110,15 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 		if len(op.Kept) > 0 && op.Kind == row.Update {
 			next = fillKept(next, edit.New.Row, op.Kept)
 		}
+		edit.noteDetour()
 		edit.New = Stored{}
 	}
 	if op.Kind != row.Delete {
 		edit := c.find(t, nil, next)
 		if edit.New.Row != nil {
 			return damaged("it already has a row of %s that Postgres added", t.Name)
+		} else if op.Kind == row.Insert || op.Key != nil {
+			edit.noteDetour()
 		}
 		edit.New = Stored{next, version}
 	}

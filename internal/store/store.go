@@ -100,7 +100,8 @@ type Change struct {
 	Table    *row.Table
 	Old, New Stored
 
-	altered uint64 // what Alters has found, or 0; it is read and written atomically
+	altered  uint64 // what Alters has found, or 0; it is read and written atomically
+	detoured uint64 // the bits of columns that count as altered, since they had other cells between Old and New
 }
 
 // Tick is one step of the copy. Its rows are never changed or reused.
