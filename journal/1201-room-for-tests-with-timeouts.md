@@ -34,12 +34,13 @@ Git and Go now ignore every folder that tests write to.
 
 ## The hunt
 
-We then ran most stages on three cores of a busy, shared machine, with as many tests at once as they have in CI. Two more tests failed by chance.
+We then ran most stages on three cores of a busy, shared machine, with as many tests at once as they have in CI. Three more tests failed by chance.
 
 | test | cause | now |
 |---|---|---|
 | A silent connection is replaced within 5 s, under the race detector: 5.04 s | Builds with invariants check each statement of a write with two regular expressions. The detector made that a third of the test's processor time. [935](935-stages-on-cores-of-their-own.md) had blamed the test's neighbours. | Each text is checked once. Each case takes 3.4 s in all, from 6.6. The test is unchanged. |
-| Random bulk jobs: "no resume was by a record" | Only the device's first return can use its record, as logged hellos showed. A node waits 0.5 s for one, and may first have to connect. That this wait ran out is from reading. | Three devices return, and each is compared with SQL. The test of resumes had the same cold read, and now has the node connect first. |
+| Random bulk jobs: "no resume was by a record" | Only the device's first return can use its record, as logged hellos showed. A node waits 0.5 s for one, and may first have to connect. That this wait ran out is from reading. | Three devices return, and each is compared with SQL. The test of resumes had the same cold read, and now has the node connect first. So the first test's guard has three chances for one, and no test demands that a node's first read succeeds. Without it a resume costs more bytes. |
+| A client's memory beside a long view: 2.3 MB too much on the heap, in a run that took 20.5 s for the usual 5 | A store flushes after 20 s, and a flush has buffers. Seen once; the cause is from reading. | It runs on a simulated clock, and measures when all else is at rest. Its bound is unchanged. |
 
 | stage | core-minutes, on that machine | cores before | now |
 |---|--:|---|--:|

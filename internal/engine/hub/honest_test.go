@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -340,10 +341,16 @@ func TestAHugeCommitToAnUnreadTableMakesNoWork(t *testing.T) {
 }
 
 // This measures the heap and the slabs themselves, since the hub's own accounts would miss whatever a group keeps unawares.
+// The clock stands still, or a store's periodic flush could have its buffers counted.
 func TestAClientsMemoryDoesNotGrowWithTheRowsOfAViewThatItShares(t *testing.T) {
+	synctest.Test(t, weighClientsOfASharedView)
+}
+
+func weighClientsOfASharedView(t *testing.T) {
 	const clients = 200
 	heap := func(n *node) int {
 		var stats runtime.MemStats
+		synctest.Wait()
 		runtime.GC()
 		runtime.GC() // the first only moves what pools hold aside
 		runtime.ReadMemStats(&stats)
