@@ -44,7 +44,7 @@ A dropped slot used to excuse a new epoch. It now does so only beside another fa
 
 ## Found
 
-No run showed a wrong row or lost a write. After a tailer changes during bulk jobs, nodes warn that a stage cannot be made since "the copy is damaged". It is not, and no copy was replaced. Postgres is probably streaming a transaction that the copy already has.
+No run showed a wrong row or lost a write. After a tailer changed during bulk jobs, nodes warned that a stage could not be made since "the copy is damaged". It was not, and no copy was replaced. Postgres was probably streaming a transaction that the copy already had. The warning no longer says that.
 
 ## Not judged
 

@@ -527,3 +527,17 @@ Both that could not run were the scene's own mistakes. `cold` gave `--copy-mib` 
 
 **The 18 new plants: 15 were caught at once** (seeds 951101 to 951115). `kept-abort` (951104), `trusted-stream` (951106, twice) and `stale-edit` (951108) were **not caught**. Each was, at the same seed, after the mends in 1250.
 The run with `ghosts` also broke `moves-in-time`, which that plant does not touch, at a load of over 100.
+
+**The 44 older plants were all caught,** at `319ca0aa`, with the seeds 951401 to 951444.
+
+## Seed 951501, at `505e004e`
+
+One run of ten pauses and large commits, after a backlog became one tick. It held, with 48,095 states, at a load of 82.
+
+## Seed 951601 at `4713ffbc`: eight of the nine new runs held
+
+These have the seeds 951632 to 951640 in the pass. They ran one at a time, at a load of about 90. The run of repairs had time for only three of its four faults.
+
+`presence` (951635) broke **`moves-in-time`**, with a p99 of 119 ms, while the clients' own loop was 50 ms late. On twelve quiet cores, the same build and seed took 54 ms, with that loop 7 ms late. That points to the machine, and does not replace the run that failed.
+
+The runs of `make soak` and `make mutants` are in [1251](1251-the-soak-on-the-flat-engine.md).

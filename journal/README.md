@@ -703,6 +703,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1242](1242-a-key-that-collided.md) A key that collided hid a new template
 - [1243](1243-a-cell-that-changed-back.md) A cell that changed back inside one tick
 - [1250](1250-checking-the-new-designs-from-outside.md) Checking the new designs from outside
+- [1251](1251-the-soak-on-the-flat-engine.md) The soak and the mutants on the flat engine
 - [1260](1260-a-preview-of-a-large-replica.md) A preview of a large replica
 - [1261](1261-trying-features-from-a-browser.md) Six features, from a browser, through a node's death
 - [1230](1230-the-echoes-of-a-hot-row.md) The echoes of a hot row, and four ideas that lost
