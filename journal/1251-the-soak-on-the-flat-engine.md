@@ -33,7 +33,7 @@ The five at `ee0da3d7` were partly our own doing. To save time we ran up to five
 
 ## The two runs with tabs ended unchecked
 
-In both, a tab gave up its storage, since "another tab holds the database". We first guessed that a pause of 14 s had overrun the client's patience of 15 s. Three traced runs also failed, two of them with no such pause before.
+In both, a tab gave up its storage, since "another tab holds the database". We first guessed that a pause of 14 s had overrun the client's patience of 15 s. Three traced runs also failed, one of them before any such pause.
 
 A leading tab's event loop stood still for 6 to 10 s at a time, and one transaction lasted 27 s. Of two such stops, over 95% went to the recorder: each line is a synchronous request, which then took 300 ms.
 The recorder shares one event loop with all the guests that run in Node, which is the likely cause. So the client did what `docs/client.md` says.

@@ -528,7 +528,7 @@ Both that could not run were the scene's own mistakes. `cold` gave `--copy-mib` 
 **The 18 new plants: 15 were caught at once** (seeds 951101 to 951115). `kept-abort` (951104), `trusted-stream` (951106, twice) and `stale-edit` (951108) were **not caught**. Each was, at the same seed, after the mends in 1250.
 The run with `ghosts` also broke `moves-in-time`, which that plant does not touch, at a load of over 100.
 
-**The 44 older plants were all caught,** at `319ca0aa`, with the seeds 951401 to 951444.
+**The 44 older plants were all caught,** at `319ca0aa`, with seeds from 951401 to 951446.
 
 ## Seed 951501, at `505e004e`
 
