@@ -708,3 +708,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1261](1261-trying-features-from-a-browser.md) Six features, from a browser, through a node's death
 - [1230](1230-the-echoes-of-a-hot-row.md) The echoes of a hot row, and four ideas that lost
 - [1231](1231-huge-pages-from-the-start.md) Slabs get huge pages from the start
+- [1265](1265-trying-the-preview.md) A subset of the rows is not a subset of an answer

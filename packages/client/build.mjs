@@ -66,7 +66,7 @@ function canBeInlined({ path, scope, referencePaths: [use, ...others] }) {
 const builtins = [
   ...["entries", "fromEntries", "keys", "values", "hasOwn", "assign"].map((name) => `Object.${name}`),
   ...["Array.isArray", "Array.from", "JSON.stringify", "JSON.parse", "Math.min", "Math.max", "String.fromCharCode"],
-  ...["globalThis", "undefined", "BigInt", "Number", "String"],
+  ...["globalThis", "undefined", "BigInt", "Number", "String", "Boolean", "Uint8Array", "Math.ceil", "Number.isFinite"],
 ];
 const aliasOf = (builtin) => `$${builtin.replace(".", "_")}`;
 

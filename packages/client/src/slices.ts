@@ -4,9 +4,12 @@ const SLICE_MS = 16;
 /** To yield and read the clock costs about as much as the work for one row. */
 const ROWS_PER_STEP = 256;
 
-/** Calls `work` with 0, 1, 2 and so on, for as long as `more` holds. */
+/** Calls `work` with 0, 1, 2 and so on, for as long as `more` holds. No pause comes between the two, since others may do the work meanwhile. */
 export function* repeating(more: (i: number) => boolean, work: (i: number) => void): Generator<void> {
-  for (let i = 0; more(i); work(i++)) if (i % ROWS_PER_STEP === ROWS_PER_STEP - 1) yield;
+  for (let i = 0; more(i);) {
+    work(i++);
+    if (!(i % ROWS_PER_STEP)) yield;
+  }
 }
 
 /** Runs through the steps with no pause. */

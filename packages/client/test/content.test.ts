@@ -30,11 +30,21 @@ test("each replica has a salt of its own", () => {
   expect(one).not.toBe(other);
 });
 
+const layout = JSON.stringify({ tables: [{ id: 1, name: "note", key: [0], columns: [{ name: "id", type: "text" }] }] });
+
+test("a patch may come while the keys are being made in slices", () => {
+  const held = new Held(layout, 0);
+  const rows = Array.from({ length: 1000 }, (_, i) => cell(String(i)));
+  for (const row of rows) held.put(1, row);
+  const sliced = held.keying();
+  expect(sliced.next().done).toBe(false);
+  atOnce(held.keying());
+  expect(sliced.next().done).toBe(true);
+  expect(rows.flatMap((row) => held.latest(1, row))).toHaveLength(1000);
+});
+
 // Under one salt in 70, two of these rows have the same bucket and check, and a node would send both again.
 test("a brief content tells every row apart", () => {
-  const layout = JSON.stringify({
-    tables: [{ id: 1, name: "note", key: [0], columns: [{ name: "id", type: "text" }] }],
-  });
   const rows = Array.from({ length: 120 }, (_, i) => cell(String(i)));
   for (let tries = 0; tries < 1000; tries++) {
     const held = new Held(layout, 0);

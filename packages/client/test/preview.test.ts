@@ -2,7 +2,8 @@
 import { DatabaseSync } from "@photostructure/sqlite";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { createClient } from "../src/index.ts";
+import { count } from "../src/aggregates.ts";
+import { createClient, type Query } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
@@ -15,9 +16,9 @@ afterAll(() => rig.stop());
 const KEY = Number.MAX_SAFE_INTEGER;
 let projects = 0;
 
-/** A device that has a large replica, and a visit that shows a project of its own. */
-async function newDevice() {
-  const [db, project] = [new DatabaseSync(":memory:"), ++projects];
+/** A device that has a large replica, and a visit that shows a project, and perhaps other queries. */
+async function newDevice(project = ++projects, others: readonly Query[] = []) {
+  const db = new DatabaseSync(":memory:");
   const list = q.issue.where("project_id", "=", project).limit(5).related("assignee");
   function visit(offline: boolean) {
     const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
@@ -28,6 +29,7 @@ async function newDevice() {
     const early: (typeof live.current)[] = [];
     const live = client.watch(list);
     live.subscribe((result) => client.status.current.storage === "loading" && early.push(result));
+    for (const query of others) client.watch(query).subscribe(() => {});
     return { client, live, early };
   }
   const { client } = visit(false);
@@ -44,7 +46,7 @@ async function newDevice() {
     await next.client.close();
     return { early: next.early, loaded: next.live.current };
   }
-  return { client, previews, reload, first: 100 * project };
+  return { client, visit, previews, reload, first: 100 * project };
 }
 
 test("a list is shown early, with its related rows, also after a visit without a network", async () => {
@@ -95,4 +97,70 @@ test.for([
   const { early, loaded } = await (await newDevice()).reload(meanwhile);
   expect(early).toEqual([]);
   expect(loaded.data[1]!.title).toBe("issue 1");
+});
+
+/** No test changes its issues. */
+const QUIET = 10;
+const issues = q.issue.where("project_id", "=", QUIET);
+
+test("a query is shown early with its stored answer, or not at all", async () => {
+  await rig.sql(`INSERT INTO comment VALUES (11, ${100 * QUIET}, 1, 'on the first issue')`);
+  await rig.caughtUp();
+  const open = {
+    notExists: issues.where((c) => c.not(c.exists("comments"))).limit(5),
+    count: count(issues),
+    relatedCount: issues.limit(2).related("comments", (comments) => count(comments)),
+  };
+  const fresh = { last: issues.orderBy("id", "desc").one(), related: issues.limit(1).related("comments") };
+  const device = await newDevice(QUIET, Object.values(open));
+  await device.client.preload(issues).complete;
+  await device.client.close();
+
+  const { client, early } = device.visit(true);
+  const told: string[] = [];
+  for (const [name, query] of Object.entries<Query>({ ...open, ...fresh }))
+    client.watch(query).subscribe(() => client.status.current.storage === "loading" && told.push(name));
+  await client.loaded;
+  expect(told).toEqual([]);
+  expect(early).toHaveLength(1);
+  expect(client.watch(open.count).current.data).toBe(30);
+});
+
+test.for(["logout", "close"] as const)("nothing is shown after %s", async (end) => {
+  const device = await newDevice(QUIET);
+  await device.client.close();
+  const { client, early } = device.visit(true);
+  await client[end]();
+  expect(early).toEqual([]);
+});
+
+test("a write that is made at the start stays shown", async () => {
+  const device = await newDevice(QUIET);
+  await device.client.close();
+  const { client } = device.visit(true);
+  client.insert("comment", { id: 12, issue_id: 1, author_id: 1, body: "early" });
+  const bodies: (string | undefined)[] = [];
+  client.watch(q.comment.where("id", "=", 12).one()).subscribe(({ data }) => bodies.push(data?.body));
+  await client.loaded;
+  expect(new Set(bodies)).toEqual(new Set(["early"]));
+});
+
+test("a write to a previewed row shows at once, and stays", async () => {
+  const device = await newDevice(QUIET);
+  await device.client.close();
+  const { client, live, early } = device.visit(true);
+  const stop = live.subscribe(() => {
+    stop();
+    client.update("issue", { id: device.first, title: "mine" });
+  });
+  await client.loaded;
+  expect([...early, live.current].map(({ data }) => data[0]!.title)).toEqual(["issue 0", "mine", "mine"]);
+});
+
+test("it goes if the replica proves to be damaged", async () => {
+  const { early, loaded } = await (
+    await newDevice(QUIET)
+  ).reload(`UPDATE levada SET value = replace(value, 'xxx', 'yyy') WHERE key != ${KEY}`);
+  expect(early).toHaveLength(1);
+  expect(loaded.data).toEqual([]);
 });

@@ -29,6 +29,8 @@ export class Replica {
   rebases = 0;
   /** So many pending writes are laid on the rows. */
   laid = 0;
+  /** Set if it is a preview: the keys of the only queries that it may answer. */
+  queries?: readonly string[];
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: Table[] = [];
   /** The layouts of `tables`, as JSON. */

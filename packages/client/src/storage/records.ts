@@ -68,8 +68,10 @@ export async function readState(tx: StorageTransaction): Promise<GroupState> {
   return isState(stored) ? stored : firstState;
 }
 
+export type StoredPreview = readonly [rows: Preview, claims: string];
+
 /** Gives nothing unless the preview's rows are whole, of the stored version, and beneath no pending write. */
-export async function readPreview(tx: StorageTransaction): Promise<Preview | undefined> {
+export async function readPreview(tx: StorageTransaction): Promise<StoredPreview | undefined> {
   const [state, last, [record]] = await Promise.all([
     readState(tx),
     tx.get("meta", "last"),

@@ -74,7 +74,10 @@ export const firstState: Readonly<GroupState> = {
 };
 
 /** A few rows of a large replica, which a start shows while it reads the rest. */
-export type Preview = readonly [rows: Change, claims: string];
+export interface Preview extends Change {
+  /** The keys of the queries that these rows answer as all rows would. */
+  readonly queries: readonly string[];
+}
 
 export interface Commit {
   readonly state: GroupState;
@@ -82,7 +85,7 @@ export interface Commit {
   /** All rows after the changes, to take the place of the log. */
   readonly snapshot: Change | undefined;
   /** Those rows after the changes that the leader shows, if they are to be stored anew. */
-  readonly preview?: Change | undefined;
+  readonly preview?: Preview | undefined;
   /** Of the writes that the state newly settles; the others were saved, and have nothing more to tell. */
   readonly outcomes: ReadonlyMap<number, Settlement>;
   /** The open queries, if they may have changed. */

@@ -2,11 +2,11 @@
 import type { Change } from "../replica/layout.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { checksum } from "../storage/records.ts";
-import type { GroupState } from "../storage/storage.ts";
+import type { GroupState, Preview } from "../storage/storage.ts";
 import type { Entry, Held } from "./held.ts";
 import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, PREVIEW_GAP_MS, RESIDUE_MS } from "./limits.ts";
 
-export type ShownRows = readonly (readonly [Table, Row])[];
+export type ShownRows = readonly [rows: readonly (readonly [Table, Row])[], queries: readonly string[]];
 
 export type Compaction = ReturnType<typeof newCompaction>;
 
@@ -52,7 +52,7 @@ export function newCompaction(state: GroupState, commit: () => void) {
      * To be called for each commit, once that has its number. Returns the preview that it is to store, if any. A commit
      * that changes a row of the stored preview leaves that invalid, until it is stored anew a little later.
      */
-    previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Change | undefined {
+    previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Preview | undefined {
       if (state.preview && (!changed || (previewed && held?.holds(previewed)))) state.preview++;
       if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
       // The tab does not yet show this commit's changes, so it could not name the rows that they bring into its lists.
@@ -65,10 +65,9 @@ export function newCompaction(state: GroupState, commit: () => void) {
         return undefined;
       }
       previewDue = false;
-      previewed = shown().flatMap(([table, row]) =>
-        table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)),
-      );
-      const [preview, before] = [held.snapshot(previewed), state.preview];
+      const [rows, queries] = shown();
+      previewed = rows.flatMap(([table, row]) => table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)));
+      const [preview, before] = [{ ...held.snapshot(previewed), queries }, state.preview];
       state.preview = checksum(preview) + state.commits;
       return state.preview === before ? undefined : preview;
     },

@@ -43,7 +43,7 @@ export interface SessionStart {
   readonly queries: readonly string[];
   readonly writes: StoredWrites;
   readonly offline: boolean;
-  /** The rows in the first few lists that the tab shows. */
+  /** The first few lists that the tab shows. */
   shown(): ShownRows;
   /** There is something for `take`. */
   wake(): void;
@@ -102,8 +102,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     prepare: () => introduce({ type: "prepare", token: tokens.current }, queries.list()),
     received: receive,
     ended(reason) {
-      ended(reason);
+      // First, since the app may ask for a dial as soon as it hears, and no patch may come while rows are described.
       if (!loading) void inSlices(describing()).then(() => link.dial());
+      ended(reason);
     },
   });
   const tokens = newTokens(config.token, tokenChanged);

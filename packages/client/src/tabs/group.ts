@@ -13,6 +13,7 @@ import type { SessionConfig } from "../sync/session.ts";
 import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
 import { failedStatus, newTrader } from "./trade.ts";
 import { newHome } from "../storage/home.ts";
+import type { StoredPreview } from "../storage/records.ts";
 
 export interface GroupConfig extends App, SessionConfig {
   /** Of the database and the locks. */
@@ -76,9 +77,9 @@ export function joinGroup(config: GroupConfig): Group {
     return trader.trade(look).catch(throwLater);
   }
 
-  async function showPreview(): Promise<void> {
-    const preview = await home.preview();
-    if (preview) await screen.idle(() => screen.preview(...preview));
+  /** A preview answers few queries, so it would take a pending write off the others. */
+  function showPreview(stored: StoredPreview | undefined): void {
+    if (stored && !lead.stopped && !screen.pending[0]) screen.preview(...stored);
   }
 
   async function open(): Promise<void> {
@@ -89,7 +90,13 @@ export function joinGroup(config: GroupConfig): Group {
     try {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       await home.open(() => void close(loggedOut));
-      await Promise.all([showPreview().catch(() => {}), shared && lead.join(name)]);
+      await Promise.all([
+        home
+          .preview()
+          .then(showPreview)
+          .catch(() => {}),
+        shared && lead.join(name),
+      ]);
     } catch (error) {
       screen.status.set(failedStatus(error));
       lead.leave();

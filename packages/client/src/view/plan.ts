@@ -54,7 +54,7 @@ export class Plan {
   readonly #mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
-  readonly #exists: Plan[] = [];
+  readonly subqueries: Plan[] = [];
   /** Those, and the plans of its relations. */
   readonly #below: readonly Plan[];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
@@ -96,9 +96,9 @@ export class Plan {
     if (table.families) local.push((row) => !(this.#needs & ~table.held(row.bytes)));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
-      const subqueries = this.#exists.length;
+      const subqueries = this.subqueries.length;
       const predicate = this.#condition(part, false);
-      (this.#exists.length === subqueries ? local : joined).push(predicate);
+      (this.subqueries.length === subqueries ? local : joined).push(predicate);
       if (Array.isArray(part) && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
         const column = table.column(part[0]);
         const type = table.types[column]!;
@@ -116,7 +116,7 @@ export class Plan {
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
     this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));
-    this.#below = [...this.#exists, ...this.related.map(([, plan]) => plan)];
+    this.#below = [...this.subqueries, ...this.related.map(([, plan]) => plan)];
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
     table.layout.columns.forEach(({ name, guarded }, column) => {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
@@ -164,7 +164,7 @@ export class Plan {
       this.#claims,
       this.table,
     );
-    this.#exists.push(child);
+    this.subqueries.push(child);
     return (row) => child.#existsFor(row) !== negated;
   }
 
@@ -244,7 +244,7 @@ export class Plan {
   affected(moves: Moves): Move[] {
     const relevant = (move: Move) => (move[0] && this.#mayMatch(move[0])) || (move[1] && this.#mayMatch(move[1]));
     const affected = moves.get(this.table)?.filter(relevant) ?? [];
-    for (const child of this.#exists) {
+    for (const child of this.subqueries) {
       const parents = new Set<Row>();
       const seen = new Set<Sortable>();
       const [column] = child.columns;

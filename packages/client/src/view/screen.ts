@@ -14,7 +14,7 @@ import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
 import { floors, newFloor } from "./floor.ts";
-import { firstState, type Failure, type GroupState, type Settlement } from "../storage/storage.ts";
+import { firstState, type Failure, type GroupState, type Preview, type Settlement } from "../storage/storage.ts";
 
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
@@ -97,10 +97,11 @@ export class Screen {
     return action();
   }
 
-  /** Shows some of the stored rows, until `advance` is given them all. */
-  preview(rows: Change, claims: string): void {
+  /** Answers a few queries from some of the stored rows, until the next `advance`. */
+  preview(rows: Preview, claims: string): void {
     this.#apply(rows);
     this.advance({ ...firstState, claims }, []);
+    this.replica.queries = rows.queries;
     this.show();
   }
 
@@ -120,6 +121,7 @@ export class Screen {
 
   /** Moves to a later state. If its stored rows are damaged or deleted, it keeps those that it shows, and returns false. */
   advance(state: GroupState, changes: readonly Prepared[]): boolean {
+    if (this.replica.queries) this.#empty();
     if (state.claims && state.claims !== this.state.claims) {
       this.#claims = parseClaims(state.claims);
       this.replica.rebase();

@@ -11,7 +11,7 @@ import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { Plan, extensions } from "./plan.ts";
-import { rowsToPreview } from "./preview.ts";
+import { toPreview } from "./preview.ts";
 import { View, noAnswer } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
@@ -98,7 +98,11 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       try {
         const accepted = verdict === true;
         if (moves && !failed && (watch.view || !accepted)) watch.view?.update(moves);
-        else watch.view = answered ? compile(replica, ast, claims, counted, accepted) : undefined;
+        else
+          watch.view =
+            answered && (replica.queries?.includes(key) ?? true)
+              ? compile(replica, ast, claims, counted, accepted)
+              : undefined;
         failed = false;
       } catch (error) {
         failed = true;
@@ -219,7 +223,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       }, LINGER_MS);
     },
 
-    shown: () => rowsToPreview(all),
+    shown: () => toPreview(all),
 
     get interests(): Interest[] {
       const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
