@@ -8,4 +8,4 @@ Here one commit changed a cell, and the next changed it back. A node that was be
 **The mend.** In a table with families, a tick now notes the columns that had other cells on the way, and all of them if the row was gone meanwhile. Those count as altered.
 Counting every column of a row that changed twice would be simpler, but a busy counter would then wake the views that ignore it.
 
-*Not covered:* a change that is repeated for clients on an old schema has no such note.
+For clients on an old schema, whose columns may be in other places, any such note counts for all columns.

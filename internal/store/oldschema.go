@@ -171,6 +171,9 @@ func (t *oldTable) cast(changes []Change) (out []Change, fits bool, err error) {
 		}
 		cast := t.table.From(c.Table)
 		c.Table, c.Old.Row, c.New.Row = t.table, patch.row(cast.Row(c.Old.Row)), patch.row(cast.Row(c.New.Row))
+		if c.detoured != 0 {
+			c.detoured = ^uint64(0) // the old table may have those columns in other places
+		}
 		out = append(out, c)
 		if !t.left.Fits(c.New.Row) {
 			return nil, false, nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -61,3 +62,20 @@ type noLocalIndexes struct{ Reader }
 
 func (noLocalIndexes) Indexes(t *row.Table) []*row.Index { return t.Indexes }
 func (noLocalIndexes) Close() error                      { return nil }
+
+func TestACellThatChangedBackCountsAsAlteredUnderAnOldSchema(t *testing.T) {
+	column := func(name string) row.Column { return row.Column{Name: name, Type: row.Type{Kind: row.Int}} }
+	first := row.NewSchema([]*row.Table{row.Ledger(),
+		{Name: "t", Key: []int{0}, Columns: []row.Column{column("id"), column("dropped"), column("kept")}}})
+	next := first.Clone()
+	next.Tables[1].Columns = slices.Delete(next.Tables[1].Columns, 1, 2)
+	next.Inherit(first)
+
+	same := Stored{Row: row.Row{}.Append(row.AppendInt(nil, 1)).Append(row.AppendInt(nil, 2))}
+	old := &oldTable{first.Tables[1].Narrow(next), lostColumns{table: first.Tables[1]}}
+	changes, _, err := old.cast([]Change{{Table: next.Tables[1], Old: same, New: same, detoured: bitOf(1)}})
+	must(t, err)
+	if len(changes) != 1 || !changes[0].Alters(Columns{}.With(2)) {
+		t.Errorf("the column is not altered in its old place: %+v", changes)
+	}
+}
