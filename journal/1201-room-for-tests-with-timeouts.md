@@ -52,3 +52,9 @@ We then ran most stages on three cores of a busy, shared machine, with as many t
 
 **What is left.** Under the race detector, the follower's test of a million rows used about 70 s of a wait that ends at 120 s, on crowded cores. Its stage has a fourth core now.
 A rolling restart behind HAProxy may delay a commit by 1 s, and took 0.24 to 0.46 s. A machine that stands still for a second can fail that, and [the lab's short runs](440-a-lab-that-does-not-fail-by-chance.md).
+
+## The whole, timed
+
+One run of `cb1c3515` in a fresh clone passed in **12:45**, with 246 core-minutes. Go's build cache was not empty, and a soak shared two of the 32 cores. That misses the aim of 12 minutes.
+The build took 1:07. The last to end was `test-release`, by 50 s, so it should begin earlier. The stages with timeouts were 38% to 88% busy: the lab 68%, `test-e2e` 73%, `test-ts` 88%.
+So on a machine half as fast they have no idle cores. The hunt ran those three in that state. The whole was not run on two cores.
