@@ -676,6 +676,8 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1270](1270-wide-types.md) Splitting the widest types
 - [1290](1290-one-round-trip-beside-a-standby.md) One round trip beside a standby
 - [1291](1291-a-real-power-cut.md) A real power cut in a merge
+- [1292](1292-the-target-once-more.md) The target once more
+- [1293](1293-an-entry-that-nobody-kept-current.md) An entry that nobody kept current
 - [1150](1150-a-session-can-be-ended.md) A session can be ended
 - [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
 - [1110](1110-the-full-slice-under-a-profiler.md) The full slice under a profiler

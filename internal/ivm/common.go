@@ -11,6 +11,10 @@ import (
 // A common view (query/common.go) publishes the tokens that it mentions beside its rows. A mention is kept just like
 // evidence: with the entry of the row whose verdict it could change, and counted while that entry is shown. So a row
 // that fails only for want of a token has an entry, and is judged again when its subqueries change.
+//
+// A verdict stops at the first test that fails, so such a row may also fail a later test by which the view is routed. The view then
+// does not hear of its changes, and its entry becomes outdated. That costs only a mention too many, as long as the entry keeps
+// the cells by which it was sorted, and gives way if its row comes back to that place.
 
 // mostMentions bounds the tokens that a common view may mention, and the rows that it may keep only for a mention. Beyond
 // that, few users could share it, and it gives up.

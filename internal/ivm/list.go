@@ -147,6 +147,9 @@ func (s *stage) change(c *store.Change) {
 		kept := verdict{s.entries[was.index].passes, s.evidenceAt(was.index)}
 		s.remove(w, was.index)
 		if now := s.locate(n, w, c.New.Row); now.inside {
+			if now.found { // an outdated entry of this row (common.go)
+				s.remove(w, now.index)
+			}
 			s.put(w, now.index, candidate{s.entryOf(c.New), kept})
 		}
 	default:

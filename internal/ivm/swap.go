@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
@@ -63,7 +64,7 @@ func (p *Plan) MovesRows(c *store.Change) bool {
 
 // Swap is View.Repair for changes of which none MovesRows, given the view's last Result. The routes stay as they are. It also
 // returns by how much the view's Size has grown. It does nothing, and reports false, if it might take over a slice or go over
-// the budget, or if the view is to count the changes as in vain.
+// the budget, if the view is to count the changes as in vain, or if a changed row's entry may be outdated.
 func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change) (out Output, grown int, ok bool) {
 	most := 0
 	for _, c := range changes {
@@ -82,6 +83,13 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	defer env.Rows.Release(fresh...)
 
 	sets, unsent, _ := f.bundle.Contents()
+	// The new version of an outdated entry (common.go) may belong in another place.
+	if plan.Kind == query.CommonRows && slices.ContainsFunc(unsent, func(old rows.Row) bool {
+		_, found := slices.BinarySearchFunc(fresh, old, byKey)
+		return found
+	}) {
+		return out, 0, false
+	}
 	for i, old := range unsent {
 		if at, found := slices.BinarySearchFunc(fresh, old, byKey); found {
 			unsent[i], grown = fresh[at].Hold(), grown+len(fresh[at].Cells())-len(old.Cells())
