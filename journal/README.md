@@ -699,6 +699,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1201](1201-room-for-tests-with-timeouts.md) Room for the tests that have timeouts
 - [1210](1210-a-tick-waits-for-the-last-ones-round.md) A tick waits for the last one's round
 - [1211](1211-whom-a-heartbeat-waits-for.md) Whom a heartbeat waits for
+- [1212](1212-migrations-on-too-few-cores.md) Migrations on too few cores
 - [1220](1220-where-a-crowds-time-goes.md) Where a crowd's time goes
 - [1240](1240-five-ways-into-the-wrong-line.md) Five ways in which an ordinary commit joined the wrong line
 - [1241](1241-where-a-large-change-waits.md) Where a large change waits, and why Quaydesk stalls
