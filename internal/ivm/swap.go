@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
@@ -62,9 +61,15 @@ func (p *Plan) MovesRows(c *store.Change) bool {
 	return s != nil && c.Alters(s.moves)
 }
 
+// movesBetween is MovesRows for two versions of a row, or of a piece, that a view keeps.
+func (p *Plan) movesBetween(old, now rows.Row) bool {
+	c := store.Change{Old: store.Stored{Row: old.Cells()}, New: store.Stored{Row: now.Cells()}}
+	return slices.ContainsFunc(p.swappings, func(s swapping) bool { return s.table.ID == old.Table() && c.Alters(s.moves) })
+}
+
 // Swap is View.Repair for changes of which none MovesRows, given the view's last Result. The routes stay as they are. It also
 // returns by how much the view's Size has grown. It does nothing, and reports false, if it might take over a slice or go over
-// the budget, if the view is to count the changes as in vain, or if a changed row's entry may be outdated.
+// the budget, if the view is to count the changes as in vain, or if it keeps a changed row as that was before it moved.
 func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change) (out Output, grown int, ok bool) {
 	most := 0
 	for _, c := range changes {
@@ -83,10 +88,10 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	defer env.Rows.Release(fresh...)
 
 	sets, unsent, _ := f.bundle.Contents()
-	// The new version of an outdated entry (common.go) may belong in another place.
-	if plan.Kind == query.CommonRows && slices.ContainsFunc(unsent, func(old rows.Row) bool {
-		_, found := slices.BinarySearchFunc(fresh, old, byKey)
-		return found
+	// A window's parent, or an outdated entry (common.go), may be an older version that has to keep its join value or its place.
+	if slices.ContainsFunc(unsent, func(old rows.Row) bool {
+		at, found := slices.BinarySearchFunc(fresh, old, byKey)
+		return found && plan.movesBetween(old, fresh[at])
 	}) {
 		return out, 0, false
 	}
