@@ -16,7 +16,7 @@ The view may be routed by that later test. It then does not hear when such a row
 | | |
 |---|---|
 | Go on with a verdict until some test fails whatever the tokens | Not built. Each hidden row would cost all of the query's lookups. And it is right only as long as verdicts and routes agree on what is sure to fail. |
-| **Let entries be outdated, and say so in the invariant** | Chosen. A common view does not swap a row that it keeps unsent, and a row that moves replaces what it finds in its place. |
+| **Let entries be outdated, and say so in the invariant** | Chosen. Such a row is not swapped, and a row that moves replaces what it finds in its place. |
 
 The replay then agreed with SQL after each commit to that team, in 39 views of different ages. A test of forty rows fails in both ways without the mend.
 We have not timed the repairs that replace those swaps.
@@ -26,3 +26,13 @@ We have not timed the repairs that replace those swaps.
 We believe that their tables are too small. It takes a hidden row inside a full window, outside the view's routes, and three changes to that row in order.
 
 **Wrong guesses.** We first suspected the index that the node had just built, and the ties in the sort order that a bulk update had made.
+
+## A sibling, in any view
+
+An independent reading of that mend found another old row that the swap took for current. A relation's window names its join value by *some version* of a parent row.
+If that parent moves to another join value while a second still shares the window, the old version stays. A later edit of the first parent's title swapped it for the new one, and so gave the window another join value.
+The client then missed changes to the related rows.
+
+So the guard for common views was too narrow. **Now no view swaps an unsent row that differs from its new version in a column that moves rows.**
+A random test that compares all cells with a model failed 7 of 288 seeds before, and none after. Both faults came with the swap of [1110](1110-the-full-slice-under-a-profiler.md), except the second shortcut above. 0.1.0 has no swap.
+The kept random cases found neither, so they need larger tables and longer lives for each row.
