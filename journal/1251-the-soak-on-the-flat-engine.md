@@ -40,3 +40,8 @@ The recorder shares one event loop with all the guests that run in Node, which i
 
 On twelve cores, `guests:kill-node` **failed** in the same way beside four other runs, at `505e004e`. It passed beside one, at `4713ffbc`. It also passed on Tallyboard, on the busy cores, with 16 clients and 30 commits a second.
 The recorder should get a thread of its own. Until it has, run few others beside these.
+
+## Seed 970108: a wrong answer
+
+This soak ran nine at a time on 23 cores, at `bb4a5dad`. Its last few runs had the nodes of `a1168b1f`. We stopped it after 62 of the 106, so it had no mixed faults, migrations or guests.
+**61 passed. In `pause-node` on Quaydesk, a client lacked a row** ([1293](1293-an-entry-that-nobody-kept-current.md)).

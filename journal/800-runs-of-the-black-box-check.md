@@ -541,3 +541,9 @@ These have the seeds 951632 to 951640 in the pass. They ran one at a time, at a 
 `presence` (951635) broke **`moves-in-time`**, with a p99 of 119 ms, while the clients' own loop was 50 ms late. On twelve quiet cores, the same build and seed took 54 ms, with that loop 7 ms late. That points to the machine, and does not replace the run that failed.
 
 The runs of `make soak` and `make mutants` are in [1251](1251-the-soak-on-the-flat-engine.md).
+
+## Seed 960108 at `83b3be5f`: 39 of 40 runs held
+
+The machine ran nothing else. Seed 960115, with reloads and one node, broke **`within-a-second`**: its p99 was 1,858 ms before any fault, while the clients' own loop was 161 ms late.
+Patches flowed throughout. The longest gaps were of two devices that took 1.7 s after a reload to begin connecting. Every start that took over 300 ms had the imitation of IndexedDB, as at seed 340111.
+That points to a starved process of clients, and the run still counts as broken.
