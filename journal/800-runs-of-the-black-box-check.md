@@ -547,3 +547,7 @@ The runs of `make soak` and `make mutants` are in [1251](1251-the-soak-on-the-fl
 The machine ran nothing else. Seed 960115, with reloads and one node, broke **`within-a-second`**: its p99 was 1,858 ms before any fault, while the clients' own loop was 161 ms late.
 Patches flowed throughout. The longest gaps were of two devices that took 1.7 s after a reload to begin connecting. Every start that took over 300 ms had the imitation of IndexedDB, as at seed 340111.
 That points to a starved process of clients, and the run still counts as broken.
+
+## Seed 980108 at `2b0d9d47`: all 40 runs held
+
+This came after the mends of [1293](1293-an-entry-that-nobody-kept-current.md), on a machine that ran nothing else. It had `CHECK_JOBS=7`, one run fewer at a time than the default.
