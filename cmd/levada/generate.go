@@ -52,7 +52,7 @@ func generateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			types, err := project.Describe(cmd.Context(), url, c.UpstreamTables(), names)
+			types, err := project.Describe(cmd.Context(), url, c.UpstreamTables(), names, p.Types)
 			if err != nil {
 				return err
 			}

@@ -205,7 +205,7 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table, poll
 	for i, t := range tables {
 		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
 	}
-	types, err := Describe(ctx, o.Upstream, asSynced(tables), names)
+	types, err := Describe(ctx, o.Upstream, asSynced(tables), names, "")
 	if err != nil {
 		return nil, err
 	}
@@ -232,13 +232,21 @@ func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) 
 	return typescript.ReadDrizzle(ctx, p.Drizzle, p.Types, read)
 }
 
-// Describe returns the TypeScript types of some tables.
-func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle) ([]byte, error) {
+// Describe returns the TypeScript types of some tables, which are to replace the file at path, if there is one.
+func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle, path string) ([]byte, error) {
 	catalog, err := readCatalog(ctx, url, tables)
 	if err != nil {
 		return nil, err
 	}
-	return typescript.Schema(catalog, names)
+	return typesOf(catalog, names, path)
+}
+
+func typesOf(catalog *upstream.Catalog, names *typescript.Drizzle, path string) ([]byte, error) {
+	earlier, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return typescript.Schema(catalog, names, earlier)
 }
 
 func readCatalog(ctx context.Context, url string, tables []upstream.Table) (*upstream.Catalog, error) {

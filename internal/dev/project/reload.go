@@ -140,7 +140,7 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 		flags = " --upstream '" + r.Upstream + "'"
 	}
 	r.sayOnce(&r.columns, columnNotices(catalog.Columns, flags))
-	types, err := typescript.Schema(catalog, r.names)
+	types, err := typesOf(catalog, r.names, p.Types)
 	if err != nil || p.Types == "" {
 		return err
 	}

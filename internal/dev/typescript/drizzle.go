@@ -133,12 +133,19 @@ func (d *Drizzle) checkNames(tables []*row.Table) error {
 
 var afterUnderscore = regexp.MustCompile(`_[a-z]`)
 
-// relations returns a table's relations: first those that the Drizzle schema declares between synced columns, and then, in
-// camel case, each of those derived from foreign keys whose join and name are both new.
-func (d *Drizzle) relations(c *upstream.Catalog, t *row.Table, derived []relation) (all []relation) {
+// relationName spells a derived relation's name as the table's other fields are spelled.
+func (d *Drizzle) relationName(t *row.Table, name string) string {
+	if d.table(t.Name) == nil {
+		return name
+	}
+	return afterUnderscore.ReplaceAllStringFunc(name, func(pair string) string { return strings.ToUpper(pair[1:]) })
+}
+
+// relations returns those that the Drizzle schema declares for a table, between synced columns.
+func (d *Drizzle) relations(c *upstream.Catalog, t *row.Table) (all []relation) {
 	declaring := d.table(t.Name)
 	if declaring == nil {
-		return derived
+		return nil
 	}
 	for _, r := range declaring.Relations {
 		i := slices.IndexFunc(c.Schema.Tables, func(t *row.Table) bool { return d.table(t.Name) != nil && d.Table(t.Name) == r.Target })
@@ -149,13 +156,6 @@ func (d *Drizzle) relations(c *upstream.Catalog, t *row.Table, derived []relatio
 		key := upstream.ForeignKey{Columns: d.sqlColumns(t, r.Fields), TargetColumns: d.sqlColumns(target, r.TargetFields)}
 		if joinable(key, t, target) {
 			all = append(all, relation{name: r.Name, target: target, columns: key.Columns, targetColumns: key.TargetColumns, one: r.One})
-		}
-	}
-	for _, r := range derived {
-		r.name = afterUnderscore.ReplaceAllStringFunc(r.name, func(pair string) string { return strings.ToUpper(pair[1:]) })
-		isColumn := d.sqlColumns(t, []string{r.name})[0] != ""
-		if !isColumn && !slices.ContainsFunc(all, func(had relation) bool { return had.name == r.name || had.sameJoin(r) }) {
-			all = append(all, r)
 		}
 	}
 	return all

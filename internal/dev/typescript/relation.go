@@ -2,7 +2,6 @@ package typescript
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -13,28 +12,39 @@ import (
 // relation leads from a row to the rows of target whose targetColumns equal its columns.
 type relation struct {
 	name                   string
+	choices                []string // the names that it may take, the shortest first
+	ownKey                 bool     // it follows a foreign key of its own table
 	target                 *row.Table
 	columns, targetColumns []string
 	one                    bool
 	via                    *relation // to a junction, whose columns are then the ones that are joined to the target
 }
 
-// sameJoin reports whether two relations of one table are the same but for their names. It is false if either has a junction.
+// sameJoin reports whether two relations of one table are the same but for their names.
 func (r relation) sameJoin(other relation) bool {
-	return r.via == nil && other.via == nil && r.target == other.target &&
+	sameVia := r.via == other.via || r.via != nil && other.via != nil && r.via.sameJoin(*other.via)
+	return sameVia && r.target == other.target &&
 		slices.Equal(r.columns, other.columns) && slices.Equal(r.targetColumns, other.targetColumns)
 }
 
+// spelledOut is a name made of all the relation's tables and columns.
+func (r relation) spelledOut() string {
+	parts := slices.Concat(r.columns, []string{"to", strings.ReplaceAll(r.target.Name, ".", "_")}, r.targetColumns)
+	if r.via != nil {
+		parts = slices.Insert(parts, 0, r.via.spelledOut(), "then")
+	}
+	return strings.Join(parts, "_")
+}
+
 // relations gives each foreign key a relation in both directions, and each junction table a many-to-many relation in
-// both directions. Unless names clash, a relation's name depends on its
-// own key alone, so a migration that adds another does not rename it.
+// both directions. They have no names yet. A relation's choices depend on its own keys alone.
 func relations(c *upstream.Catalog) map[*row.Table][]relation {
 	all := map[*row.Table][]relation{}
 	add := func(t *row.Table, r relation, names ...string) {
-		r.name = firstFree(names, func(name string) bool {
-			return t.Column(name) >= 0 || slices.ContainsFunc(all[t], func(had relation) bool { return had.name == name })
-		})
-		all[t] = append(all[t], r)
+		r.choices = append(names, r.spelledOut())
+		if !slices.ContainsFunc(all[t], r.sameJoin) {
+			all[t] = append(all[t], r)
+		}
 	}
 	for _, key := range c.ForeignKeys {
 		child, parent := c.Schema.Tables[key.Table], c.Schema.Tables[key.Target]
@@ -46,7 +56,7 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 		if slices.Equal(key.Columns, keyColumns(child)) && role == column {
 			role = bare(parent) // the child extends its parent's row
 		}
-		add(child, relation{target: parent, columns: key.Columns, targetColumns: key.TargetColumns, one: true},
+		add(child, relation{target: parent, columns: key.Columns, targetColumns: key.TargetColumns, one: true, ownKey: true},
 			role, role+"_row")
 
 		children := bare(child)
@@ -83,20 +93,6 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 func isJunction(t *row.Table, a, b upstream.ForeignKey) bool {
 	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Columns, b.Columns))))
 	return slices.Equal(both, slices.Sorted(slices.Values(keyColumns(t)))) && len(both) > max(len(a.Columns), len(b.Columns))
-}
-
-// firstFree numbers the last of the names if all are taken.
-func firstFree(names []string, taken func(string) bool) string {
-	for _, name := range names {
-		if !taken(name) {
-			return name
-		}
-	}
-	for n := 2; ; n++ {
-		if name := fmt.Sprintf("%s_%d", names[len(names)-1], n); !taken(name) {
-			return name
-		}
-	}
 }
 
 // joinable reports whether a query may follow a foreign key.

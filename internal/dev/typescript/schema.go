@@ -8,6 +8,7 @@ package typescript
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,18 +20,26 @@ import (
 
 const heading = "// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.\n"
 
-// Schema returns a TypeScript module, whose names and types follow d if that is not nil.
-func Schema(c *upstream.Catalog, d *Drizzle) ([]byte, error) {
+// Schema returns a TypeScript module, whose names and types follow d if that is not nil. Relations keep the names that
+// they have in earlier, the module that it replaces, which may be empty.
+func Schema(c *upstream.Catalog, d *Drizzle, earlier []byte) ([]byte, error) {
 	tables, related := c.Schema.Tables[row.LedgerTable+1:], relations(c)
 	if err := d.checkNames(tables); err != nil {
 		return nil, err
 	}
 	var body, rowTypes bytes.Buffer
+	var misnamed error
+	had := readMeanings(earlier)
 	for _, t := range tables {
-		writeTable(&body, c, d, t, d.relations(c, t, related[t]))
+		named, err := nameRelations(d, t, d.relations(c, t), related[t], had[Property(d.Table(t.Name))])
+		misnamed = errors.Join(misnamed, err)
+		writeTable(&body, c, d, t, named)
 		if name := d.Table(t.Name); d.table(t.Name) != nil {
 			fmt.Fprintf(&rowTypes, "  %s: (typeof drizzle)[%s][\"$inferSelect\"];\n", Property(name), Quote(name))
 		}
+	}
+	if misnamed != nil {
+		return nil, misnamed
 	}
 	if rowTypes.Len() == 0 {
 		return fmt.Appendf(nil, plainModule, &body), nil

@@ -35,13 +35,14 @@ func TestSchema(t *testing.T) {
 		}},
 	}, nil))
 
-	got := must(Schema(must(db.Wanted.Describe(t.Context())), nil))
+	earlier := must(os.ReadFile("testdata/shop.ts"))
+	got := must(Schema(must(db.Wanted.Describe(t.Context())), nil, earlier))
 	// An old ICU lacks some capitals, which the module then lists.
 	anyICU := regexp.MustCompile(`fold: "full [^"]+"`).ReplaceAll(got, []byte(`fold: "full"`))
 	if *rewrite {
 		must(0, os.WriteFile("testdata/shop.ts", anyICU, 0o644))
 	}
-	if string(anyICU) != string(must(os.ReadFile("testdata/shop.ts"))) {
+	if string(anyICU) != string(earlier) {
 		t.Errorf("it differs from testdata/shop.ts; if that is meant, run with -rewrite:\n%s", got)
 	}
 	if _, err := db.Installation.Identity(t.Context()); !errors.Is(err, upstream.ErrSetup) {
@@ -49,7 +50,7 @@ func TestSchema(t *testing.T) {
 	}
 
 	must(db.Installation.Install(t.Context()))
-	if again := must(Schema(must(db.Wanted.Describe(t.Context())), nil)); string(again) != string(got) {
+	if again := must(Schema(must(db.Wanted.Describe(t.Context())), nil, earlier)); string(again) != string(got) {
 		t.Errorf("once Levada is installed, it is:\n%s", again)
 	}
 }
