@@ -15,7 +15,8 @@ func (s *step) publish() {
 	first, passed := v.state == empty, s.passedOver()
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
-	mentions := v.newest.Mentions
+	mentions := v.newest.Mentions.Hold() // begin releases them, and any worker may then free them
+	defer mentions.Release()
 	switch next := (result{at.number, out.Result}); {
 	case v.state != behind || factChanged:
 		v.begin(next)
