@@ -73,8 +73,12 @@ func (g *Group) bindSession() {
 
 // followSession is called for as long as the group's own schema is outdated.
 func (g *Group) followSession() {
-	if g.session == nil || g.session.schema != g.hub.schemas.Latest {
+	ungated := g.session == nil
+	if ungated || g.session.schema != g.hub.schemas.Latest {
 		g.bindSession()
+	}
+	if ungated && g.session != nil && g.state == live {
+		g.session.held = true // it needed no session so far, and so may have rows to be taken away
 	}
 }
 
