@@ -88,6 +88,8 @@ type Follower struct {
 	outdated atomic.Pointer[finding]
 
 	version, applied, postgresCopies, checkpoints, gaps, stagedCommits, repairs, postgresScans, postgresRows atomic.Int64
+
+	repairing atomic.Bool
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -234,6 +236,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	defer interrupt(nil)
 	t := f.startTicker(current)
 	defer t.close()
+	defer f.repairing.Store(false)
 	if err := t.settleDraft(ctx); err != nil {
 		return 0, err
 	}

@@ -24,6 +24,9 @@ type mending struct {
 	following  []row.Transaction // the first of the log after them
 }
 
+// Repairing reports whether a repair is being found or applied. The pause after one that has failed does not count.
+func (f *Follower) Repairing() bool { return f.repairing.Load() }
+
 // repair takes the copy over the gap that a lost slot has left, while the sink goes on with its last version. If the gap
 // is of another kind, or the copy cannot be repaired, the error includes the gap.
 func (t *ticker) repair(ctx context.Context, gap error) error {
@@ -36,7 +39,9 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 			} else {
 				t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
 			}
+			t.repairing.Store(true)
 			err = t.beginMending(ctx, base)
+			t.repairing.Store(err == nil)
 		}
 		switch {
 		case err == nil:
@@ -207,6 +212,7 @@ func (t *ticker) readRepair() ([]row.Transaction, error) {
 		m.difference.Release()
 		t.reader.Close()
 		t.mending = nil
+		t.repairing.Store(false)
 		t.openReader()
 	}
 	return nil, nil

@@ -170,7 +170,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
 			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
 			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: !n.log.Connected(),
-			Outdated: n.follower.Outdated(),
+			Outdated: n.follower.Outdated(), Repairing: n.follower.Repairing(),
 		}
 		h.mu.Lock()
 		h.fitness.Observe(mine, time.Now())

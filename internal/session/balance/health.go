@@ -43,6 +43,7 @@ type Vitals struct {
 	Behind       time.Duration // the age of that copy's latest commit
 	Busy         bool          // it is short of processor time, or a crowd of clients is arriving
 	Stuck        bool          // it gets no commits, or finishes no tasks
+	Repairing    bool          // it is taking its copy over a gap in the log
 	PostgresLost time.Duration // since Postgres last answered it
 	LogLost      bool          // it has no connection to any of the log's servers
 	Outdated     string        // why Postgres shows that its being behind is its own fault, if it does
@@ -59,9 +60,10 @@ type Verdict struct {
 // asks others how they are. Its zero value is ready for use.
 type Fitness struct {
 	mine                      Vitals
-	freshSince, writableSince time.Time // zero while it is not
-	busyAt                    time.Time // when it last was; it stays behind for a while after that
-	calmPeerAt                time.Time // when another node was last found to have time to spare
+	freshSince, writableSince time.Time     // zero while it is not
+	busyAt                    time.Time     // when it last was; it stays behind for a while after that
+	calmPeerAt                time.Time     // when another node was last found to have time to spare
+	repairLag                 time.Duration // how far behind a repair has left it; zero once it is fresh
 
 	verdict       Verdict
 	first, judged time.Time // when the node was first and last found to be unfit, without a break
@@ -85,6 +87,14 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
 		f.verdict = Verdict{}
 	}
+	switch {
+	case mine.Behind < freshWithin || mine.LogLost:
+		f.repairLag = 0
+	case mine.Repairing && !f.verdict.HandOver: // one more try of a repair that keeps failing does not make it fit
+		f.repairLag = mine.Behind
+	default:
+		f.repairLag = min(f.repairLag, mine.Behind)
+	}
 	if mine.Serving && mine.Outdated != "" {
 		f.judge(now, true, mine.Outdated)
 	}
@@ -105,6 +115,9 @@ func (f *Fitness) Health(node string, now time.Time) Health {
 func (v Vitals) stale() bool      { return v.Behind > troubleAfter }
 func (v Vitals) unwritable() bool { return v.PostgresLost > troubleAfter }
 
+// lags leaves out what a repair accounts for: every node has to make it, and they do not all end at once.
+func (f *Fitness) lags() bool { return f.mine.Behind-f.repairLag > troubleAfter }
+
 // InTrouble reports whether the node should ask others for their Health.
 func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() || f.mine.unwritable()) }
 
@@ -117,11 +130,11 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 	switch behind := f.mine.Behind.Round(100 * time.Millisecond); {
 	case other.FreshFor < settledAfter:
 		return false
-	case f.mine.stale() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
+	case f.lags() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
 		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
 	case f.mine.unwritable() && other.WritableFor >= settledAfter:
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
-	case f.mine.stale():
+	case f.lags():
 		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
 		f.verdict.HandOver = f.outOfPatience(now)
 	default:

@@ -1,0 +1,34 @@
+package balance
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheLagOfARepairIsNotUnfitness(t *testing.T) {
+	const s = time.Second
+	repair := Vitals{Behind: 9 * s, Repairing: true}
+	for name, c := range map[string]struct {
+		then     []Vitals
+		handOver bool
+	}{
+		"it goes on":        {[]Vitals{{Behind: 60 * s, Repairing: true}}, false},
+		"it catches up":     {[]Vitals{{Behind: 9 * s}, {Behind: 4 * s}}, false},
+		"it falls behind":   {[]Vitals{{Behind: 4 * s}, {Behind: 7 * s}}, true},
+		"it stalls later":   {[]Vitals{{}, {Behind: 3 * s}}, true},
+		"it keeps failing":  {[]Vitals{{Behind: 12 * s}, {Behind: 13 * s, Repairing: true}}, true},
+		"it loses the log":  {[]Vitals{{Behind: 9 * s, Repairing: true, LogLost: true}}, true},
+		"it loses Postgres": {[]Vitals{{Behind: 9 * s, Repairing: true, PostgresLost: 3 * s}}, true},
+	} {
+		var f Fitness
+		now := time.Now()
+		for _, mine := range append([]Vitals{repair}, c.then...) {
+			mine.Serving, mine.Stuck, now = true, true, now.Add(s)
+			f.Observe(mine, now)
+			f.Compare(Health{FreshFor: time.Minute, WritableFor: time.Minute, CalmFor: time.Minute}, now)
+		}
+		if got := f.Verdict(); got.HandOver != c.handOver || (got.Reason != "") != c.handOver {
+			t.Errorf("%s: the verdict is %+v", name, got)
+		}
+	}
+}
