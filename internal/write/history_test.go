@@ -103,7 +103,7 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	history.Store(now - 1)
 	var requests atomic.Int64
 	var held atomic.Value
-	w := f.backendOf(Config{History: history.Load}, 0, func(_ http.ResponseWriter, r mutator.Request) bool {
+	w := f.backendOf(Config{History: history.Load}, 503, func(_ http.ResponseWriter, r mutator.Request) bool {
 		history.Store(now) // the node follows while the backend holds the request
 		requests.Add(1)
 		held.CompareAndSwap(nil, r.Ticket)
@@ -115,7 +115,7 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 		t.Error("the write was saved by a request from another history")
 	}
 	f.exec("DELETE FROM levada.ledger") // as a restore would
-	f.want(fmt.Sprintf("SELECT levada.claim('%s')", held.Load()), "false")
+	f.wantClaimToWait(fmt.Sprint(held.Load()))
 }
 
 // A dump is restored without a restart, and in place even without the end of any connection.
@@ -131,7 +131,7 @@ func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 	if o := w.reject(t.Context(), first, ledger.ErrRestored, attempt{}); o.ledger != verdictStale {
 		t.Errorf("an id was used: %+v", o)
 	}
-	f.want(fmt.Sprintf("SELECT levada.claim('%s')", first), "false")
+	f.wantClaimToWait(first.String())
 	if got := w.Retire(t.Context(), Socket{Client: "c", Issued: time.Now()}, 1); got.Code != protocol.Unavailable {
 		t.Errorf("a client that has lost writes is told %v", got)
 	}
@@ -156,4 +156,9 @@ func TestWritesThatWaitForAnotherHistoryOpenFewConnections(t *testing.T) {
 	if asked, took := w.pool.roundTrips.Load()-before, time.Since(began); asked > 5+took.Milliseconds()/500 {
 		t.Errorf("%d connections were opened in %v", asked, took)
 	}
+}
+
+func (f *fixture) wantClaimToWait(ticket string) {
+	f.exec(fmt.Sprintf(`DO $$ BEGIN RAISE 'the claim returned %%', levada.claim('%s');
+		EXCEPTION WHEN cannot_connect_now THEN NULL; END $$`, ticket))
 }

@@ -41,9 +41,16 @@ DECLARE
   unused text;
 BEGIN
   -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
+  -- Or the backend reaches another server than the node. False would have it answer "done", and the node reject the write.
   IF split_part(place, '.', 1)::bigint <> {{history}} OR nullif(split_part(place, '.', 2), '')::bigint NOT IN (0, {{ledger}})
   THEN
-    RETURN false;
+    RAISE EXCEPTION 'the ticket is for another server, or from before a restart or a restore: the write waits'
+      USING ERRCODE = 'cannot_connect_now', HINT = 'If this lasts, connect the backend to the database that Levada follows.';
+  END IF;
+  -- @levada/server commits with this cursor. It outlives a COMMIT that fails late or is cancelled, and behind a pooler only
+  -- the session's next transaction can close it.
+  IF EXISTS (SELECT FROM pg_cursors WHERE name = 'levada_check') THEN
+    EXECUTE 'CLOSE levada_check';
   END IF;
   IF levada.together(ticket) IS NOT NULL THEN
     unused := concat(levada.hurry(), levada.limit_time());
