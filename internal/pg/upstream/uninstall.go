@@ -21,7 +21,7 @@ func (in *Installation) Uninstall(ctx context.Context, first func(database strin
 		return err
 	}
 	defer unlockAll(conn)
-	drop, err := dropSQL(ctx, conn, installSQL+strings.Join(otherScripts, "\n"))
+	drop, err := dropSQL(ctx, conn, installSQL+keptForEarlierReleases+strings.Join(otherScripts, "\n"))
 	if err != nil {
 		return err
 	}
@@ -48,6 +48,10 @@ func (in *Installation) Uninstall(ctx context.Context, first func(database strin
 	}
 	return explainDrop(err)
 }
+
+// keptForEarlierReleases names the functions that no script makes or drops, since an earlier release's nodes call them
+// during a rolling upgrade.
+const keptForEarlierReleases = "\nfunction levada.before_update, levada.trigger_sets;\n"
 
 // A script also names, in lists of what it drops, the functions that only an earlier release has.
 var (

@@ -38,7 +38,10 @@ func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
-	for _, name := range []string{"before_insert(regclass)", "family(text[])"} {
+	for _, name := range []string{
+		"before_insert(regclass)", "family(text[])",
+		"before_update(regclass)", "trigger_sets(regclass, boolean, text[])",
+	} {
 		f.exec("create function levada." + name + " returns int return 1")
 	}
 	ledger := ledgerSQL(t)
