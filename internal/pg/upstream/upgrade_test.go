@@ -75,3 +75,17 @@ func TestTheStoredConfigurationAloneMakesNoNewSchema(t *testing.T) {
 		t.Error("there is a new schema")
 	}
 }
+
+// A restore in place drops only what its dump has, so a later release's function stays beside the dump's.
+func TestAnUpgradeReplacesAFunctionOfTwoReleases(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	f.exec("create function levada.fill_next(of_epoch text) returns int return 1",
+		"create function levada.strayed(note jsonb, wanted jsonb, shape jsonb) returns jsonb return note",
+		"update levada.meta set version = version - 1")
+	f.install()
+	if left := ask[int](f, "select count(*) from pg_proc where proname = 'fill_next'"); left != 1 {
+		t.Errorf("%d functions have the name", left)
+	}
+}
