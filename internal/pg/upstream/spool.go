@@ -3,7 +3,9 @@ package upstream
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -23,7 +25,12 @@ type spool struct {
 	filed []filedPiece
 }
 
-type filedPiece struct{ bytes, ops int }
+type filedPiece struct {
+	bytes, ops int
+	checksum   uint32
+}
+
+var errSpoolDamaged = errors.New("a large transaction was damaged on this disk while it was kept there")
 
 func (s *spool) empty() bool { return s.ops == 0 }
 
@@ -51,7 +58,7 @@ func (s *spool) spill() (err error) {
 		}
 	}
 	_, err = s.file.Write(s.last)
-	s.filed = append(s.filed, filedPiece{len(s.last), s.ops})
+	s.filed = append(s.filed, filedPiece{len(s.last), s.ops, crc32.ChecksumIEEE(s.last)})
 	s.last, s.ops = s.last[:0], 0
 	return err
 }
@@ -64,6 +71,9 @@ func (s *spool) drain(take func(ops []row.Op, more bool) error) error {
 		piece := make([]byte, filed.bytes)
 		if _, err := s.file.ReadAt(piece, offset); err != nil {
 			return fmt.Errorf("reading a large transaction back from disk: %w", err)
+		}
+		if crc32.ChecksumIEEE(piece) != filed.checksum {
+			return errSpoolDamaged
 		}
 		if err := take(splitOps(piece, filed.ops), true); err != nil {
 			return err
