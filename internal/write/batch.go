@@ -47,9 +47,12 @@ func isOrdinary(w *protocol.Write) bool {
 	return w.ID > 0 && w.ID <= math.MaxInt64 && w.Settled < w.ID && w.Unresolved == nil && (w.Mutator == "" || len(w.Ops) == 0)
 }
 
-// gainsNothing reports whether the batch is one write that may run the app's code, which a failure would then run again.
+// gainsNothing reports whether the batch is a single mutator, or has row operations that need a transaction of their own.
 func (b *batch) gainsNothing(policy *sqlgen.Policy) bool {
-	return len(b.writes) == 1 && (b.writes[0].write.Mutator != "" || !policy.SeemsInert(b.writes[0].write))
+	if b.writes[0].write.Mutator != "" {
+		return len(b.writes) == 1
+	}
+	return slices.ContainsFunc(b.writes, func(p pending) bool { return !policy.SeemsInert(p.write) })
 }
 
 func (b *batch) compilable() []sqlgen.Write {
@@ -130,14 +133,12 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 // saveTogether saves all of a batch's row operations and returns how long Postgres took, or returns 0. After a commit that
 // is in doubt, the ledger tells each write whether it was saved.
 func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Policy, s *stride) time.Duration {
-	inert := true // a trigger may keep state by transaction, as audit trails do, and so take one user for another
 	for _, p := range b.writes {
 		if policy.Awaits(p.write.Ops) != nil {
 			return 0
 		}
-		inert = inert && policy.SeemsInert(p.write)
 	}
-	if inert && b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
+	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
 		part, whole := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
 		if s.note(whole); part > 0 || time.Now().Before(s.aloneUntil) { // then the fault was its own
 			return part

@@ -39,10 +39,13 @@ func newDoc(id int, more string) string {
 	return fmt.Sprintf(`{"insert": "doc", "row": {"id": %d, "team": 1, "title": "t%[1]d"%s}}`, id, more)
 }
 
-const docTransactions = "SELECT count(DISTINCT xmin::text) FROM doc WHERE id > 2"
+const (
+	docTransactions = "SELECT count(DISTINCT xmin::text) FROM doc WHERE id > 2"
+	inertDoc        = "DROP TRIGGER guard ON doc; ALTER TABLE doc DROP CONSTRAINT doc_parent_fkey"
+)
 
 func TestWaitingWritesShareATransactionAndKeepTheirOutcomes(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, inertDoc)
 	w := f.node(Config{})
 	f.runAll(w, "a", testSchema, numbered(1, newDoc(3, ""), newDoc(4, ""), newDoc(5, ""))...)
 	f.want(docTransactions, "1")
@@ -50,6 +53,30 @@ func TestWaitingWritesShareATransactionAndKeepTheirOutcomes(t *testing.T) {
 		`{"update": "doc", "row": {"id": 2, "title": "theirs"}}`, newDoc(8, ""))...)
 	f.want(ledgered, "7 [5, 6]")
 	f.want("SELECT array_agg(id ORDER BY id) FROM doc", "{1,2,3,4,5,6,8}")
+}
+
+func TestWaitingWritesStoreNothingOfATransactionThatTheyShare(t *testing.T) {
+	for ddl, transactions := range map[string]string{
+		"ALTER TABLE doc ADD at timestamptz DEFAULT now()":                                       "3",
+		"ALTER TABLE doc ADD at timestamptz DEFAULT CURRENT_TIMESTAMP":                           "3",
+		"ALTER TABLE doc ADD at timestamp DEFAULT LOCALTIMESTAMP":                                "3",
+		"ALTER TABLE doc ADD at timestamp DEFAULT timezone('utc', transaction_timestamp())":      "3",
+		"ALTER TABLE doc ADD at timestamptz DEFAULT 'now'::text::timestamptz":                    "3",
+		"ALTER TABLE doc ADD at int8 DEFAULT txid_current() + 1":                                 "3",
+		"CREATE DOMAIN d timestamptz DEFAULT now(); CREATE DOMAIN e d; ALTER TABLE doc ADD at e": "3",
+		`ALTER TABLE doc ADD at timestamptz; CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := now(); RETURN NEW; END';
+		CREATE TRIGGER t BEFORE INSERT ON doc FOR EACH ROW EXECUTE FUNCTION t()`: "3",
+		"ALTER TABLE doc ADD at timestamptz DEFAULT clock_timestamp()":                                                                         "1",
+		"ALTER TABLE doc ADD at uuid DEFAULT gen_random_uuid(), ADD n serial, ADD tags text[] DEFAULT ARRAY['a'], ADD v varchar(9) DEFAULT ''": "1",
+	} {
+		t.Run("", func(t *testing.T) {
+			f := newFixture(t, inertDoc, ddl)
+			t.Log(ddl)
+			f.runAll(f.node(Config{}), "a", testSchema, numbered(1, newDoc(3, ""), newDoc(4, ""), newDoc(5, ""))...)
+			f.want("SELECT count(DISTINCT at) FROM doc WHERE id > 2", "3")
+			f.want(docTransactions, transactions)
+		})
+	}
 }
 
 func TestABatchThatIsSentAgainIsAppliedOnce(t *testing.T) {
@@ -73,13 +100,13 @@ func TestEachWriteOfABatchEndsAsIfItWereCommitted(t *testing.T) {
 		writes                    []string
 	}{
 		"a later write does not mend a deferred key": {"SELECT", "2 [1]", "1", []string{newDoc(3, `, "parent": 4`), newDoc(4, "")}},
-		"a key is still deferred in a later write": {"SELECT", "2 []", "1",
+		"a key is still deferred in a later write": {"SELECT", "2 []", "2",
 			[]string{newDoc(3, ""), newDoc(4, `, "parent": 5`) + "," + newDoc(5, "")}},
 		"a key that could be deferred is still not": {"ALTER TABLE doc ADD FOREIGN KEY (parent) REFERENCES doc DEFERRABLE", "2 [2]", "1",
 			[]string{newDoc(3, ""), newDoc(4, `, "parent": 5`) + "," + newDoc(5, "")}},
 		"a local setting ends": {`CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			IF current_setting('app.busy', true) = 'on' THEN NEW.secret := 'leaked'; END IF;
-			PERFORM set_config('app.busy', 'on', true); RETURN NEW; END $$;` + onDoc, "2 []", "1", []string{newDoc(3, ""), newDoc(4, "")}},
+			PERFORM set_config('app.busy', 'on', true); RETURN NEW; END $$;` + onDoc, "2 []", "2", []string{newDoc(3, ""), newDoc(4, "")}},
 		"a deferred trigger has a commit of its own": {`CREATE FUNCTION t() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 			CREATE CONSTRAINT TRIGGER t AFTER INSERT ON doc INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION t()`,
 			"2 []", "2", []string{newDoc(3, ""), newDoc(4, "")}},
@@ -98,7 +125,7 @@ func TestEachWriteOfABatchEndsAsIfItWereCommitted(t *testing.T) {
 }
 
 func TestABanThatComesDuringABatchStopsItsFirstWriteToo(t *testing.T) {
-	f := newFixture(t, "INSERT INTO event VALUES (1, 0)")
+	f := newFixture(t, inertDoc, "INSERT INTO event VALUES (1, 0)")
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table("doc", 1, "id int8", "team int8", "title text"),
 		table("notice", 1, "id int8", "author int8"), table("event", 1, "id int8", "n int8")})
 	schema.Rules = json.RawMessage(`{"event": {` + allColumns + `, "write": true},

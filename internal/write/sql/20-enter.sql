@@ -90,33 +90,3 @@ BEGIN
   PERFORM levada.enter(tables, types);
   RETURN pg_catalog.current_setting('search_path');
 END $$;
-
--- is_inert says whether a delete from a table, or else an insert or an update, runs none of the app's code and changes no
--- other table. The checks of foreign keys may run, unless they can be deferred. It is immutable as path_once is.
-CREATE OR REPLACE FUNCTION levada.is_inert(target regclass, deletes boolean) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN NOT levada.is_active(target, deletes);
-END $$;
-
--- It is volatile, so that it sees a migration for whose lock the statement has waited.
-CREATE OR REPLACE FUNCTION levada.is_active(target regclass, deletes boolean) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN (SELECT relkind <> 'r' OR relhassubclass OR relhasrules FROM pg_class WHERE oid = target)
-    OR EXISTS (
-      SELECT FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
-      WHERE tgrelid = target AND tgtype & CASE WHEN deletes THEN 8 ELSE 20 END <> 0
-        AND (tgdeferrable OR NOT tgisinternal OR proname !~ '^RI_FKey_(check|noaction|restrict)_'))
-    OR NOT deletes AND EXISTS (
-      WITH RECURSIVE holders (class, id) AS ( -- the table and its columns' types; built-in ones have no dependencies
-        SELECT 'pg_class'::regclass::oid, target::oid
-        UNION SELECT refclassid, refobjid FROM holders JOIN pg_depend ON (classid, objid) = (class, id)
-        WHERE refclassid = 'pg_type'::regclass),
-      parts (class, id) AS (
-        TABLE holders
-        UNION ALL SELECT classid, objid FROM holders JOIN pg_depend ON (refclassid, refobjid) = (class, id)
-        WHERE classid IN ('pg_attrdef'::regclass, 'pg_constraint'::regclass))
-      SELECT FROM parts JOIN pg_depend calls ON (calls.classid, calls.objid) = (class, id) JOIN pg_proc p ON p.oid = calls.refobjid
-      WHERE calls.refclassid = 'pg_proc'::regclass
-        AND provolatile <> 'i' AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')));
-END $$;

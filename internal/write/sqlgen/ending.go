@@ -46,11 +46,6 @@ func (g *grants) appendEnd(statements []Statement) []Statement {
 	return append(append(statements, finish), last...)
 }
 
-// nextWrite returns the statement that comes between two writes, if the first may have run the app's code.
-func (g *grants) nextWrite() Statement {
-	return Statement{SQL: "SELECT" + mark + "levada.next_write($1)", Args: [][]byte{strconv.AppendInt(nil, int64(len(g.relied)), 10)}}
-}
-
 // leaveToCommit returns a statement that has the commit run others, which have no arguments, as the last of its work.
 func leaveToCommit(statements []Statement) Statement {
 	var texts []row.Cell

@@ -13,17 +13,21 @@ import (
 
 // entry is what the statement that enters some tables depends on.
 type entry struct {
-	tables         string // their ids
-	first          bool   // it runs in the trusted path. Postgres plans a statement again whenever it runs in another.
-	inert, deletes bool   // the first table must be inert, for deletes or for the other verbs
-	owns           bool   // as Manner.Denied
+	tables string // their ids
+	first  bool   // it runs in the trusted path. Postgres plans a statement again whenever it runs in another.
+	inert  bool   // the first table must be inert for the verb
+	verb   verb
+	owns   bool // as Manner.Denied
 }
 
 // enter returns the statement that comes before a run of operations with one verb on the same tables. It locks those, makes
 // sure that they are as the node takes them to be, and gives the first one's triggers the search path that they have in the app.
 func (p *Policy) enter(o *operation, tables []*row.Table, first bool) Statement {
-	sql := p.entrySQL(tables, entry{first: first, inert: o.inert, deletes: o.inert && o.verb == remove, owns: o.relies.Denied})
-	return Statement{SQL: sql, Op: o.number, Enters: true, assumes: &use{o.table, o.verb == remove}}
+	key := entry{first: first, inert: o.inert, owns: o.relies.Denied}
+	if o.inert {
+		key.verb = o.verb
+	}
+	return Statement{SQL: p.entrySQL(tables, key), Op: o.number, Enters: true, assumes: &use{o.table, o.verb}}
 }
 
 func (p *Policy) entrySQL(tables []*row.Table, key entry) string {
@@ -92,7 +96,7 @@ func enterSQL(tables []*row.Table, e entry) string {
 		b.add(" AS again")
 	}
 	if e.inert {
-		b.add(", ", use{tables[0], e.deletes}.expectInert())
+		b.add(", ", use{tables[0], e.verb}.expectInert())
 	}
 	if e.owns {
 		b.add(`, levada.expect((SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END

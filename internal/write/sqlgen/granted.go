@@ -24,8 +24,8 @@ import (
 
 // Manner is what an attempt at row operations does differently, because of how earlier ones ended.
 type Manner struct {
-	Hopeful    bool // no failure will be explained, since the writes then run again in another manner
-	Shared     bool // it has several clients' writes, so their tables must be inert, and it hardly waits for any lock
+	Hopeful    bool // its tables must be inert; no failure is explained, since the writes then run again in another manner
+	Shared     bool // it has several clients' writes, so it hardly waits for any lock
 	Patient    bool // it has failed before
 	Firm       bool // a rule did not hold to its end
 	BansItself bool // a not exists did not hold to the end of a firm run

@@ -1,31 +1,28 @@
 package sqlgen
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A table is inert if writing it runs none of the app's code, and changes no other table: see levada.is_inert. Nothing can
-// then skip or alter the row, defer work to the commit, or notice that a transaction has several users' writes.
-// A hopeful attempt takes each table to be inert until Postgres has said otherwise, and has that checked before and after.
+// A table is inert if nothing can skip or alter a written row, defer work to the commit, or notice that a transaction has
+// several writes: see levada.is_inert. A hopeful attempt takes its tables to be inert, and has that checked before and after.
 
 // VerdictActive says that a table is not inert.
 const VerdictActive = "active"
 
-// use is a way to write a table. A foreign key that cascades matters only to deletes.
+// use is a way to write a table. A foreign key that cascades matters only to deletes, and a default only to inserts.
 type use struct {
-	table   *row.Table
-	deletes bool
+	table *row.Table
+	verb  verb
 }
 
 // expectInert returns the SQL of a test that costs nothing once it is planned.
 func (u use) expectInert() string {
-	return "CASE WHEN NOT levada.is_inert(" + classOf(u.table) + ", " +
-		strconv.FormatBool(u.deletes) + ") THEN levada.expect('" + VerdictActive + "') END"
+	name := [...]string{insert: "insert", update: "update", upsert: "insert", remove: "delete"}[u.verb]
+	return "CASE WHEN NOT levada.is_inert(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text) THEN levada.expect('" + VerdictActive + "') END"
 }
 
 // confirmInert returns the statement that tests a table again after its changes. Only their lock keeps out a new trigger.
@@ -33,15 +30,12 @@ func (u use) confirmInert() Statement {
 	return Statement{SQL: "SELECT" + mark + u.expectInert(), assumes: &u}
 }
 
-func (p *Policy) seemsInert(t *row.Table, deletes bool) bool {
-	_, active := p.active.Load(use{t, deletes})
-	return !active
-}
-
 // SeemsInert reports whether all of a write's tables are taken to be inert.
 func (p *Policy) SeemsInert(w *protocol.Write) bool {
 	return !slices.ContainsFunc(w.Ops, func(op protocol.Op) bool {
-		return !p.seemsInert(p.Schema.Table(cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)), op.Delete != "")
+		verb, name, _ := verbOf(op)
+		_, active := p.active.Load(use{p.Schema.Table(name), verb})
+		return active
 	})
 }
 

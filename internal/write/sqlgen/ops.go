@@ -47,19 +47,26 @@ type unsureArray struct {
 	readable *query.Cond
 }
 
+// verbOf returns an operation's verb and its table's name, and whether it has exactly one.
+func verbOf(op protocol.Op) (found verb, name string, ok bool) {
+	verbs := 0
+	for v, table := range [...]string{insert: op.Insert, update: op.Update, upsert: op.Upsert, remove: op.Delete} {
+		if table != "" {
+			found, name, verbs = verb(v), table, verbs+1
+		}
+	}
+	return found, name, verbs == 1
+}
+
 func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation, *protocol.Error) {
 	bad := func(format string, args ...any) (*operation, *protocol.Error) {
 		return nil, RejectOp(number, protocol.BadWrite, format, args...)
 	}
-	o, name, verbs := &operation{number: number, keep: op.Keep}, "", 0
-	for v, table := range [...]string{insert: op.Insert, update: op.Update, upsert: op.Upsert, remove: op.Delete} {
-		if table != "" {
-			o.verb, name, verbs = verb(v), table, verbs+1
-		}
-	}
-	if verbs != 1 {
+	verb, name, ok := verbOf(op)
+	if !ok {
 		return bad("give exactly one of insert, update, upsert and delete")
 	}
+	o := &operation{number: number, verb: verb, keep: op.Keep}
 	if o.table = p.Schema.Table(name); o.table == nil {
 		return bad("%v", p.Schema.Lacks[name].Explain(fmt.Errorf("no table %q is synced", name)))
 	}

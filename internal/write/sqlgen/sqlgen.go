@@ -139,11 +139,6 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 	var results []result
 	for i, w := range writes {
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
-		if t.ranApp {
-			end := t.grants.nextWrite()
-			end.Write = i
-			t.statements, t.entered, t.ranApp = append(t.statements, end), nil, false
-		}
 		from := len(t.statements)
 		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
@@ -177,7 +172,6 @@ type transaction struct {
 	last       *operation
 	entered    []*row.Table // nil while the search path is the trusted one
 	inert      []use        // that the statements take to be so
-	ranApp     bool         // the latest write may have run the app's code
 
 	guarded        bool // there is a session rule
 	inSession      bool // its tables are those that were entered last
@@ -211,13 +205,13 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
 			o.read = p.rules.ReadColumns(o.table, o.columns, w.Claims)
 		}
-		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Shared || how.Hopeful && p.seemsInert(o.table, o.verb == remove)
-		o.relies, t.grants.revokes, t.ranApp = &t.grants, t.grants.revokes || p.revokes(o), t.ranApp || !o.inert
+		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful
+		o.relies, t.grants.revokes = &t.grants, t.grants.revokes || p.revokes(o)
 		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))
 		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
 			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
 		}
-		if u := (use{o.table, o.verb == remove}); o.inert && !slices.Contains(t.inert, u) {
+		if u := (use{o.table, o.verb}); o.inert && !slices.Contains(t.inert, u) {
 			t.inert = append(t.inert, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
