@@ -90,9 +90,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if now := n.db.Address() + " " + identity.Database; now != string(text) {
 		_ = os.WriteFile(note, []byte(now), 0o600) // without it, such a restore only needs the folder to be emptied
 	}
-	if o.Log == "" {
-		_ = os.WriteFile(lastStart, n.db.Installation.LastStart, 0o600) // without it, Postgres's note counts
-	}
+	_ = os.WriteFile(lastStart, n.db.Installation.LastStart, 0o600) // without it, Postgres's note counts
 	close(n.installed)
 	n.secret.Store(&identity.Secret)
 	if !o.NoTailer {
@@ -216,7 +214,7 @@ func (s Shared) install(
 		if err == nil {
 			err = s.configure(ctx, db, identity)
 		}
-		if err == nil && s.Log == "" {
+		if err == nil {
 			err = db.Installation.NoteStart(ctx)
 		}
 		if err == nil {
@@ -276,14 +274,14 @@ func (s Shared) checkRules(schema *row.Schema) error {
 }
 
 // configure settles whose tables and rules hold. A node with its own log must be the only process, and then applies its
-// file. If that is the file of its last start, the stored ones come from a later levada apply, and stay. In a cluster
-// they always stay, or nodes with old and new files would take turns.
+// file, unless that could undo a levada apply. In a cluster the stored ones always stay, or nodes with old and new files
+// would take turns.
 func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
 	case !identity.Differs:
-	case s.Log == "" && !identity.Restarted:
+	case s.Log == "" && identity.Newer:
 		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database) })
 	default:
 		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +

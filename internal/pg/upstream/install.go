@@ -94,9 +94,9 @@ type Identity struct {
 
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
-	// Restarted says that NoteStart was last called with this process's configuration.
-	Schema             *row.Schema
-	Differs, Restarted bool
+	// Newer says that to apply this process's would undo no levada apply.
+	Schema         *row.Schema
+	Differs, Newer bool
 }
 
 // Install makes the schema levada if it is missing. Any number of processes may run it at once. It publishes nothing and
@@ -119,7 +119,7 @@ func (in *Installation) Install(ctx context.Context) (Identity, error) {
 	}
 	var stored bool
 	if stored, identity.Differs, err = in.wanted.compareStored(ctx, conn); err == nil {
-		err = conn.QueryRow(ctx, "select "+restartedSQL, in.wanted.sources, in.LastStart).Scan(&identity.Restarted)
+		identity.Newer, err = in.fileIsNewer(ctx, conn)
 	}
 	if err != nil {
 		return Identity{}, err

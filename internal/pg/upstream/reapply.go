@@ -155,23 +155,6 @@ func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 			"tables are closed: " + strings.Join(closed, ", ")}}, nil
 }
 
-// NoteStart records this process's configuration, so that the next one can tell whether its file has changed since.
-// A restore takes that note back, so it also becomes LastStart, for the caller to keep.
-func (in *Installation) NoteStart(ctx context.Context) error {
-	conn, err := in.connector.connect(ctx, "control", settings{"synchronous_commit": "local"})
-	if err != nil {
-		return err
-	}
-	defer hangUp(conn)
-	return conn.QueryRow(ctx, `update levada.applied
-		set started_with = jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb)
-		returning started_with`, in.wanted.sources).Scan(&in.LastStart)
-}
-
-// restartedSQL says whether the last start was with the tables $1, by the later of Postgres's note and the note $2.
-const restartedSQL = `(select coalesce(note->'tables' = $1, false)
-	from levada.applied, unnest(array[started_with, $2]) note order by note->'at' desc nulls last limit 1)`
-
 // ApplyDurably is Apply, but also waits until a failover could not take the configuration back. No node hears of it sooner.
 func (db *DB) ApplyDurably(
 	ctx context.Context, check func(*row.Schema) error, patience time.Duration,

@@ -43,10 +43,12 @@ func TestTheLaterNoteOfAStartCounts(t *testing.T) {
 	f := followRestorable(t)
 	other, err := New(f.url, tables("item", "report.item"), nil)
 	f.must(err)
+	f.db.Installation.AppliesFile, other.Installation.AppliesFile = true, true
 	f.must(f.db.Installation.NoteStart(f.ctx))
+	f.applyOther()
 	f.must(other.Installation.NoteStart(f.ctx))
 	identity, err := f.db.Installation.Install(f.ctx)
-	if f.must(err); identity.Restarted {
+	if f.must(err); !identity.Newer {
 		t.Error("it went by its own, earlier note")
 	}
 }

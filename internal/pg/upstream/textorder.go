@@ -41,11 +41,11 @@ func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, in *Installation, why
 // refuseRulesOnOrder undoes the upgrade if a rule that is to be in force depends on the order of text. badRule is that
 // of the stored configuration, which the caller's file may be about to replace.
 func refuseRulesOnOrder(ctx context.Context, conn *pgx.Conn, in *Installation, why occasion, badRule error) error {
-	var restarted bool
-	if err := conn.QueryRow(ctx, "select "+restartedSQL, in.wanted.sources, in.LastStart).Scan(&restarted); err != nil {
+	newer, err := in.fileIsNewer(ctx, conn)
+	if err != nil {
 		return err
 	}
-	if why == applying || in.AppliesFile && !restarted {
+	if why == applying || in.AppliesFile && newer {
 		notes, _, err := readShapes(ctx, conn, in.wanted.sources)
 		if err != nil {
 			return err

@@ -133,7 +133,7 @@ type Installation struct {
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.
 	LastStart json.RawMessage
-	// AppliesFile says that the caller will Apply its tables, unless Identity.Restarted. It is set before Install.
+	// AppliesFile says that the caller will Apply its tables, if Identity.Newer. It is set before Install.
 	AppliesFile bool
 	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
 	Had *row.Schema
