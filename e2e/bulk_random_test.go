@@ -72,7 +72,7 @@ func TestRandomBulkJobsAcrossAFailover(t *testing.T) {
 }
 
 // runBulkJobs makes a fault in each round but the first two. Any large transaction of a round may roll back, deadlock or meet
-// a migration, so one that does none of those comes first, and every node must stage it.
+// a migration, so one that does none of those comes first.
 func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	auditors := []*auditor{
 		w.audit(1, client.Options{Addrs: w.Addrs()[:1]}), w.audit(2, client.Options{Addrs: w.Addrs()[1:]}), w.audit(3, client.Options{}),
@@ -91,15 +91,7 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	sessions, err := pgxpool.NewWithConfig(w.Context(), config)
 	w.must(err)
 	defer sessions.Close()
-	seconds := slices.DeleteFunc(slices.Clone(w.Tailers), func(p *devcluster.Process) bool { return p == w.Holder() })
-	for _, second := range seconds {
-		second.Kill() // or it could speak for a late holder, and its commits have no stage
-	}
 	(&job{w: w, sessions: sessions}).transact(slices.Repeat([]string{"UPDATE plain SET v = v + 1"}, 4)...)
-	w.until("each node has staged the first large commit", func() bool { return w.stat("staged_commits") == int64(len(w.Nodes)) })
-	for _, second := range seconds {
-		w.restart(second)
-	}
 	for round := range *bulkRounds {
 		var all sync.WaitGroup
 		begin := func(work func(*job)) {
@@ -131,8 +123,8 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 			w.Error("no resume was by a record")
 		}
 	}
-	w.Logf("%s commits, of which the nodes have staged %d since they started; one client's answers were judged %d times",
-		w.value("SELECT n FROM head"), w.stat("staged_commits"), auditors[2].judged.Load())
+	w.Logf("%s commits; one client's answers were judged %d times",
+		w.value("SELECT n FROM head"), auditors[2].judged.Load())
 }
 
 // absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it

@@ -24,16 +24,14 @@ import (
 //	epoch    1 and as many bytes
 //	body     transactions (codec.go), perhaps compressed with S2
 //
-// A message is one batch or several in a row, except that a part of a commit travels alone. The body of a keepalive is
-// the names of the stages that are open, in 8 bytes each.
+// A message is one batch or several in a row, except that a part of a commit travels alone.
 const (
 	format     = 2
 	headerSize = 59
 
 	flagMore        = 1
 	flagCompressed  = 2
-	flagNoHeartbeat = 4 // a reader ignores the flags that it does not know
-	flagStaged      = 8
+	flagNoHeartbeat = 4 // a reader ignores the flags that it does not know; earlier releases set 8
 
 	maxBody    = 256 << 10 // before compression
 	maxBundle  = 768 << 10 // of batches in one message
@@ -44,13 +42,12 @@ const (
 
 // batch holds every commit in (after, last], or one part of a single commit that is too large for that.
 type batch struct {
-	epoch  string
-	run    uint64 // one tailer's one hold on the slot. Two runs may cut the same commit differently. Or a stage's name.
-	after  uint64
-	last   uint64 // equal to after until the commit's last part
-	part   uint32
-	more   bool // parts follow
-	staged bool // it is a part of a stage, whose last part has the commit and no ops
+	epoch string
+	run   uint64 // one tailer's one hold on the slot. Two runs may cut the same commit differently.
+	after uint64
+	last  uint64 // equal to after until the commit's last part
+	part  uint32
+	more  bool // parts follow
 
 	history   uint64 // as upstream.Tail.History gives it
 	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a run
@@ -71,13 +68,7 @@ func (b *batch) seal(body []byte) {
 			body, b.compressed = small, true
 		}
 	}
-	b.encode(body)
-}
-
-// encode is seal for a body that is already compressed, if the batch says so.
-func (b *batch) encode(body []byte) {
-	flags := flagIf(b.more, flagMore) | flagIf(b.compressed, flagCompressed) | flagIf(b.noHeartbeat, flagNoHeartbeat) |
-		flagIf(b.staged, flagStaged)
+	flags := flagIf(b.more, flagMore) | flagIf(b.compressed, flagCompressed) | flagIf(b.noHeartbeat, flagNoHeartbeat)
 	size := headerSize + len(b.epoch) + len(body)
 	e := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(size))
 	e = append(binary.BigEndian.AppendUint64(e, 0), format, flags)
@@ -117,7 +108,6 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 		more:        message[13]&flagMore != 0,
 		compressed:  message[13]&flagCompressed != 0,
 		noHeartbeat: message[13]&flagNoHeartbeat != 0,
-		staged:      message[13]&flagStaged != 0,
 		run:         binary.BigEndian.Uint64(message[14:]),
 		after:       binary.BigEndian.Uint64(message[22:]),
 		last:        binary.BigEndian.Uint64(message[30:]),

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -33,8 +32,6 @@ type broadcaster struct {
 	sentAt    time.Time // when anything was last sent
 	paid      time.Time // when the servers will have delivered all that was sent
 	needed    time.Time // when the first was last late
-	listed    []byte    // the open stages, as they were last named
-	listedAt  time.Time
 }
 
 func (p *publisher) broadcast(ctx context.Context, seen uint64) error {
@@ -98,10 +95,6 @@ func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wai
 	if takingOver {
 		gap, version = keepaliveGap, min(a.sent, a.buffer.last())
 	}
-	if open := a.stages.list(); len(open) > 0 && (!bytes.Equal(open, a.listed) || now.Sub(a.listedAt) >= keepaliveGap) {
-		a.send(keepalive(a.epoch, a.run, version, open...), now)
-		a.listed, a.listedAt = open, now
-	}
 	wait = a.sentAt.Add(gap).Sub(now)
 	if waiting && takingOver {
 		if !a.paid.After(now) {
@@ -120,20 +113,18 @@ func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wai
 }
 
 // send broadcasts a keepalive in place of a large commit's parts, which would flood the readers. Each reader then sees
-// a gap, and fetches the parts at the rate that the limiter allows. One that has staged them needs only the last.
+// a gap, and fetches the parts at the rate that the limiter allows.
 func (a *broadcaster) send(b *batch, now time.Time) {
-	if b.whole() || b.staged {
-		_ = a.selection.conn.PublishRequest(liveSubject, a.addresses[a.selection.index], b.encoded) // readers fetch what they miss
-		a.sentAt, a.paid = now, later(a.paid, now.Add(-liveBurst)).Add(a.subscribers.cost(len(b.encoded)))
-	}
 	if !b.whole() {
-		a.send(keepalive(b.epoch, a.run, b.last), now)
+		b = keepalive(b.epoch, a.run, b.last)
 	}
+	_ = a.selection.conn.PublishRequest(liveSubject, a.addresses[a.selection.index], b.encoded) // readers fetch what they miss
+	a.sentAt, a.paid = now, later(a.paid, now.Add(-liveBurst)).Add(a.subscribers.cost(len(b.encoded)))
 }
 
-func keepalive(epoch string, run, version uint64, openStages ...byte) *batch {
+func keepalive(epoch string, run, version uint64) *batch {
 	b := &batch{epoch: epoch, run: run, after: version, last: version}
-	b.encode(openStages)
+	b.seal(nil)
 	return b
 }
 

@@ -3,8 +3,6 @@ package changelog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -32,20 +30,13 @@ func positionAfter(b *batch) position {
 	return position{version: b.last}
 }
 
-// allButLast, as a position's parts, skips to the last part of a stage.
-const allButLast = math.MaxUint32
-
-var (
-	errEvicted    = errors.New("the tailer no longer holds what follows")
-	errUnreadable = fmt.Errorf("%w, as it cannot read a stage back from its disk", errEvicted)
-)
+var errEvicted = errors.New("the tailer no longer holds what follows")
 
 // sendBuffer holds the batches of one run that are recent or not yet stored. The publisher adds to it; the broadcaster,
 // the storer and readers' fetches read from it. Invariant: its batches are consecutive, and none is evicted before the
 // stream has it. Any goroutine may use it.
 type sendBuffer struct {
-	grew, unsent, shrank chan struct{}      // each has one waiter
-	forget               func(stage uint64) // is told when the last part of one has been evicted
+	grew, unsent, shrank chan struct{} // each has one waiter
 
 	mu      sync.Mutex
 	batches []heldBatch
@@ -55,10 +46,8 @@ type sendBuffer struct {
 
 type heldBatch struct {
 	batch
-	stage  *stage // has its body, if it has none; or else has ended with it
-	weight int64  // what it counts for in the buffer's bounds
-	added  time.Time
-	end    int64 // the buffer's total just after this batch was added
+	added time.Time
+	end   int64 // the buffer's total just after this batch was added
 }
 
 func newSendBuffer() *sendBuffer {
@@ -73,34 +62,12 @@ func signal(c chan struct{}) {
 }
 
 func (w *sendBuffer) add(b batch, now time.Time) {
-	w.hold(now, heldBatch{batch: b, weight: int64(len(b.encoded))})
-}
-
-// addStage adds all the parts of a stage that has committed. They stay in its file, so later commits need not wait.
-func (w *sendBuffer) addStage(s *stage, last batch, now time.Time) {
-	const inMemory, diskForMemory = 256, 16
-	parts := make([]heldBatch, last.part, last.part+1)
-	for i := range parts {
-		b := last
-		b.last, b.part, b.more, b.body, b.encoded = b.after, uint32(i), true, nil, nil
-		parts[i] = heldBatch{batch: b, stage: s, weight: inMemory + (s.ends[i]-s.start(i))/diskForMemory}
-	}
-	w.hold(now, append(parts, heldBatch{batch: last, stage: s, weight: inMemory})...)
-}
-
-func (w *sendBuffer) hold(now time.Time, batches ...heldBatch) {
 	w.mu.Lock()
-	for _, b := range batches {
-		w.total += b.weight
-		b.added, b.end = now, w.total
-		w.batches = append(w.batches, b)
-	}
+	w.total += int64(len(b.encoded))
+	w.batches = append(w.batches, heldBatch{b, now, w.total})
 	for first := &w.batches[0]; first.end <= w.stored; first = &w.batches[0] {
 		if w.stored-first.end < maxRecent && now.Sub(first.added) < recentAge {
 			break
-		}
-		if first.stage != nil && !first.more {
-			w.forget(first.stage.name)
 		}
 		*first, w.batches = heldBatch{}, w.batches[1:]
 	}
@@ -132,7 +99,7 @@ func (w *sendBuffer) markStored(p position) {
 	if i, err := w.find(p); err == nil {
 		w.stored = w.total
 		if i < len(w.batches) {
-			w.stored = w.batches[i].end - w.batches[i].weight
+			w.stored = w.batches[i].end - int64(len(w.batches[i].encoded))
 		}
 	}
 	w.mu.Unlock()
@@ -148,17 +115,8 @@ func (w *sendBuffer) following(p position) (message []byte, end position, err er
 // bundle returns the batches for such a message, stopping at a version unless that is 0.
 func (w *sendBuffer) bundle(p position, through uint64) (bundle [][]byte, size int, end position, err error) {
 	w.mu.Lock()
-	i, err := w.find(p)
-	if err == nil && i < len(w.batches) && w.batches[i].encoded == nil {
-		b := w.batches[i]
-		w.mu.Unlock()
-		part, err := b.stage.committedPart(b.batch)
-		if err != nil {
-			return nil, 0, end, fmt.Errorf("%w: %w", errUnreadable, err)
-		}
-		return [][]byte{part}, len(part), positionAfter(&b.batch), nil
-	}
 	defer w.mu.Unlock()
+	i, err := w.find(p)
 	for ; err == nil && i < len(w.batches); i++ {
 		b := &w.batches[i]
 		if len(bundle) > 0 && (size+len(b.encoded) > maxBundle || !b.whole() || through != 0 && b.after >= through) {
@@ -208,9 +166,7 @@ func (w *sendBuffer) find(p position) (int, error) {
 	}
 	b := &w.batches[i]
 	i -= int(b.part)
-	if b.run == p.run && p.parts == allButLast {
-		i += int(b.part)
-	} else if b.run == p.run {
+	if b.run == p.run {
 		i += int(p.parts)
 	}
 	if i < 0 || b.after > p.version {

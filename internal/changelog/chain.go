@@ -26,10 +26,6 @@ type chain struct {
 	readySize int
 	takenSize int    // of all that has left ready
 	spool     *spool // a complete one follows ready
-
-	staging  *staging      // nil if nothing is staged
-	skipping uint64        // a stage whose parts are coming, of which only the last is needed
-	staged   *stagedCommit // follows ready, until Reader.Commit takes it
 }
 
 // fit is how a batch relates to a chain.
@@ -87,9 +83,6 @@ func (c *chain) offer(b *batch) (fit, error) {
 }
 
 func (c *chain) offerPart(b *batch) (_ fit, err error) {
-	if of := c.staging.get(b.run); of != nil {
-		return c.offerStaged(b, of)
-	}
 	if b.part == 0 && !c.spool.holds(b) {
 		c.dropSpool()
 		if c.spool, err = newSpool(c.dir, b); err != nil {
@@ -112,26 +105,7 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 	return joined, nil
 }
 
-func (c *chain) offerStaged(b *batch, of *staged) (fit, error) {
-	c.dropSpool()
-	if b.more {
-		c.skipping = b.run
-		return joined, nil
-	}
-	all, err := parseTransactions(b.body)
-	if err != nil || len(all) != 1 || len(all[0].Ops) > 0 {
-		return afterGap, errDamaged
-	}
-	all[0].Stage = b.run
-	c.staged = &stagedCommit{Transaction: all[0], of: of, parts: b.part, version: c.version, time: c.time}
-	c.version, c.time, c.history = b.last, all[0].Time.UnixMicro(), b.history
-	return joined, nil
-}
-
 func (c *chain) position() position {
-	if c.skipping != 0 {
-		return position{c.version, c.skipping, allButLast}
-	}
 	if c.spool == nil {
 		return position{version: c.version}
 	}
@@ -141,15 +115,12 @@ func (c *chain) position() position {
 func (c *chain) full() bool { return c.readySize >= maxTake || c.blocked() }
 
 // blocked reports whether a large commit must be taken before any batch is offered.
-func (c *chain) blocked() bool { return c.spool.complete() || c.staged != nil }
+func (c *chain) blocked() bool { return c.spool.complete() }
 
 // take returns the next transactions, if there are any. Only the last can be a piece whose commit has not ended.
 func (c *chain) take() ([]row.Transaction, error) {
 	if len(c.ready) == 0 && c.spool.complete() {
 		return c.takePieces()
-	}
-	if len(c.ready) == 0 && c.staged != nil {
-		return []row.Transaction{c.staged.Transaction}, nil
 	}
 	n, size := 0, 0
 	for ; n < len(c.ready) && size < maxTake; n++ {
@@ -170,7 +141,7 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		piece.Version = c.version // which the pieces of a stage did not know
+		piece.Version = c.version // which an earlier release's tailer may leave out
 		pieces, size = append(pieces, piece), size+n
 		if !piece.More {
 			c.time = piece.Time.UnixMicro()
@@ -181,7 +152,6 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 }
 
 func (c *chain) dropSpool() {
-	c.skipping = 0
 	if c.spool != nil {
 		scratch.Discard(c.spool.file)
 		c.spool = nil

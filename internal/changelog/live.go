@@ -75,7 +75,7 @@ type tailerStatus struct {
 func (h *tailerMonitor) hear(b *live) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.current != "" && b.epoch != h.current || b.staged { // a keepalive follows, with the tailer's own run
+	if h.current != "" && b.epoch != h.current {
 		return
 	}
 	h.note(b.epoch, b.last)

@@ -10,9 +10,6 @@
 // All three are caches. A Reader checks every batch against its checksum, its epoch and the version before it
 // (chain.go), so it hands on exactly the commits of one epoch, whole and in order, or says that it cannot.
 //
-// A large transaction does not wait for its commit. The tailer keeps its parts in a stage (stages.go), from which each node
-// fetches them and makes them ready (staging.go). The commit then needs only its last part, which has no rows.
-//
 // No single death holds live batches up for long. A second tailer sends what the first is late with (second.go), and
 // each process keeps connections to several servers (failover.go). No number of readers overloads the servers: batches
 // grow with the number of subscribers, and the tailer limits the rate at which gaps are filled (limiter.go).

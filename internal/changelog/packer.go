@@ -45,18 +45,6 @@ func (p *packer) add(t *row.Transaction) {
 	p.body = append(p.body[:0], rest...)
 }
 
-// endStage returns the last part of a stage that has committed, and has so many others. Nothing may be waiting.
-func (p *packer) endStage(t *row.Transaction, parts uint32) batch {
-	b := batch{
-		epoch: p.epoch, run: t.Stage, history: p.history, after: p.after, afterTime: p.afterTime,
-		last: t.Version, part: parts, staged: true,
-	}
-	b.seal(appendTransaction(nil, t))
-	p.last, p.lastTime = t.Version, t.Time.UnixMicro()
-	p.after, p.afterTime = p.last, p.lastTime
-	return b
-}
-
 func (p *packer) waiting() bool { return !p.large && len(p.body) > 0 }
 
 // flush emits the whole commits that wait, and reports whether there were any.

@@ -28,8 +28,6 @@ type run struct {
 	next            func(context.Context) (row.Transaction, error)
 	buffered        func() bool // next would not wait
 	confirm         func(version uint64)
-	dir             string                                // for its stages
-	unstage         func(stage uint64, cause error) error // has the next run do without that stage
 }
 
 // publisher is the state that the goroutines of one run share.
@@ -42,7 +40,6 @@ type publisher struct {
 	addresses []string // at which it answers fetches, one for each connection
 
 	buffer         *sendBuffer
-	stages         stages
 	subscribers    subscribers
 	recent, stored fetchLimiter
 }
@@ -51,14 +48,11 @@ type publisher struct {
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 	p := &publisher{log: l, epoch: r.epoch, run: rand.Uint64(), second: r.second, covers: r.covers}
 	p.buffer, p.recent.rate, p.stored.rate = newSendBuffer(), recentRate, storedRate
-	p.stages.dir, p.stages.limiter.rate, p.buffer.forget = r.dir, stageRate, p.stages.retire
-	defer p.stages.close()
 	for _, n := range l.failover.all {
 		p.addresses = append(p.addresses, address(r.second, p.run, n))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	l.failover.serve(ctx, func(n *serverConn) string { return p.addresses[n.index] }, p.answer)
-	l.failover.serve(ctx, func(n *serverConn) string { return p.addresses[n.index] + stageSuffix }, p.answerForStage)
 	if !r.second {
 		group.Go(func() error {
 			// For readers that have heard no address yet.
@@ -98,11 +92,7 @@ func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) err
 			if err != nil {
 				return err
 			}
-			if t.Stage == 0 {
-				packer.add(&t)
-			} else if err := p.stagePiece(&packer, &t); err != nil {
-				return r.unstage(t.Stage, err)
-			}
+			packer.add(&t)
 		}
 		now := time.Now()
 		if !now.Before(due) && packer.flush() {

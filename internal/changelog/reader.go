@@ -41,7 +41,6 @@ type Reader struct {
 	stop    func()
 	timer   *time.Timer
 	chain   chain
-	staging staging
 
 	heard uint64 // the latest version known to exist
 	// announced is the version of the latest live batch, even if that waits or was dropped. Awaited is what it was when Next began.
@@ -64,26 +63,14 @@ type Reader struct {
 // If version is a commit's, committed says when that was made, and the reader refuses to continue any other commit of
 // the same version: it reports ErrGap. For a snapshot's version, committed is zero.
 func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string) *Reader {
-	return l.ReadAndStage(epoch, version, committed, dir, nil)
-}
-
-// ReadAndStage is Read for an owner that makes large transactions ready while they are open. Begin is called for each,
-// on a goroutine of its own.
-func (l *Log) ReadAndStage(epoch string, version uint64, committed time.Time, dir string, begin func() (Stager, error)) *Reader {
 	r := &Reader{
 		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
-		chain:   chain{dir: dir, version: version},
-		staging: staging{log: l, begin: begin, active: map[uint64]*staged{}, heard: map[uint64]time.Time{}},
+		chain: chain{dir: dir, version: version},
 	}
-	r.chain.staging = &r.staging
-	r.staging.ctx, r.staging.stop = context.WithCancel(context.Background())
 	if !committed.IsZero() {
 		r.chain.time = committed.UnixMicro()
 	}
 	r.stop = l.failover.listen(func(b *live) {
-		if b.epoch == epoch {
-			r.staging.hear(b)
-		}
 		if b.epoch == epoch && b.whole() {
 			r.announced.Store(b.last)
 		}
@@ -99,25 +86,20 @@ func (l *Log) ReadAndStage(epoch string, version uint64, committed time.Time, di
 // History names a run of the Postgres server whose history has every commit that Next has returned.
 func (r *Reader) History() uint64 { return r.chain.history }
 
-// Close releases the reader, and has closed every Stager when it returns.
+// Close releases the reader.
 func (r *Reader) Close() {
 	r.stop()
-	r.staging.close()
 	r.chain.dropSpool()
 }
 
 // Next waits for commits, through any outage, and returns as many as have come, up to a bound. If the last is a piece
-// with More, the rest of its commit is already here. The commit of a stage comes alone; see Commit. The reader never
-// touches what it has returned.
+// with More, the rest of its commit is already here. The reader never touches what it has returned.
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 	r.awaited = r.announced.Load()
 	if err := r.putOff; err != nil {
 		r.putOff = nil
 		return nil, err
-	}
-	if !r.chain.blocked() {
-		r.staging.passed.Store(r.chain.version)
 	}
 	for ctx.Err() == nil {
 		r.joinAhead()
@@ -169,7 +151,7 @@ func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, pat
 		if err != nil && err != context.Cause(ctx) {
 			r.putOff = err
 		}
-		if cancel(); err != nil || more[0].Stage != 0 { // Next gives a stage's commit until that is made
+		if cancel(); err != nil {
 			break
 		}
 		taken = append(taken, more...)
@@ -183,7 +165,7 @@ func (r *Reader) receive(b *live) {
 		r.otherEpoch = true
 		return
 	}
-	if !b.whole() && !b.staged || b.last <= r.chain.version {
+	if !b.whole() || b.last <= r.chain.version {
 		return
 	}
 	latest := b.last >= r.heard

@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-// spool keeps the parts of one large commit that was not staged on disk until all have come, and then gives its pieces.
+// spool keeps the parts of one large commit on disk until all have come, and then gives its pieces.
 type spool struct {
 	file       *os.File
 	run, after uint64

@@ -84,9 +84,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 	s.buffer.markStored(s.position)
 	latest := s.buffer.last()
 	message, end, err := s.buffer.following(s.position)
-	if errors.Is(err, errUnreadable) {
-		return err
-	} else if err != nil {
+	if err != nil {
 		return s.leaveGap()
 	}
 	if len(message) == 0 {

@@ -253,7 +253,6 @@ func (t *tailer) hold(ctx context.Context) error {
 func (t *tailer) newRun(tail *upstream.Tail) run {
 	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
-	r.dir, r.unstage = t.SpoolDir, tail.Unstage
 	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version
 	}

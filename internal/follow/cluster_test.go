@@ -280,8 +280,7 @@ func TestANodeCatchesUpThoughTheLogNoLongerReachesItsCheckpoint(t *testing.T) {
 	}
 }
 
-// It has a server of its own, or every other test's slot would read through its rows too. Its migration keeps the
-// transaction from being staged.
+// It has a server of its own, or every other test's slot would read through its rows too.
 func TestMillionRowTransactionCutByATailersDeath(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, pgtest.Server(t, localpg.Options{}).URL("postgres"), 1)

@@ -75,7 +75,6 @@ type Follower struct {
 	logger           *slog.Logger
 	copy             *store.Store
 	marks            *sequences.Marks
-	marksMu          sync.Mutex        // for marks, while there is a reader: its stages use them too
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
 	arrival          *arrival // nil once the copy has caught up
@@ -87,7 +86,7 @@ type Follower struct {
 	history  atomic.Pointer[History]
 	outdated atomic.Pointer[finding]
 
-	version, applied, postgresCopies, checkpoints, gaps, stagedCommits, repairs, postgresScans, postgresRows atomic.Int64
+	version, applied, postgresCopies, checkpoints, gaps, repairs, postgresScans, postgresRows atomic.Int64
 
 	repairing atomic.Bool
 }
@@ -175,7 +174,7 @@ func (f *Follower) Stats() map[string]int64 {
 	maps.Copy(stats, f.config.Log.Stats())
 	maps.Copy(stats, map[string]int64{
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
-		"log_gaps": f.gaps.Load(), "staged_commits": f.stagedCommits.Load(),
+		"log_gaps":        f.gaps.Load(),
 		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
 		"copy_repairs": f.repairs.Load(), "postgres_scans": f.postgresScans.Load(), "postgres_rows": f.postgresRows.Load(),
 	})

@@ -40,7 +40,5 @@ func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
 func (f *Follower) sampleSequences(ctx context.Context, current *postgresState) error {
 	ctx, cancel := context.WithTimeout(ctx, sequencesTimeout)
 	defer cancel()
-	f.marksMu.Lock()
-	defer f.marksMu.Unlock()
 	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return f.marks.Sample(ctx, conn, current.line()) })
 }

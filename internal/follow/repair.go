@@ -142,7 +142,7 @@ func (t *ticker) beginMending(ctx context.Context, base *upstream.Base) error {
 	return nil
 }
 
-// readFrom replaces the reader by one that stages nothing, since a stage needs a whole version to begin from.
+// readFrom replaces the reader by one of the commits after a version, which need not be a commit's.
 func (t *ticker) readFrom(version uint64) {
 	t.reader.Close()
 	t.reader = t.config.Log.Read(t.epoch, version, time.Time{}, t.config.Dir)

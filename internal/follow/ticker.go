@@ -57,7 +57,7 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 }
 
 func (t *ticker) openReader() {
-	t.reader = t.config.Log.ReadAndStage(t.epoch, t.copy.Version(), t.copy.Committed(), t.config.Dir, t.beginStage)
+	t.reader = t.config.Log.Read(t.epoch, t.copy.Version(), t.copy.Committed(), t.config.Dir)
 	t.reader.Lost = func(ctx context.Context) bool { return t.lostAfter(ctx, t.copy.Version()) }
 }
 
@@ -99,7 +99,7 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 		}
 	}
 	if err == nil {
-		err = t.noteIDs(t.copy.Origin().Epoch.Schema, transactions)
+		err = t.marks.Note(t.copy.Origin().Epoch.Schema, transactions)
 	}
 	return transactions, err
 }
@@ -125,10 +125,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	}
 	t.known = t.reader.History()
 	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger})
-	tick, err := t.apply(ctx, transactions)
-	if errors.Is(err, changelog.ErrNotStaged) {
-		return t.next(ctx)
-	}
+	tick, err := t.apply(transactions)
 	t.applied.Add(1)
 	t.needsRollback = err != nil || tick.More
 	if err == nil {
@@ -137,10 +134,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	return tick, began, err
 }
 
-func (t *ticker) apply(ctx context.Context, transactions []row.Transaction) (store.Tick, error) {
-	if transactions[0].Stage != 0 {
-		return t.commitStage(ctx, transactions[0])
-	}
+func (t *ticker) apply(transactions []row.Transaction) (store.Tick, error) {
 	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
 	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil

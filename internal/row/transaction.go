@@ -9,10 +9,7 @@ type Epoch struct {
 }
 
 // Transaction is one commit in Postgres, or one piece of a commit that is too large to hold at once.
-//
-// The pieces of a commit follow each other, unless they are those of a stage. A stage is the ops of a transaction that is
-// still open. Its pieces have More and no version, and come between other commits. It ends with a commit that has no ops of
-// its own, or is dropped; its transaction may then still come in another stage, or without one.
+// The pieces of a commit follow each other.
 type Transaction struct {
 	Version uint64    // the commit's end position
 	Time    time.Time // the commit's timestamp
@@ -21,9 +18,6 @@ type Transaction struct {
 	// NoHeartbeat marks a commit without ops that is the app's, so its Time may be a replication origin's.
 	// The log may mark a heartbeat beside it too.
 	NoHeartbeat bool
-
-	Stage   uint64 // a random name, or 0
-	Dropped bool   // the stage ends, and its pieces mean nothing
 }
 
 // OpKind is what an Op does.

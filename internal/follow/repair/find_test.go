@@ -143,15 +143,10 @@ func (r *rig) catchUp() {
 	r.Helper()
 	var end uint64
 	r.must(r.conn.QueryRow(r.Context(), "select "+upstream.HeartbeatSQL+" - '0/0'").Scan(&end))
-	stages := map[uint64][]row.Op{}
 	for r.copy.Version() < end {
 		tx, err := r.tail.Next(r.Context())
 		r.must(err)
-		if tx.Stage != 0 {
-			stages[tx.Stage] = append(stages[tx.Stage], tx.Ops...)
-			tx.Ops = stages[tx.Stage]
-		}
-		if tx.Version > r.from && !tx.Dropped {
+		if tx.Version > r.from {
 			r.apply(tx)
 		}
 	}

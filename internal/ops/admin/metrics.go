@@ -140,7 +140,6 @@ var metrics = []metric{
 	one("copy_repairs_total", "copy_repairs", "Times that the node repaired its copy in place, as after a lost slot."),
 	one("copy_repair_scans_total", "postgres_scans", "Scans of Postgres that it began for that."),
 	one("copy_rows_read_total", "postgres_rows", "Rows and keys that its copies and repairs have read from Postgres."),
-	one("staged_commits_total", "staged_commits", "Large transactions that the node had made ready before they committed."),
 	one("log_fetches_total", "log_fetches", "Questions for batches that did not come live."),
 	one("log_fetched_bytes_total", "log_fetched_bytes", "Bytes of the answers."),
 	one("log_fetch_timeouts_total", "log_fetch_timeouts", "Such questions that got no answer in time."),

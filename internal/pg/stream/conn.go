@@ -24,11 +24,10 @@ const (
 
 // Options are the choices for a Conn. Its reader may change Silence and Pause between two messages.
 type Options struct {
-	Epoch     string        // whose backfills are read whole
-	Text      bool          // values come as text, and not in binary
-	Streaming bool          // large transactions come while they are open, and the reader must keep them in an Open
-	Silence   time.Duration // after which a read or a write fails
-	Pause     time.Duration // for which messages gather whenever the socket is empty
+	Epoch   string        // whose backfills are read whole
+	Text    bool          // values come as text, and not in binary
+	Silence time.Duration // after which a read or a write fails
+	Pause   time.Duration // for which messages gather whenever the socket is empty
 }
 
 // Conn is the connection that holds a slot. One goroutine reads it while another writes, so that the slot is kept
@@ -47,53 +46,29 @@ type Conn struct {
 	bulk    bool
 
 	relations   map[uint32]*Relation // by OID; the decoder has its own, since it may be behind
-	block       uint32               // the open transaction whose messages are coming, or 0
-	inWhole     bool                 // those of a committed transaction are
-	backfilling map[uint32]bool      // by block: it has changed levada.fill, which no forger can
+	backfilling bool                 // the transaction has changed levada.fill, which no forger can
 }
-
-// Block returns the open transaction of which Postgres was sending a part, as of the last message; or 0.
-func (s *Conn) Block() uint32 { return s.block }
-
-// Between reports whether the last message was within no transaction and no block.
-func (s *Conn) Between() bool { return s.block == 0 && !s.inWhole }
 
 // trim rewrites a long message. The frontend asks for it only after Next has returned the message before.
 func (s *Conn) trim(t *trimmer) {
 	epoch := ""
-	if s.backfilling[s.block] {
+	if s.backfilling {
 		epoch = s.Epoch
 	}
-	trimChange(t, epoch, s.relations, s.block != 0)
+	trimChange(t, epoch, s.relations)
 }
 
 // follow keeps the fields above true to a message of pgoutput.
 func (s *Conn) follow(message []byte) {
-	w := Reader{Rest: message}
-	kind := w.Byte()
-	if s.block != 0 && hasXID(kind) {
-		w.Uint32()
-	}
-	switch kind {
+	switch w := (Reader{Rest: message}); w.Byte() {
 	case 'B', 'C':
-		s.inWhole = kind == 'B'
-		delete(s.backfilling, 0)
-	case blockStart:
-		s.block = w.Uint32()
-	case blockStop:
-		s.block = 0
-	case streamCommit:
-		delete(s.backfilling, w.Uint32())
-	case streamAbort:
-		if xid := w.Uint32(); xid == w.Uint32() {
-			delete(s.backfilling, xid)
-		}
+		s.backfilling = false
 	case 'R':
 		oid := w.Uint32()
 		s.relations[oid] = ReadRelation(&w)
 	case 'I', 'U':
 		if r := s.relations[w.Uint32()]; r != nil && r.Own == "fill" {
-			s.backfilling[s.block] = true
+			s.backfilling = true
 		}
 	}
 }
@@ -102,7 +77,7 @@ func (s *Conn) follow(message []byte) {
 func Connect(
 	ctx context.Context, config *pgconn.Config, options Options, watch func(io.Reader, io.Writer) io.Reader,
 ) (*Conn, error) {
-	s := &Conn{Options: options, relations: map[uint32]*Relation{}, backfilling: map[uint32]bool{}}
+	s := &Conn{Options: options, relations: map[uint32]*Relation{}}
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = watch(r, w)
 		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
@@ -113,10 +88,12 @@ func Connect(
 }
 
 // Start takes a slot, and begins at its confirmed position.
+//
+// It asks for committed transactions only. When Postgres streams an open one that rolls back to a savepoint, it can forget
+// another session's migration, and then leaves out rows that do commit. See journal/1300.
 func (s *Conn) Start(ctx context.Context, slot string) error {
 	err := pglogrepl.StartReplication(ctx, s.Postgres, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
-		"proto_version '2'", fmt.Sprintf("streaming '%t'", s.Streaming),
-		"publication_names 'levada'", fmt.Sprintf("binary '%t'", !s.Text), "messages 'true'"}})
+		"proto_version '1'", "publication_names 'levada'", fmt.Sprintf("binary '%t'", !s.Text), "messages 'true'"}})
 	if err == nil {
 		s.PID, s.Socket, s.frontend = s.Postgres.PID(), s.Postgres.Conn(), s.Postgres.Frontend()
 	}
@@ -141,7 +118,7 @@ func (s *Conn) Read(p []byte) (int, error) {
 // Next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.
 func (s *Conn) Next(bulk bool) ([]byte, error) {
 	const walData, header = 'w', 1 + 3*8
-	for s.bulk = bulk || s.block != 0; ; {
+	for s.bulk = bulk; ; {
 		received, err := s.frontend.Receive()
 		switch message := received.(type) {
 		case nil:

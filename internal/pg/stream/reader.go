@@ -1,8 +1,7 @@
 // Package stream owns the connection to a replication slot, and the framing of what pgoutput sends on it. It knows
 // nothing of schemas: the messages' meaning is upstream's business.
 //
-// It promises that no message in memory is much longer than MaxRowBytes, whatever Postgres sends, and that of a
-// transaction which is streamed while it is open, only a little is in memory.
+// It promises that no message in memory is much longer than MaxRowBytes, whatever Postgres sends.
 //
 // One goroutine reads a Conn, while another sends its status.
 package stream
@@ -69,6 +68,18 @@ func (w *Reader) Value() []byte {
 	default:
 		return w.Take(size)
 	}
+}
+
+// ReadBegin returns the transaction that a message begins, if it does, and where its commit record starts.
+func ReadBegin(message []byte) (xid uint32, position uint64, ok bool) {
+	w := Reader{Rest: message}
+	if w.Byte() != 'B' {
+		return 0, 0, false
+	}
+	position = w.Uint64()
+	w.Take(8) // its time
+	xid = w.Uint32()
+	return xid, position, !w.Short
 }
 
 // Relation is a table as the stream describes it.

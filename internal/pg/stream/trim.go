@@ -162,15 +162,11 @@ func (t *trimmer) text(most int) (kept []byte) {
 }
 
 // trimChange rewrites a message of the replication stream. The epoch is empty unless a backfill's message may come.
-func trimChange(t *trimmer, epoch string, relations map[uint32]*Relation, inBlock bool) {
+func trimChange(t *trimmer, epoch string, relations map[uint32]*Relation) {
 	const walHeader = 1 + 3*8
 	t.copy(walHeader)
 	kindAt := t.trimmed.Len()
-	kind := t.copy(1).Byte()
-	if inBlock && hasXID(kind) {
-		t.copy(4)
-	}
-	switch kind {
+	switch t.copy(1).Byte() {
 	case 'I', 'U', 'D':
 		oid := t.copy(4).Uint32()
 		tuplesAt := t.trimmed.Len()

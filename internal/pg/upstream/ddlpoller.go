@@ -68,7 +68,7 @@ func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte,
 			s = new(segment)
 		}
 		s.messages, sinceBegin = s.messages.Append(message), sinceBegin+len(message)
-		if xid, position, ok := stream.ReadEnding(message); ok {
+		if xid, position, ok := stream.ReadBegin(message); ok {
 			s.position, s.xids, sinceBegin = position, append(s.xids, xid), 0
 		}
 		select {

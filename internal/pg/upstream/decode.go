@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// decoder turns pgoutput's messages, as they are for transactions that are sent whole, into the ops of one commit after another.
+// decoder turns pgoutput's messages into the ops of one commit after another.
 type decoder struct {
 	epoch     string
 	state     *state
@@ -34,9 +34,8 @@ type decoder struct {
 	// Of the open transaction.
 	xid                 uint32
 	heartbeat, migrated bool
-	backfilling         bool   // it is ours, so its chunk is no forgery
-	claimed             bool   // it has changed the ledger, which a client's write does first
-	stage               uint64 // that has its ops, in place of the spool
+	backfilling         bool // it is ours, so its chunk is no forgery
+	claimed             bool // it has changed the ledger, which a client's write does first
 
 	old, new tuple
 }
@@ -68,7 +67,6 @@ type commit struct {
 	version     uint64
 	time        time.Time
 	noHeartbeat bool   // as in row.Transaction
-	stage       uint64 // likewise
 	state       *state // if the transaction changed it
 }
 
@@ -85,7 +83,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	w := &stream.Reader{Rest: message}
 	switch kind := w.Byte(); kind {
 	case 'B':
-		d.heartbeat, d.backfilling, d.claimed, d.stage = false, false, false, 0
+		d.heartbeat, d.backfilling, d.claimed = false, false, false
 		d.migrated = len(d.awaited) > 0
 		d.anticipate(w.Uint64())
 		w.Take(8) // its time
@@ -118,9 +116,9 @@ func (d *decoder) commit(w *stream.Reader) (c commit, err error) {
 		return c, err
 	}
 	w.Take(1 + 8) // flags, and where the commit's record starts
-	hasOps := !d.spool.empty() || d.stage != 0
+	hasOps := !d.spool.empty()
 	if version, micros := w.Uint64(), w.Uint64(); d.heartbeat || d.migrated || hasOps {
-		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond), stage: d.stage}
+		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond)}
 		c.noHeartbeat = !d.heartbeat && !hasOps
 	}
 	if d.migrated {

@@ -41,10 +41,6 @@ type fixture struct {
 	schema  *row.Schema
 	copy    rows
 	version uint64
-
-	stages  map[uint64][]row.Transaction // the pieces of those that have not ended
-	staged  int                          // how many have committed
-	pending []row.Transaction            // the pieces of the last, which step has yet to give
 }
 
 // rows holds a copy by table and key.
@@ -149,7 +145,6 @@ func (f *fixture) retail(options TailOptions) {
 	if f.tail != nil {
 		f.tail.Close()
 	}
-	f.stages, f.pending = nil, nil
 	var err error
 	f.await("the slot is free", func() bool {
 		f.tail, err = f.db.Tail(f.ctx, options)
@@ -229,34 +224,7 @@ func (c rows) apply(t *row.Table, op row.Op) error {
 	return c.insert(t, filled)
 }
 
-// next gives the pieces of a stage when it commits, as the log does to a node that has not staged them.
-func (f *fixture) next() (row.Transaction, error) {
-	for len(f.pending) == 0 {
-		tx, err := f.tail.Next(f.ctx)
-		if f.stages == nil {
-			f.stages = map[uint64][]row.Transaction{}
-		}
-		switch {
-		case err != nil || tx.Stage == 0:
-			return tx, err
-		case tx.Dropped:
-			delete(f.stages, tx.Stage)
-		case tx.More:
-			f.stages[tx.Stage] = append(f.stages[tx.Stage], tx)
-		default:
-			f.pending = f.stages[tx.Stage]
-			f.pending[len(f.pending)-1].More = false
-			for i := range f.pending {
-				f.pending[i].Version, f.pending[i].Time = tx.Version, tx.Time
-			}
-			delete(f.stages, tx.Stage)
-			f.staged++
-		}
-	}
-	tx := f.pending[0]
-	f.pending = f.pending[1:]
-	return tx, nil
-}
+func (f *fixture) next() (row.Transaction, error) { return f.tail.Next(f.ctx) }
 
 // step applies the next piece, unless the copy already has it, and returns it.
 func (f *fixture) step() (row.Transaction, error) {

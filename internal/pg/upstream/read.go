@@ -3,16 +3,13 @@ package upstream
 import (
 	"errors"
 
-	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // slotReader is the goroutine of a Tail that turns the slot's messages into commits. It alone uses the decoder.
 type slotReader struct {
 	*Tail
-	decoder  *decoder
-	open     stream.Open
-	previews map[*stream.Transaction]*preview
+	decoder *decoder
 
 	previous uint64 // the last version
 	seen     uint64 // as in TailOptions
@@ -20,17 +17,16 @@ type slotReader struct {
 
 func (t *Tail) read() error {
 	r := &slotReader{
-		Tail: t, open: stream.Open{Dir: t.options.SpoolDir}, previews: map[*stream.Transaction]*preview{},
+		Tail:     t,
 		decoder:  newDecoder(t.epoch.ID, t.state.Load(), &spool{dir: t.options.SpoolDir}, t.missed),
 		previous: t.start, seen: t.options.seen(t.epoch.ID),
 	}
-	defer r.open.Close()
 	defer r.decoder.spool.reset()
 	r.decoder.oversized = t.db.warnOversized
 	for t.running.Err() == nil {
 		message, err := r.next()
 		if err == nil {
-			err = r.take(message)
+			err = r.decode(message)
 		}
 		if err != nil {
 			return err
@@ -46,59 +42,15 @@ func (r *slotReader) next() ([]byte, error) {
 	return r.receive(r.decoder.spool.large())
 }
 
-func (r *slotReader) take(message []byte) error {
-	event, tx, err := r.open.Take(message)
-	switch {
-	case errors.Is(err, stream.ErrNoRoom):
-		return r.db.past.detour.begin(tx.XID, err)
-	case err != nil:
-		return err
-	case event == stream.Changed:
-		return r.lookAhead(tx)
-	case event == stream.Aborted:
-		defer tx.Close()
-		return r.dropPreview(tx)
-	case event == stream.Committed:
-		defer tx.Close()
-		return r.commitStreamed(tx)
-	}
-	if err := r.decode(message); err != nil || message[0] != 'C' {
-		return err
-	}
-	for tx := range r.previews { // the commit may have been a migration, and a preview that is behind must catch up
-		if err := r.lookAhead(tx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// commitStreamed delivers a transaction that was streamed. Unless its preview holds, it is decoded from its start, in its
-// place among the commits, just as if Postgres had sent it whole.
-func (r *slotReader) commitStreamed(tx *stream.Transaction) error {
-	if err := r.checkSubtransactions(tx); err != nil {
-		return err
-	}
-	if err := r.decode(tx.Begin()); err != nil {
-		return err
-	}
-	switch held, err := r.finishPreview(tx); {
-	case err != nil:
-		return err
-	case !held:
-		if _, err := tx.Read(0, tx.Size(), r.decode); err != nil {
-			return err
-		}
-	}
-	return r.decode(tx.Commit())
-}
-
-// decode takes a message of a transaction that has committed.
+// decode takes the next message, and delivers the commit that it ends, if any.
 func (r *slotReader) decode(message []byte) error {
 	c, err := r.decoder.decode(message)
 	r.chunks.Store(r.decoder.chunks)
 	if r.second && r.decoder.fenced {
 		return errFenced
+	}
+	if errors.Is(err, errMalformed) && r.db.past.undecoded.repeats(uint64(r.decoder.xid)) {
+		return r.giveUpSlot(r.running, reasonUndecodable, err)
 	}
 	if err == nil && r.previous < r.seen && r.seen < c.version {
 		err = ended(reasonForked)
@@ -139,7 +91,7 @@ func (r *slotReader) deliver(c commit) error {
 	}
 	return r.decoder.spool.drain(func(ops []row.Op, more bool) error {
 		return r.enqueue(row.Transaction{
-			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat, Stage: c.stage,
+			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat,
 		})
 	})
 }

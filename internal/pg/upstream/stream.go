@@ -18,10 +18,6 @@ const (
 	// A stream that is really gone is found sooner, by watchForSilence.
 	mostDoublings = 12
 	closeTimeout  = time.Second
-
-	// Postgres streams an open transaction whenever it holds this much, and sends no commit meanwhile. At its default of
-	// 64MB, that would be for a second at a time.
-	streamAfter = "256kB"
 )
 
 // openStream takes the slot, or for a second Tail a copy of it.
@@ -31,9 +27,6 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 		options.Pause = secondPause
 	}
 	session := settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout}
-	if options.Streaming = !t.db.past.detour.active(); options.Streaming {
-		session["logical_decoding_work_mem"] = streamAfter
-	}
 	config := t.db.connector.configureReplication("tailer", session)
 	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return watchIO(r, w) })
 	if err != nil {

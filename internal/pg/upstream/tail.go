@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -106,6 +104,9 @@ func (t *Tail) begin(ctx context.Context) *Tail {
 	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
 	t.room = semaphore.NewWeighted(maxQueuedBytes)
 	t.confirmed.Store(t.start)
+	if t.db.past.furthest.Load() > t.epoch.walEnd { // it is of a history that Postgres has lost
+		t.db.past.furthest.Store(0)
+	}
 	t.running, t.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	go t.run()
 	return t
@@ -189,7 +190,7 @@ func (t *Tail) run() {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
-	group.Go(func() { t.fail(t.guard.watch(t.running, t.watchConfirmed)) })
+	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -214,13 +215,6 @@ func (t *Tail) report() error {
 		t.recordLast()
 	}
 	return cmp.Or(err, send())
-}
-
-func (t *Tail) watchConfirmed(ctx context.Context, conn *pgx.Conn) error {
-	if err := t.recordConfirmed(ctx, conn); err != nil || t.stream.Streaming {
-		return err
-	}
-	return t.db.past.detour.check(ctx, conn, t.confirmed.Load())
 }
 
 // recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whyLost.
@@ -251,43 +245,14 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 	if err != nil {
 		return nil, t.streamFailed(t.running, err)
 	}
-	if _, position, ok := stream.ReadEnding(message); ok {
+	if _, position, ok := stream.ReadBegin(message); ok {
 		t.ending = position
 	}
-	if t.stream.Between() && t.ending > t.db.past.furthest.Load() { // a commit has passed that no stream got through before
+	if message[0] == 'C' && t.ending > t.db.past.furthest.Load() { // a commit has passed that no stream got through before
 		t.db.past.furthest.Store(t.ending)
 		t.db.past.silences.Store(0)
 	}
 	return message, nil
-}
-
-// streamFailed keeps the next Tail from failing in the same way, if need be by giving up the slot. The DDL poller may call
-// it, so it has its own connection.
-func (t *Tail) streamFailed(ctx context.Context, err error) error {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		t.db.past.silences.Add(1)
-	} else if sqlState(err) == undefinedFunction && !t.db.past.metText.Swap(true) {
-		// An array or a composite type has a binary form even if its parts have none, and Postgres encodes every column.
-		return errors.Join(errNeedsText, err)
-	}
-	reason := whyUnreadable(err)
-	if xid := t.stream.Block(); reason != "" && xid != 0 && !lacksWAL(err) {
-		return t.db.past.detour.begin(xid, err)
-	}
-	if reason == "" || t.second {
-		return err
-	}
-	conn, failure := t.db.connector.connect(ctx, "control", nil)
-	if failure != nil {
-		return errors.Join(err, failure)
-	}
-	defer hangUp(conn)
-	t.db.log.Warn("giving up the slot", "reason", reason)
-	_, failure = conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"' where id = $1", t.epoch.ID)
-	if failure != nil {
-		return errors.Join(err, failure)
-	}
-	return errors.Join(fmt.Errorf("%w, since %s", ErrRestart, reason), err)
 }
 
 func weight(ops []row.Op) (bytes int64) {

@@ -190,17 +190,17 @@ func TestHeartbeatsFreeTheWALOfOtherTables(t *testing.T) {
 }
 
 func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
-	t.Run("staged", func(t *testing.T) { cutMillionRows(t, true) })
-	t.Run("after its commit", func(t *testing.T) { cutMillionRows(t, false) })
+	t.Run("plain", func(t *testing.T) { cutMillionRows(t, false) })
+	t.Run("with a migration", func(t *testing.T) { cutMillionRows(t, true) })
 }
 
-func cutMillionRows(t *testing.T, staged bool) {
+func cutMillionRows(t *testing.T, migrates bool) {
 	const n = 1_000_000
 	f := follow(t, pgtest.Database(t, "create table t (id int primary key, v text)"), tables("t"))
 	options := TailOptions{SpoolDir: t.TempDir()}
 	f.retail(options)
 	insert := fmt.Sprintf("insert into t select i, 'row ' || i from generate_series(1, %d) i", n)
-	if !staged {
+	if migrates {
 		insert = "alter table t add extra int; " + insert
 	}
 	f.exec(insert)
@@ -213,18 +213,9 @@ func cutMillionRows(t *testing.T, staged bool) {
 		}
 		return tx
 	}
-	if staged {
-		var err error
-		for piece := (row.Transaction{}); len(piece.Ops) == 0; f.must(err) { // the stage has not ended
-			piece, err = f.tail.Next(f.ctx)
-		}
-		f.tail.Confirm(ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
-		f.retail(options)
-	}
 	cut := firstPiece()
-	if !staged { // only the fixture gives a stage's pieces a version, once the Tail has given them all
-		f.tail.Confirm(cut.Version)
-	}
+	f.tail.Confirm(cut.Version)
+	f.tail.Confirm(ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
 	f.retail(options)
 
 	next := int64(1)
@@ -244,9 +235,6 @@ func cutMillionRows(t *testing.T, staged bool) {
 		if !tx.More {
 			break
 		}
-	}
-	if (f.staged > 0) != staged {
-		t.Errorf("%d commits were staged", f.staged)
 	}
 	if left, _ := os.ReadDir(options.SpoolDir); len(left) > 0 {
 		t.Fatalf("left behind: %v", left)

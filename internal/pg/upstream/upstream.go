@@ -37,6 +37,8 @@ var (
 	ErrEpochEnded = errors.New("the epoch has ended")
 	// ErrSlotBusy says that another tailer holds the slot.
 	ErrSlotBusy = errors.New("another tailer holds the slot")
+	// ErrRestart ends a Tail only so that the next one reads another slot.
+	ErrRestart = errors.New("the slot must be read again")
 	// ErrCopyBusy says that another node is copying from Postgres.
 	ErrCopyBusy = errors.New("another node is copying from Postgres")
 )
@@ -156,7 +158,8 @@ type pastTails struct {
 	publication atomic.Uint32            // the OID of the last Tail's
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
-	detour  detour
+	// unsent counts the streams that Postgres has failed after furthest, and undecoded those that the decoder has, by xid.
+	unsent, undecoded failureStreak
 }
 
 // The SQLSTATEs of a statement that did not get a lock.

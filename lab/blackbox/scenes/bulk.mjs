@@ -1,4 +1,4 @@
-// Large transactions stay open, so that Postgres streams them. They commit, abort or undo a part, while tailers and nodes die.
+// Large transactions stay open for a while. They commit, abort or undo a part, while tailers and nodes die.
 import { levada, random, sleep } from "../app.mjs";
 import { faults } from "../faults.mjs";
 import { RECOVERY_MS, flags, stage } from "../stage.mjs";
@@ -81,17 +81,11 @@ await stage({
       s.every(30, (rng) =>
         s.run("update crate set label = label + 1 where id = $1", [499 * (2 * rng.int(1, 20) - lane)]),
       );
-    s.figures.most_staged_by_a_node = 0;
-    s.every(500, async (rng) => {
-      const { staged_commits_total: staged = 0 } = await c.metrics(rng.pick(c.nodes));
-      s.figures.most_staged_by_a_node = Math.max(s.figures.most_staged_by_a_node, staged);
-    });
-    await s.within(RECOVERY_MS, "harness", "staging a commit", () => s.figures.most_staged_by_a_node > 0 && jobs > 3);
+    await s.within(RECOVERY_MS, "harness", "a job of each ending", () => jobs > 3);
 
     const rng = random(`${flags.seed} jobs`),
       other = faults(c, rng);
     // The slot is confirmed past the job's rows before the fault, so Postgres spills them when it decodes them again.
-    // More rows then make it stream those, and it may fail to report their rollback.
     const amid = (fault) => async (db) => {
       const [{ lsn }] = await c.sql("select pg_current_wal_insert_lsn() lsn"),
         confirmed = `select from pg_replication_slots where not temporary and confirmed_flush_lsn > '${lsn}'`;

@@ -2,11 +2,8 @@ package upstream
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"os"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -16,7 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/failover"
 )
 
-const streamedTables = `create table t (id int primary key, n int, v text, twice int generated always as (2 * n) stored);
+const largeTables = `create table t (id int primary key, n int, v text, twice int generated always as (2 * n) stored);
 	alter table t alter v set storage external;
 	create table other (id int primary key, n int)`
 
@@ -45,73 +42,63 @@ func insertRange(table string, from, to int) string {
 	return fmt.Sprintf("insert into %s (id, n) select i, i from generate_series(%d, %d) i", table, from, to)
 }
 
-// wantStages catches up, and checks how many stages are open and how many have committed since the last call.
-func (f *fixture) wantStages(open, committed int) {
-	f.Helper()
-	if f.catchUp(); len(f.stages) != open || f.staged != committed {
-		f.Fatalf("%d stages are open and %d have committed; want %d and %d", len(f.stages), f.staged, open, committed)
-	}
-	f.staged = 0
-}
+// spillSoon has Postgres treat these tests' transactions as it does far larger ones.
+const spillSoon = "alter role all set logical_decoding_work_mem = '256kB'"
 
-func followStreamed(t *testing.T, triggered bool) *fixture {
-	f := followOwnServer(t, triggered, streamedTables, tables("t", "other"))
+func followLarge(t *testing.T, triggered bool) *fixture {
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"), spillSoon, "create database app")
+	f := followAs(t, server.URL("app"), triggered, largeTables, tables("t", "other"))
 	f.verify()
 	return f
 }
 
-func TestOpenTransactionsAreStagedAndLaterCommitsPassThem(t *testing.T) {
+func TestLaterCommitsPassOpenTransactions(t *testing.T) {
 	eachMode(t, func(t *testing.T, triggered bool) {
-		f := followStreamed(t, triggered)
+		f := followLarge(t, triggered)
 		first, second := f.begin(insertRange("t", 1, 20_000)), f.begin(insertRange("other", 1, 30_000))
 		f.exec("insert into other values (0, 0)")
-		f.wantStages(2, 0)
+		f.catchUp()
 		if len(f.copy) != 1 {
 			t.Fatalf("%d rows are shown", len(f.copy))
 		}
 		second.exec("rollback")
-		f.wantStages(1, 0)
+		f.catchUp()
 		first.exec("update t set id = -id, v = "+large+" where id <= 100", "update t set id = id - 1000, n = 0 where id < 0", "commit")
-		f.wantStages(0, 1)
+		f.catchUp()
 		f.exec("update t set n = 7 where id = 5000") // Postgres does not describe the table again
 		f.verify()
 	})
 }
 
-func TestARollbackToASavepointTakesBackWhatWasStaged(t *testing.T) {
+func TestARollbackToASavepointTakesBackItsRows(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	s := f.begin(insertRange("t", 1, 10_000), "savepoint a", insertRange("other", 1, 10_000),
 		"savepoint b", "update t set n = -n", "release b")
-	f.wantStages(1, 0)
+	f.catchUp()
 	s.exec("rollback to a", "update t set n = 1 where id < 5", insertRange("other", 1, 3), "commit")
-	f.wantStages(0, 1)
 	f.verify()
 }
 
-func TestSmallRollbacksKeepTheStage(t *testing.T) {
+func TestSmallRollbacksInALargeTransaction(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	s := f.begin(insertRange("t", 1, 10_000))
-	f.wantStages(1, 0)
-	stage := slices.Collect(maps.Keys(f.stages))[0]
+	f.catchUp()
 	s.exec(`do $$ begin for i in 1..2000 loop begin
 		insert into t (id, n) select -10 * i - j, j from generate_series(0, 9) j;
 		if i % 3 = 0 then raise 'no'; end if;
 	exception when raise_exception then end; end loop; end $$`)
-	if f.catchUp(); f.stages[stage] == nil {
-		t.Error("the stage was begun again")
-	}
+	f.catchUp()
 	s.exec("commit")
-	f.wantStages(0, 1)
 	f.verify()
 }
 
-// After a restart, Postgres spills what it reads again of an open transaction. It then streams the first subtransaction from
-// its files, forgets that it has, and says nothing when that is rolled back.
-func TestRowsOfARollbackThatPostgresDoesNotReportAreNeverShown(t *testing.T) {
+// After a restart, Postgres reads again what an open transaction has written.
+func TestRowsThatAreRolledBackAfterARestartAreNeverShown(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	s := f.begin("insert into other values (0, 0)", "savepoint a", insertRange("other", 1, 10_000),
 		"savepoint b", insertRange("other", 10_001, 20_000))
 	f.catchUp()
@@ -120,21 +107,9 @@ func TestRowsOfARollbackThatPostgresDoesNotReportAreNeverShown(t *testing.T) {
 	s.exec(insertRange("other", 20_001, 30_000))
 	f.catchUp()
 	s.exec("rollback to a", "insert into other values (-1, 0)", "commit")
-	before := f.tail
 	if f.verify(); len(f.copy) != 2 {
 		t.Fatalf("%d rows are shown", len(f.copy))
 	}
-	t.Log("Postgres has the fault:", f.tail != before)
-	f.awaitStreaming()
-}
-
-// awaitStreaming follows the Tail until it is past any detour.
-func (f *fixture) awaitStreaming() {
-	f.await("the slot is streamed again", func() bool {
-		f.catchUp()
-		f.tail.Confirm(f.version)
-		return f.tail.stream.Streaming
-	})
 }
 
 func TestARowThatCannotBeReadEndsNothingIfItIsRolledBack(t *testing.T) {
@@ -144,17 +119,16 @@ func TestARowThatCannotBeReadEndsNothingIfItIsRolledBack(t *testing.T) {
 	f := followAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", tables("t"))
 	s := f.begin("insert into t values (0, 0, chr(129))", insertRange("t", 1, 10_000))
 	f.exec("insert into t values (-1)")
-	if f.catchUp(); f.tail.stream.Streaming || len(f.copy) != 1 {
-		t.Fatalf("%d rows are shown, and streaming is %v", len(f.copy), f.tail.stream.Streaming)
+	if f.catchUp(); len(f.copy) != 1 {
+		t.Fatalf("%d rows are shown", len(f.copy))
 	}
 	s.exec("rollback")
-	f.awaitStreaming()
 	f.verify()
 }
 
 func TestAnOpenTransactionThatTheDiskRefusesHoldsUpNoCommit(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	f.retail(TailOptions{SpoolDir: t.TempDir() + "/missing"})
 	s := f.begin(insertRange("other", 1, 20_000))
 	f.exec("insert into other values (0, 0)")
@@ -162,15 +136,14 @@ func TestAnOpenTransactionThatTheDiskRefusesHoldsUpNoCommit(t *testing.T) {
 		t.Fatalf("%d rows are shown", len(f.copy))
 	}
 	s.exec("rollback")
-	f.awaitStreaming()
 	f.verify()
 }
 
 func TestMigrationsAndTruncationsInAndBesideAnOpenTransaction(t *testing.T) {
 	eachMode(t, func(t *testing.T, triggered bool) {
-		f := followStreamed(t, triggered)
+		f := followLarge(t, triggered)
 		s := f.begin(insertRange("t", 1, 10_000))
-		f.wantStages(1, 0)
+		f.catchUp()
 		f.exec("alter table other add beside int")
 		s.exec("update t set n = 0", "commit")
 		f.verify()
@@ -198,34 +171,33 @@ func TestMigrationsAndTruncationsInAndBesideAnOpenTransaction(t *testing.T) {
 	})
 }
 
-func TestASecondTailGivesTheSameOpsWithoutStages(t *testing.T) {
+func TestASecondTailGivesTheSameOpsOfALargeCommit(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	second := f.second()
-	second.stages = nil
 	f.catchUp()
 	s := f.begin(insertRange("t", 1, 10_000), "savepoint a", "delete from t where id > 100")
-	second.wantStages(0, 0)
+	second.catchUp()
 	s.exec("rollback to a", "update t set n = 1 where id < 9000", "commit")
-	if first, again := f.catchUp(), second.catchUp(); f.staged != 1 || !reflect.DeepEqual(first, again) {
-		t.Errorf("%d stages gave %d ops, and the second Tail %d", f.staged, len(first), len(again))
+	if first, again := f.catchUp(), second.catchUp(); !reflect.DeepEqual(first, again) {
+		t.Errorf("the first Tail gave %d ops, and the second %d", len(first), len(again))
 	}
 }
 
-func TestAStagedCommitWaitsForTheStandby(t *testing.T) {
+func TestALargeCommitWaitsForTheStandby(t *testing.T) {
 	t.Parallel()
 	f, primary := followServer(t, localpg.Options{})
 	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
 	f.awaitSQL("count(*) = 1 from levada.replica where servers > 0")
 	f.say(failover.MayPromote, "spare")
 	s := f.begin("insert into t select i, 'v' from generate_series(10, 20000) i")
-	f.wantStages(1, 0)
+	f.catchUp()
 	standby.Kill()
 	s.exec("commit")
 	f.wantHeldBack("spare")
 	for f.tail.Buffered() {
-		if tx, _ := f.tail.Next(f.ctx); tx.Stage != 0 && !tx.More {
-			t.Fatal("the stage was committed")
+		if tx, _ := f.tail.Next(f.ctx); len(tx.Ops) > 0 {
+			t.Fatal("rows were given")
 		}
 	}
 }
@@ -240,7 +212,8 @@ func TestRandomOpenTransactionsAddUpToWhatPostgresHas(t *testing.T) {
 			if major != "" {
 				url = onPostgres(t, major)
 			}
-			f, random := followAs(t, url, true, streamedTables, tables("t", "other")), rand.New(rand.NewPCG(uint64(seed), 0))
+			pgtest.Exec(t, url, spillSoon)
+			f, random := followAs(t, url, true, largeTables, tables("t", "other")), rand.New(rand.NewPCG(uint64(seed), 0))
 			f.verify()
 			sessions, depths := []session{f.begin(), f.begin(), f.begin()}, make([]int, 3)
 			for range 150 {
@@ -280,9 +253,9 @@ func TestRandomOpenTransactionsAddUpToWhatPostgresHas(t *testing.T) {
 }
 
 // Jobs that load data commonly do these things too.
-func TestAJobsOwnTablesAndATruncationLeaveItStaged(t *testing.T) {
+func TestAJobsOwnTablesAndATruncationBesideItsRows(t *testing.T) {
 	eachMode(t, func(t *testing.T, triggered bool) {
-		f := followStreamed(t, triggered)
+		f := followLarge(t, triggered)
 		for _, beside := range []string{
 			"create temp table scratch as select 1 id; create index on scratch (id); drop table scratch",
 			"create table unsynced (id int primary key); insert into unsynced values (1); drop table unsynced",
@@ -291,37 +264,22 @@ func TestAJobsOwnTablesAndATruncationLeaveItStaged(t *testing.T) {
 			t.Log(beside)
 			f.exec("delete from other")
 			f.verify()
-			f.staged = 0
 			f.begin(beside, insertRange("other", 1, 10_000), beside, insertRange("other", 10_001, 20_000), "commit")
-			f.wantStages(0, 1)
+			f.catchUp()
 		}
 		f.verify()
 	})
 }
 
-func TestATransactionThatTheCallerCannotStageComesWhole(t *testing.T) {
+func TestAClientsLargeWriteComesWithItsLedgerRow(t *testing.T) {
 	t.Parallel()
-	f := followStreamed(t, true)
-	s := f.begin(insertRange("other", 1, 20_000))
-	f.wantStages(1, 0)
-	f.wantError(f.tail.Unstage(slices.Collect(maps.Keys(f.stages))[0], os.ErrPermission), ErrRestart)
-	f.retail(TailOptions{})
-	f.wantStages(0, 0)
-	s.exec("commit")
-	f.wantStages(0, 0)
-	f.awaitStreaming()
-	f.verify()
-}
-
-func TestAClientsLargeWriteIsStagedWithItsLedgerRow(t *testing.T) {
-	t.Parallel()
-	f := followStreamed(t, true)
+	f := followLarge(t, true)
 	s := f.begin("insert into levada.ledger (client, last) values ('c', 1)", insertRange("other", 1, 20_000))
-	if f.wantStages(1, 0); len(f.copy) != 0 || ask[int](f, "select count(*) from levada.written") != 0 {
+	if f.catchUp(); len(f.copy) != 0 || ask[int](f, "select count(*) from levada.written") != 0 {
 		t.Fatal("the write has had an effect before its commit")
 	}
 	s.exec("commit")
-	f.wantStages(0, 1)
+	f.catchUp()
 	if written := ask[string](f, "select string_agg(name, ' ') from levada.written"); written != "other" {
 		t.Errorf("clients are known to have written %q", written)
 	}

@@ -27,11 +27,10 @@ func (w *world) openLarge(rows int) (end func(commit bool) (count int64)) {
 	}
 }
 
-// wantStaged waits for a count, and checks that the node got there by so many staged commits, and no tick inside a commit.
-func (n *node) wantStaged(count, commits int64) {
+func (n *node) wantCount(count int64) {
 	n.t.Helper()
-	if s := n.awaitCount(count); s.count != count || s.pieces > 0 || n.stagedCommits.Load() != commits {
-		n.t.Errorf("%d rows of %d, after %d pieces and %d staged commits", s.count, count, s.pieces, n.stagedCommits.Load())
+	if s := n.awaitCount(count); s.count != count {
+		n.t.Errorf("%d rows of %d", s.count, count)
 	}
 }
 
@@ -40,21 +39,21 @@ func ownWorld(t *testing.T) *world {
 	return startWorld(t, pgtest.Server(t, localpg.Options{}).URL("postgres"), 1)
 }
 
-func TestSmallCommitsPassAnOpenTransactionWhichThenIsOneTick(t *testing.T) {
+func TestSmallCommitsPassAnOpenTransaction(t *testing.T) {
 	w := ownWorld(t)
 	n := w.current()
 	end := w.openLarge(50_000)
-	n.wantStaged(w.grow(1), 0)
-	n.wantStaged(end(false), 0)
+	n.wantCount(w.grow(1))
+	n.wantCount(end(false))
 	end = w.openLarge(200_000)
-	n.wantStaged(w.grow(1), 0) // it changes the row that the large one goes on to lock
-	n.wantStaged(end(true), 1)
+	n.wantCount(w.grow(1)) // it changes the row that the large one goes on to lock
+	n.wantCount(end(true))
 	n = w.restart(n)
-	n.wantStaged(w.grow(1), 0)
+	n.wantCount(w.grow(1))
 	n.want(0, 0, 0)
 }
 
-func TestNodesThatJoinOrRestartDuringATransactionStageIt(t *testing.T) {
+func TestNodesThatJoinOrRestartDuringATransactionGetIt(t *testing.T) {
 	w := ownWorld(t)
 	restarted, steady := w.current(), w.current()
 	end := w.openLarge(50_000)
@@ -64,7 +63,7 @@ func TestNodesThatJoinOrRestartDuringATransactionStageIt(t *testing.T) {
 	joined := w.current()
 	count := end(true)
 	for _, n := range []*node{restarted, steady, joined} {
-		n.wantStaged(count, 1)
+		n.wantCount(count)
 	}
 	joined.want(0, 0, 1)
 }
@@ -77,12 +76,12 @@ func TestAnOpenTransactionOutlivesItsTailer(t *testing.T) {
 	w.tailers[0].kill()
 	w.addTailer()
 	n.awaitCount(w.grow(1))
-	n.wantStaged(end(true), 1)
+	n.wantCount(end(true))
 	n.want(0, 1, 0)
 }
 
 // Whether or not the stream has all the parts by then, and the node all the pieces.
-func TestAStagedCommitOutlivesItsTailer(t *testing.T) {
+func TestALargeCommitOutlivesItsTailer(t *testing.T) {
 	w := ownWorld(t)
 	w.addTailer()
 	n := w.current()

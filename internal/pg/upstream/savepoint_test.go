@@ -1,0 +1,58 @@
+package upstream
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+)
+
+const jobTables = `create table part (id int primary key) partition by range (id);
+	create table part_0 partition of part for values from (0) to (10);
+	create table part_1 (like part including all);
+	create table scrap (line text); create table report (line text)`
+
+// Postgres learns of the other session's migration in the midst of rows that are rolled back. Were it asked to send open
+// transactions, it would forget the migration together with those rows.
+func TestARollbackToASavepointBesideAMigrationLosesNothing(t *testing.T) {
+	t.Parallel()
+	for migration, write := range map[string]string{
+		"alter table part attach partition part_1 for values from (10) to (20)": "insert into part values (11)",
+		"truncate report": "insert into report values ('failed')",
+	} {
+		t.Run(migration, func(t *testing.T) {
+			t.Parallel()
+			f := followOwnServer(t, true, jobTables, tables("part"))
+			job := f.open("insert into part values (1); savepoint attempt; insert into scrap values ('first')")
+			f.exec(migration)
+			f.catchUp()
+			f.tail.Close()
+			f.goOn(job, "insert into scrap select repeat('x', 200) from generate_series(1, 5000); rollback to attempt")
+			f.goOn(job, write+"; commit")
+			f.wantSameEpoch()
+		})
+	}
+}
+
+// With little memory, Postgres writes each subtransaction to a file, in a time that grows by the square of their number.
+func TestASavepointForEachRowIsDecodedInPostgresOwnMemory(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.exec("create table scrap (n int)", `do $$ begin for i in 1..10000 loop
+		begin insert into scrap values (i); exception when unique_violation then end; end loop; end $$`)
+	f.catchUp()
+	f.awaitSQL("total_bytes > 1e6 from pg_stat_replication_slots where slot_name = " + slotNameSQL)
+	if n := ask[int](f, "select spill_count + stream_count from pg_stat_replication_slots where slot_name = "+slotNameSQL); n > 0 {
+		t.Errorf("Postgres made room %d times", n)
+	}
+}
+
+func TestAnEpochEndsIfAnEarlierReleaseHasReadOpenTransactionsInIt(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.tail.Close()
+	f.awaitSQL("not bool_or(active) from pg_replication_slots")
+	f.exec("insert into t select generate_series(10, 5000)", "set logical_decoding_work_mem = '64kB'",
+		"select from pg_logical_slot_peek_binary_changes("+slotNameSQL+
+			"::name, null, null, 'proto_version', '2', 'streaming', 'true', 'publication_names', 'levada')")
+	f.wantNewEpoch(TailOptions{})
+}

@@ -1,0 +1,80 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Every stream of a slot meets the same commits, so one that cannot be read would stop all sync for ever. Only a new slot
+// starts past it. That costs each node a repair, and never a row.
+
+const (
+	// mostAttempts is how many streams may fail at one commit for a cause that is not known to last.
+	mostAttempts      = 3
+	reasonUndecodable = "a commit cannot be decoded"
+)
+
+// failureStreak counts the failures in a row at one place. Any goroutine may use it.
+type failureStreak struct {
+	mu    sync.Mutex
+	place uint64
+	count int
+}
+
+// repeats counts a failure, and reports whether it was the last of mostAttempts.
+func (s *failureStreak) repeats(place uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.place != place {
+		s.place, s.count = place, 0
+	}
+	s.count++
+	return s.count%mostAttempts == 0
+}
+
+// failedToDecode reports whether Postgres ended a stream for another cause than its connection or an operator's act.
+func failedToDecode(err error) bool {
+	const connectionException, operatorIntervention = "08", "57"
+	code := sqlState(err)
+	return code != "" && !strings.HasPrefix(code, connectionException) && !strings.HasPrefix(code, operatorIntervention)
+}
+
+// streamFailed keeps the next Tail from failing in the same way, if need be by giving up the slot.
+func (t *Tail) streamFailed(ctx context.Context, err error) error {
+	past := &t.db.past
+	switch reason := whyUnreadable(err); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		past.silences.Add(1)
+	case sqlState(err) == undefinedFunction && !past.metText.Swap(true):
+		// An array or a composite type has a binary form even if its parts have none, and Postgres encodes every column.
+		return errors.Join(errNeedsText, err)
+	case reason != "":
+		return t.giveUpSlot(ctx, reason, err)
+	case (failedToDecode(err) || errors.Is(err, errMalformed)) && past.unsent.repeats(past.furthest.Load()):
+		return t.giveUpSlot(ctx, reasonUndecodable, err)
+	}
+	return err
+}
+
+// giveUpSlot has the next Tail make another slot, and returns the error with which this one must end. The DDL poller may
+// call it, so it has its own connection.
+func (t *Tail) giveUpSlot(ctx context.Context, reason string, cause error) error {
+	if t.second {
+		return cause
+	}
+	t.db.log.Warn("giving up the slot", "reason", reason, "error", cause)
+	err := WithConn(ctx, t.db, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"' where id = $1", t.epoch.ID)
+		return err
+	})
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	return errors.Join(fmt.Errorf("%w, since %s", ErrRestart, reason), cause)
+}
