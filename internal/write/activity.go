@@ -62,6 +62,9 @@ const (
 	waitsForPostgres = "a Postgres that did not answer"
 )
 
+// commitWaits has the arms of a CASE over pg_stat_activity for what a commit waits for.
+const commitWaits = `WHEN wait_event = 'SyncRep' THEN 'a synchronous standby' WHEN wait_event ILIKE 'wal%' THEN 'the disk of the WAL'`
+
 // waitsOf returns what the processes of row operations wait for, by their ids, and "" for those that are at work.
 // Reading the disk is work. Writing the WAL is not, since a commit waits there for everybody's.
 func (d *watchdog) waitsOf(ctx context.Context, suspects []*flight) (map[string]string, error) {
@@ -74,8 +77,7 @@ func (d *watchdog) waitsOf(ctx context.Context, suspects []*flight) (map[string]
 		sql = `SELECT pid, CASE
 			WHEN wait_event_type = 'Client' THEN $$` + waitsForNode + `$$
 			WHEN wait_event_type = 'Lock' THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ')
-			WHEN wait_event = 'SyncRep' THEN 'a synchronous standby'
-			WHEN wait_event ILIKE 'wal%' THEN 'the disk of the WAL'
+			` + commitWaits + `
 			END FROM pg_stat_activity WHERE pid IN (` + strings.Join(pids, ",") + ")"
 	}
 	rows, err := d.query(ctx, sql)
@@ -101,8 +103,9 @@ const closeGap = 10 * time.Millisecond
 // pg_stat_activity may hide what the backend's role is doing.
 const claimsSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT n, pid || '/' || virtualtransaction, CASE WHEN pid IN (SELECT pid FROM locks WHERE NOT granted)
-	THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ') END,
-	(SELECT CASE WHEN state = 'active' OR state_change > now() - interval '100 ms' THEN 'busy'
+	THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ')
+	ELSE (SELECT CASE ` + commitWaits + ` END FROM pg_stat_get_activity(pid)) END,
+	(SELECT CASE WHEN wait_event_type = 'Lock' THEN NULL WHEN state = 'active' OR state_change > now() - interval '100 ms' THEN 'busy'
 		WHEN state LIKE 'idle%' THEN 'idle' END FROM pg_stat_get_activity(pid))
 FROM unnest(string_to_array($1, E'\n')) WITH ORDINALITY AS c (client, n)
 JOIN locks ON locktype = 'advisory' AND granted AND classid = x'6c657661'::int::oid AND objsubid = 2
@@ -126,6 +129,12 @@ func (d *watchdog) claimsOf(ctx context.Context, requests []*request) (map[*requ
 		claims[requests[n-1]] = row
 	}
 	return claims, err
+}
+
+// mayBeClaimed reports whether a transaction of a client's write may be open. Any goroutine may call it.
+func (d *watchdog) mayBeClaimed(ctx context.Context, client string) bool {
+	open := statement{sql: "SELECT EXISTS (" + claimsSQL + ")", args: [][]byte{[]byte(client)}}
+	return d.pool.run(ctx, attempt{patient: true, statements: []statement{open}}).verdict != "f"
 }
 
 // lookAtRequests notes whether the backend has claimed each slow request's write, and whether it is kept waiting.

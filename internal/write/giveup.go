@@ -39,15 +39,19 @@ func (f ownFailure) Unwrap() error { return f.error }
 
 // latestStart is when the latest attempt began, of those that have come to an outcome. An attempt that was under way
 // when an outage began says nothing about the time after, so it is the start that counts and not the end.
-type latestStart struct{ atomic.Int64 }
+// It keeps the monotonic reading, so that a clock which is put back makes no old attempt look new.
+type latestStart struct{ atomic.Pointer[time.Time] }
 
 func (l *latestStart) note(began time.Time) {
-	for old := l.Load(); old < began.UnixNano() && !l.CompareAndSwap(old, began.UnixNano()); {
+	for old := l.Load(); (old == nil || old.Before(began)) && !l.CompareAndSwap(old, &began); {
 		old = l.Load()
 	}
 }
 
-func (l *latestStart) after(t time.Time) bool { return l.Load() > t.UnixNano() }
+func (l *latestStart) after(t time.Time) bool {
+	latest := l.Load()
+	return latest != nil && latest.After(t)
+}
 
 // tally is a run of a write's own failures.
 type tally struct {
@@ -207,10 +211,11 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	if f.all == 1 {
 		f.timeoutsBefore = b.timeouts.Load()
 	}
+	atWork := status.InPostgres || err.seen.busy > err.seen.idle
 	if timedOut {
 		b.timeouts.Add(1)
 		f.timeoutsBefore++
-		f.hung = !status.InPostgres && err.seen.busy <= err.seen.idle && !err.seen.hindered()
+		f.hung = !atWork && (err.seen.idle > 0 || !err.seen.hindered())
 	}
 	before := f.claims
 	f.claims = err.seen.claims
@@ -226,12 +231,15 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	case timedOut && f.hung:
 		f.suspect = err.took < 2*probeGap // too short to have been seen at work
 		return fmt.Errorf("%w; it was not seen at work in Postgres, so it may be waiting for another service", err)
-	case timedOut && f.claims.longHolder != before.longHolder:
+	case timedOut && atWork && f.claims.longHolder != before.longHolder:
 		// It has had its full time. A probe might fail, since a few such writes can take all of the backend's connections.
 		f.ranLong = true
 		return tooSlow
 	case unavailable(status.Status), behindItself, err.seen.hindered(), !timedOut && f.all <= unprobedErrors:
 		return err
+	case !atWork && b.watchdog.mayBeClaimed(ctx, t.Client):
+		f.hung = true
+		return fmt.Errorf("%w, while its transaction was open, so a proxy may have stopped waiting for it", err)
 	}
 	switch b.probe(ctx, t, p) {
 	case "done":

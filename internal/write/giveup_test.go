@@ -98,7 +98,7 @@ func TestOneAnswerToAnotherWriteDoesNotMakeAnOutageTheFaultOfThisOne(t *testing.
 	q, _ := f.open(w, "c")
 	q.Submit(&protocol.Write{ID: 1, Mutator: "works"}, personOne)
 	f.until("it has failed", func() bool { return w.retried.Load() > 0 })
-	w.backend.answered.Add(1) // as for a write that committed just before the outage
+	w.backend.answered.note(time.Unix(0, 1)) // as for a write that committed just before the outage
 	f.untilItHasFailedOften(w)
 	b.lostDatabase.Store(false)
 	f.untilLast("c", "1")

@@ -51,6 +51,7 @@ type pending struct {
 	schema func() *row.Schema
 	bytes  int
 
+	queue       *Queue
 	admittedRun *string // its queue's
 
 	manner   sqlgen.Manner // in which its row operations are judged
@@ -82,7 +83,7 @@ func (w *Writer) Open(socket Socket) *Queue {
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
-	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), admittedRun: &q.admittedRun}
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes

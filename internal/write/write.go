@@ -257,6 +257,10 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if rejection := sqlgen.CheckArgs(p.write.Args); rejection != nil {
 			return outcome{rejection: rejection}
 		}
+		if w.history.finished.doubts(p.queue, t.ID-1, t.History) {
+			// The write before it may be lost. The claim would then fail, and pass for one that the backend forgot.
+			return outcome{retry: errOtherHistory}
+		}
 		err := w.history.check(ctx, p.user(), patient)
 		if err == nil {
 			t.Session, err = w.sessionCall(ctx, p, patient)

@@ -42,6 +42,13 @@ function isPostgresError(error: unknown): error is PostgresError {
   return error instanceof Error && "severity" in error && "code" in error && typeof error.code === "string";
 }
 
+/** The statement failed only because an earlier one had. */
+export const followsFailure = (error: unknown) => isPostgresError(error) && error.code === "25P02";
+
+/** The error arose in one of Levada's functions, such as the ledger's trigger, which runs among the app's deferred ones. */
+export const isOfLevada = (error: unknown) =>
+  isPostgresError(error) && /(^|\n)[^"'\n]* levada\.\w+\([^"'\n]*$/.test(error.where ?? "");
+
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
   if (error instanceof TableRewritten) return true;

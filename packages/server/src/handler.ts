@@ -13,6 +13,7 @@ import {
   mayBeStalePlan,
 } from "./failure.ts";
 import { RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
+import { now } from "./helpers.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
@@ -58,6 +59,9 @@ const leftRunningAdvice =
 /** A node keeps only the first 200 characters of a message, and reads only so much of an answer. */
 const longestMessage = 1000;
 
+/** `levada.report` takes no more. */
+const mostResultBytes = 128 << 10;
+
 /** Returns the handler of the nodes' `mutators.url`, for any server that speaks `Request` and `Response`. */
 export function createMutatorHandler<S extends Schema>(
   options: HandlerOptions<S>,
@@ -87,7 +91,7 @@ export function createMutatorHandler<S extends Schema>(
       verdict = await run(false);
     } catch (error) {
       report(error, write);
-      const status = used?.claimed ? statusOf(error, used.connected) : 503;
+      const status = used?.claimed && (!used.blameless || isTimeout(error)) ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
       const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
       return { status, headers, text: "try again" };
@@ -103,7 +107,7 @@ export function createMutatorHandler<S extends Schema>(
   }
 
   const respond: Responder = async (authorization, read) => {
-    const began = Date.now();
+    const began = now();
     if (!sameText(authorization, `Bearer ${options.secret}`)) {
       return { status: 401, text: "the secret is not the one in this backend's options" };
     }
@@ -118,7 +122,7 @@ export function createMutatorHandler<S extends Schema>(
     let answer = first;
     // The node sends again whatever is not answered here.
     for (const [before, text] of (call.more ?? []).entries()) {
-      const next = answer.committed > before && Date.now() - began < longestSeriesMs && readCall(text);
+      const next = answer.committed > before && now() - began < longestSeriesMs && readCall(text);
       const served = next && (await serve(next, deadline));
       if (!served || "status" in served) break;
       answer = { ...served, committed: answer.committed + served.committed };
@@ -169,21 +173,20 @@ async function decide<S extends Schema>(
         return run(plan);
       }
       session.mayHaveRaced = false;
-      const started = Date.now();
+      const started = now();
       const conduct = reputations.hasStrayed(call.mutator) ? undefined : new Conduct();
       const verdict = await attempt(options, call, session, claimed, rewrites, trial, conduct);
       if (conduct && verdict.outcome === "done") reputations.note(call.mutator, conduct.plain);
       if (trial.wanted) return run(plan);
       // The node stops waiting for an answer, and its next request would count the races from 0.
-      const anotherFits = Date.now() - started < deadline - Date.now();
+      const anotherFits = now() - started < deadline - now();
       return verdict.outcome === "rejected" && session.mayHaveRaced && anotherFits && races++ < mostRaces
         ? run(plan)
         : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
       if (!stale && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
-      await session.query("ROLLBACK");
-      session.trouble = undefined;
+      await session.startOver();
       if (stale) {
         session.replans = true;
         return run(plan);
@@ -193,8 +196,8 @@ async function decide<S extends Schema>(
     }
   }
 
-  const began = Date.now();
-  const promising = () => conflict instanceof TableRewritten || Date.now() - began < longestConflictsMs;
+  const began = now();
+  const promising = () => conflict instanceof TableRewritten || now() - began < longestConflictsMs;
   for (let runs = 0; runs < 2 || (runs < mostConflicts && promising()); runs++) {
     const verdict = await run({});
     if (verdict) return verdict;
@@ -223,7 +226,7 @@ async function rehearse<S extends Schema>(options: HandlerOptions<S>, call: Call
   const before = await countsSoFar(session);
   await session.query("SAVEPOINT levada_rehearsal");
   await runMutator(options, call, session, trial)
-    .then(() => session.query("SET CONSTRAINTS ALL IMMEDIATE")) // deferred triggers change rows too
+    .then(() => session.forApp("SET CONSTRAINTS ALL IMMEDIATE")) // deferred triggers change rows too
     .catch(() => {});
   if (session.trouble) throw session.trouble;
   const failed = session.lastError !== undefined;
@@ -278,7 +281,10 @@ async function attempt<S extends Schema>(
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
-    const last = finish(claimed, call.ticket, result && claimed.encoding !== "UTF8" ? inAscii(result) : result);
+    const stored = result && claimed.encoding !== "UTF8" ? inAscii(result) : result;
+    if (stored && new TextEncoder().encode(stored).length > mostResultBytes)
+      throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
+    const last = finish(claimed, call.ticket, stored);
     await rewrites.failAsCommitDid();
     committing = true;
     await rewrites.commit(claimed, last);

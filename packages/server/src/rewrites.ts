@@ -313,15 +313,20 @@ export class Rewrites {
    * If `last` fails unless the written tables are `inert`, nothing is deferred. It reads the catalogue, so the check comes first.
    */
   async commit({ oldest, reads }: Snapshot, last: string, tables?: "inert"): Promise<void> {
-    if (!this.#possible) return void (await this.#session.query(`${last}; COMMIT`));
+    if (!this.#possible) {
+      await this.#session.query(last);
+      return void (await this.#session.forApp("COMMIT"));
+    }
     const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
     const check = `SELECT pg_catalog.ts_stat(${longLiteral(search)})
       WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
-    const atCommit = `${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}; COMMIT; CLOSE levada_check`;
-    await this.#session.query(tables ? `${check}; ${last}; COMMIT` : atCommit).catch((error: SearchError) => {
+    if (!tables) await this.#session.query(`${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}`);
+    // A COMMIT that fails late leaves the cursor, which the connection's next `levada.claim` closes.
+    const commit = tables ? `${check}; ${last}; COMMIT` : "COMMIT; CLOSE levada_check";
+    await this.#session.forApp(commit).catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));
-      if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.trouble ??= error;
+      if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.fail(error);
       throw error;
     });
   }
@@ -332,7 +337,7 @@ export class Rewrites {
    */
   async failAsCommitDid(): Promise<void> {
     if (!this.#commitError) return;
-    await this.#session.query("SAVEPOINT levada_deferred; SET CONSTRAINTS ALL IMMEDIATE").catch((error) => {
+    await this.#session.forApp("SAVEPOINT levada_deferred; SET CONSTRAINTS ALL IMMEDIATE").catch((error) => {
       if (this.#session.trouble || codeOf(error) === codeOf(this.#commitError)) throw error;
     });
     await this.#ask("ROLLBACK TO levada_deferred; RELEASE levada_deferred");
@@ -423,12 +428,8 @@ export class Rewrites {
     if (found[0]) throw new TableRewritten(`${found[0].name} was altered while the mutator ran`);
   }
 
-  /** Gives the rows of the last statement. A failure here is never the write's. */
+  /** Gives the rows of the last statement. */
   async #ask(text: string): Promise<QueryResult["rows"]> {
-    try {
-      return [await this.#session.query(text)].flat().at(-1)!.rows;
-    } catch (error) {
-      throw (this.#session.trouble ??= error);
-    }
+    return [await this.#session.query(text)].flat().at(-1)!.rows;
   }
 }

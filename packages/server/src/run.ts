@@ -61,7 +61,7 @@ export async function inSession<T>(
   try {
     const session = await Promise.race([opening, late]);
     started = true;
-    const result = await Promise.race([work(session, restart), late]);
+    const result = await Promise.race([work(session, () => (restart(), session.restartClock())), late]);
     clean = true;
     return result;
   } catch (error) {

@@ -1,5 +1,6 @@
 /** One borrowed connection, for one write. */
-import { isMomentary, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
+import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
+import { now } from "./helpers.ts";
 
 export interface QueryResult {
   readonly command: string;
@@ -30,10 +31,15 @@ export interface Pool {
 /** A borrowed connection that breaks ends the process unless someone listens. Its statements fail all the same. */
 const ignore = () => {};
 
-/** Runs statements in the order in which they were asked for, and none once the connection has been given back. */
+/**
+ * Runs statements in the order in which they were asked for, and none once the connection has been given back.
+ * Only a statement that goes through `forApp` can reject the write. The failure of any other is `trouble`, and the write waits.
+ */
 export class Session {
   /** The first error that makes this attempt worthless, whether or not the mutator caught it. */
   trouble: unknown;
+  /** That trouble is of one of Levada's own statements, so it never counts against the write. */
+  blameless = false;
   /** The error that last aborted the transaction. */
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
@@ -46,7 +52,7 @@ export class Session {
   mayHaveRaced = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
-  readonly #began = Date.now();
+  #began = now();
   /** The time that the statements which have ended took, and when the one that is running began. */
   #busyMs = 0;
   #busySince: number | undefined;
@@ -59,34 +65,62 @@ export class Session {
     connection.on("error", this.#lost);
   }
 
-  query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
-    const result = this.#queue.then(() => this.#run(query, values));
+  /** Runs a statement of Levada's own. */
+  query(query: string, values?: unknown[]): Promise<QueryResult> {
+    return this.#inTurn(() => this.#run(query, values, true));
+  }
+
+  /** Runs a statement that the mutator has asked for, or one that sets off the app's deferred constraints. */
+  forApp(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
+    return this.#inTurn(() => this.#run(query, values, false));
+  }
+
+  /** Notes a failure of Levada's own, and returns the error for which the write waits. */
+  fail(error: unknown): unknown {
+    this.blameless ||= this.trouble === undefined;
+    return (this.trouble ??= error);
+  }
+
+  /** Ends the transaction, so that the write can run again. */
+  async startOver(): Promise<void> {
+    await this.query("ROLLBACK");
+    [this.trouble, this.blameless] = [undefined, false];
+  }
+
+  #inTurn(run: () => Promise<QueryResult>): Promise<QueryResult> {
+    const result = this.#queue.then(run);
     this.#queue = result.catch(ignore);
     return result;
   }
 
-  async #run(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
+  async #run(query: string | QueryConfig, values: unknown[] | undefined, own: boolean): Promise<QueryResult> {
     if (!this.#connection) throw new RetryLater("the transaction has ended");
-    this.#busySince = Date.now();
+    this.#busySince = now();
     try {
       const result = await this.#connection.query(query, values);
       this.lastError = undefined;
       return result;
     } catch (error) {
       this.lastError ??= error;
+      if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);
       this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;
     } finally {
-      this.#busyMs += Date.now() - this.#busySince;
+      this.#busyMs += now() - this.#busySince;
       this.#busySince = undefined;
     }
   }
 
+  /** The mutator begins. The time before, as that of a wait for the claim, is not its own. */
+  restartClock(): void {
+    [this.#began, this.#busyMs] = [now(), 0];
+  }
+
   /** Most of the time so far went to statements, and not to whatever else the mutator waits for. */
   get mostlyBusy(): boolean {
-    const now = Date.now();
-    return 2 * (this.#busyMs + now - (this.#busySince ?? now)) > now - this.#began;
+    const at = now();
+    return 2 * (this.#busyMs + at - (this.#busySince ?? at)) > at - this.#began;
   }
 
   /** Only a connection that is known to be outside a transaction may be used again. */

@@ -28,7 +28,8 @@ const seenBy = new WeakMap<Pool, { readonly types: unknown; readonly since: numb
 
 /** Throws for a connection that may be older than the types, but only once: a pooler may keep its session open. */
 export async function expectFresh(pool: Pool, session: Session): Promise<void> {
-  const answer = await session.query(question, patterns).catch(() => undefined); // the role may lack a privilege
+  const answer = await session.forApp(question, patterns).catch(() => undefined); // the role may lack a privilege
+  if (session.trouble) throw session.trouble;
   const { types, now, began } = answer?.rows[0] ?? {};
   if (!types || !began) return;
   if (seenBy.get(pool)?.types !== types) seenBy.set(pool, { types, since: Number(now), closed: new Set() });

@@ -109,7 +109,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** Runs a statement that was made from the schema. */
   async #generated({ text, values }: Statement): Promise<QueryResult> {
     try {
-      return await this.#session.query(text, values);
+      return await this.#session.forApp(text, values);
     } catch (error) {
       this.#session.trouble ??= lacksArbiter(error) ? error : outOfStep(error);
       throw error;
@@ -180,7 +180,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     for (const command of split(config.text)) {
       // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
       const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
-      const send = () => this.#session.query(unnamed, values);
+      const send = () => this.#session.forApp(unnamed, values);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
       try {
@@ -195,7 +195,7 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** Stands in for a statement that would begin or end a transaction, and returns false for any other. */
   async #nests({ kind, words }: Command, borrower: Borrower | undefined): Promise<boolean> {
-    const send = (text: string) => this.#session.query(text);
+    const send = (text: string) => this.#session.forApp(text);
     if (kind === "prepare") throw (this.#doom ??= new TypeError("a mutator cannot prepare its transaction"));
     if (kind === "begin" || kind === "configure") {
       const asked = isolationLevels.findLast((level) => words.includes(level)) ?? this.isolation;
@@ -218,7 +218,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   async #finishRollback(): Promise<void> {
     const name = this.#rolledBack;
     this.#rolledBack = undefined;
-    if (name) await this.#session.query(`ROLLBACK TO ${name}; RELEASE ${name}`);
+    if (name) await this.#session.forApp(`ROLLBACK TO ${name}; RELEASE ${name}`);
   }
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
