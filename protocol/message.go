@@ -110,6 +110,8 @@ type Write struct {
 	// Origin identifies a write that has waited on the device, and so may come from a backup under another id. It is
 	// "RUN.NUMBER": a random name for the run of the app that made it, and a number that rises in that run.
 	Origin string `json:"origin,omitempty"`
+	// Run is the RUN of the write's origin, whether or not that is sent. See Ledger.Runs.
+	Run string `json:"run,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in
 	// which its mutator can make ids.
 	Block  int64    `json:"block,omitempty"`

@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 )
 
 // Patch takes a replica from one position to the next, all or nothing.
@@ -89,8 +88,9 @@ func (p *Patch) Append(dst []byte) []byte {
 	}
 	if p.Ledger != nil {
 		dst = binary.AppendUvarint(dst, p.Ledger.Last)
-		dst = binary.AppendUvarint(dst, uint64(len(p.Ledger.Rejected)+len(p.Ledger.Results)))
-		for _, r := range slices.Concat(p.Ledger.Rejected, p.Ledger.Results) {
+		entries := p.Ledger.entries()
+		dst = binary.AppendUvarint(dst, uint64(len(entries)))
+		for _, r := range entries {
 			dst = appendReason(binary.AppendUvarint(dst, r.ID), r.Code, r.Message)
 		}
 	}

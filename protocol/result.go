@@ -17,6 +17,7 @@ type Ledger struct {
 	Last     uint64
 	Rejected []Rejection
 	Results  []Rejection // with the code Saved, for the saved writes that have something to tell
+	Runs     Runs
 }
 
 // Rejection says why a write was not applied. The ledger in Postgres holds a JSON list of these.
@@ -46,9 +47,19 @@ func (l *Ledger) AddEntries(list []byte) error {
 func (l *Ledger) add(entry Rejection) {
 	if entry.Code == Saved {
 		l.Results = append(l.Results, entry)
+	} else if entry.Code == runsCode {
+		l.Runs = Runs(entry.Message)
 	} else {
 		l.Rejected = append(l.Rejected, entry)
 	}
+}
+
+func (l *Ledger) entries() []Rejection {
+	entries := slices.Concat(l.Rejected, l.Results)
+	if l.Runs != "" {
+		entries = append(entries, Rejection{Code: runsCode, Message: string(l.Runs)})
+	}
+	return entries
 }
 
 // Outcome returns the result of a settled write, or why it was rejected.

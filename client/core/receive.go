@@ -117,8 +117,9 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.queries.recompile()
 	}
 	c.queries.receiveStates(p)
-	if p.Ledger != nil {
-		c.writes.settle(c.client, p.Ledger)
+	if p.Ledger != nil && c.writes.settle(c.client, p.Ledger) {
+		c.renumber()
+		c.driver.link.Reconnect(c.driver.now, errCopied)
 	}
 	c.writes.unshown = true
 	c.driver.out.Save, c.driver.out.Applied = true, append(c.driver.out.Applied, Applied{p, c.position})

@@ -201,28 +201,13 @@ func (ws *writes) send() {
 			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
 		ws.driver.send(&protocol.Write{
-			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin,
+			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {
 		ws.sentEver, ws.driver.out.Save = ws.sentHere, true
 	}
-}
-
-func (ws *writes) settle(client string, ledger *protocol.Ledger) {
-	if ledger.Last <= ws.settled {
-		return
-	}
-	if ledger.Last-ws.settled > uint64(ws.sentEver) {
-		// Something else wrote under this client's id, so the ledger's ids need not be those of these writes. But it may have
-		// been this client, since the state was saved, and then with these very writes.
-		doubtful := max(ws.sentEver, int(min(uint64(ws.restored), ledger.Last-ws.settled)))
-		ws.finish(client, doubtful, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
-		ws.settled = ledger.Last
-		return
-	}
-	ws.finish(client, int(ledger.Last-ws.settled), ledger, nil)
 }
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
@@ -282,6 +267,12 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		// Without LostFrom the ledger vouches for nothing. With it, the next welcome speaks for the former ids.
 		return reason.LostFrom > 0 && (former != "" || write < reason.LostFrom)
 	})
+	c.renumber()
+}
+
+// renumber gives up the client's id, and leaves all the pending writes to the next.
+func (c *Core) renumber() {
+	ws := &c.writes
 	ws.giveUp(c.client)
 	for i := range ws.pending {
 		ws.pending[i].prompt, ws.pending[i].Recalled = false, false

@@ -185,7 +185,12 @@ func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
 	h.write(`{"delete": "note", "row": {"id": 1}}`)
 	h.patch(first(ledger(4)), nil)
 	h.settled("[]")
-	h.sent("write 5 settled 4")
+	h.client = "c2"
+	if hello := h.connect(); hello.Client != "" {
+		t.Fatalf("it keeps the id %s", hello.Client)
+	}
+	h.patch(first(ledger(0)), nil)
+	h.sent("write 1 settled 0")
 }
 
 func TestJSONForWhichANodeWouldCloseTheSocketIsRefused(t *testing.T) {

@@ -126,6 +126,7 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 	for i, p := range b.writes {
 		t := b.ticket
 		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
+		t.RunBefore = p.runBefore
 		var err error
 		if t.Session, err = w.sessionCall(ctx, p, false); err != nil {
 			break

@@ -43,6 +43,7 @@ func Script() (script string) {
 func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
+		"{{most_runs}}", strconv.Itoa(protocol.MaxRuns),
 		"{{longest_days}}", strconv.Itoa(ledger.LongestDays),
 		"{{most_written}}", strconv.Itoa(sqlgen.MaxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),

@@ -43,6 +43,9 @@ type Queue struct {
 	cancel  context.CancelFunc // set while a goroutine is running the writes
 	full    bool
 	closed  bool
+
+	lastID  uint64 // of the write that was submitted last
+	lastRun string
 }
 
 type pending struct {
@@ -53,6 +56,7 @@ type pending struct {
 
 	queue       *Queue
 	admittedRun *string // its queue's
+	runBefore   string  // as in its ticket
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
@@ -93,6 +97,10 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	if q.closed || q.full {
 		return
 	}
+	if write.ID == q.lastID+1 {
+		p.runBefore = q.lastRun
+	}
+	q.lastID, q.lastRun = write.ID, ledger.RunOf(write)
 	q.waiting, q.bytes, q.settled = append(q.waiting, p), q.bytes+p.bytes, max(q.settled, write.Settled)
 	q.writer.queued.Add(1)
 	q.writer.queuedBytes.Add(int64(p.bytes))
@@ -106,7 +114,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write holds.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	n := len(write.Origin) + len(write.Run) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
 	}
@@ -183,7 +191,7 @@ func (q *Queue) next() (*batch, *protocol.Error) {
 		}
 		return nil, nil
 	}
-	t := q.writer.ticketOf(q.socket, q.waiting[0].write)
+	t := q.writer.ticketOf(q.socket, q.waiting[0])
 	t.Settled = max(t.Settled, min(q.settled, t.ID-1)) // which keeps the ledger's row short while a long queue drains
 	b := newBatch(t, q.waiting, int(q.reach))
 	q.drop(1)
@@ -234,7 +242,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
 	history := q.writer.pool.history()
-	refusal := q.writer.settle(ctx, q.writer.ticketOf(q.socket, p.write), p)
+	refusal := q.writer.settle(ctx, q.writer.ticketOf(q.socket, p), p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, p.write.Settled)
 	}
@@ -247,9 +255,9 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	return refusal
 }
 
-func (w *Writer) ticketOf(s Socket, write *protocol.Write) ticket {
-	t := w.ticket(s, write.ID, write.Settled)
-	t.Origin = ledger.OriginOf(write)
+func (w *Writer) ticketOf(s Socket, p pending) ticket {
+	t := w.ticket(s, p.write.ID, p.write.Settled)
+	t.Origin, t.Run, t.RunBefore = ledger.OriginOf(p.write), ledger.RunOf(p.write), p.runBefore
 	return t
 }
 

@@ -32,6 +32,9 @@ type Ticket struct {
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Session     []byte // the argument of levada.has_session, or nil
 
+	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
+	Run, RunBefore string
+
 	More       uint64 // writes after ID for which it also stands
 	LastNumber uint64 // in the origins of those, or 0
 
@@ -51,8 +54,8 @@ const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bi
 	THEN '` + VerdictStale + `' ELSE `
 
 const (
-	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12) END"
-	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6) END"
+	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13) END"
+	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7) END"
 )
 
 // ErrRestored rejects a write whose origin has been settled before.
@@ -64,6 +67,13 @@ var wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
 // OriginOf returns a write's origin, or "" for a damaged one, which must not stop the client for good.
 func OriginOf(write *protocol.Write) string { return wellFormedOrigin.FindString(write.Origin) }
 
+var wellFormedRun = regexp.MustCompile(`^\w{1,16}$`)
+
+// RunOf is OriginOf for a write's run.
+func RunOf(write *protocol.Write) string { return wellFormedRun.FindString(write.Run) }
+
+func (t Ticket) runs() string { return t.RunBefore + "." + t.Run }
+
 // OwnerOf names a user in the ledger and in tickets, with a text of fixed length that needs no escaping.
 func OwnerOf(user string) string {
 	sum := sha256.Sum256([]byte(user))
@@ -73,7 +83,9 @@ func OwnerOf(user string) string {
 // String is the form that levada.claim reads.
 func (t Ticket) String() string {
 	whose := t.Owner
-	if t.Origin != "" {
+	if t.Run != "" || t.RunBefore != "" {
+		whose += "/" + t.Origin + "/" + t.runs()
+	} else if t.Origin != "" {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
@@ -95,7 +107,7 @@ func (t Ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		t.Applied, decimal(t.Ledger), []byte(t.Origin), []byte(t.Client), decimal(t.ID), decimal(t.Settled),
 		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, []byte(t.Owner), decimal(t.MostRows),
-		decimal(t.More), decimal(t.LastNumber),
+		decimal(t.More), decimal(t.LastNumber), []byte(t.runs()),
 	}
 }
 
@@ -104,7 +116,7 @@ func (t *Ticket) Add(write *protocol.Write) bool {
 	origin := OriginOf(write)
 	run, number := SplitOrigin(origin)
 	own, first := SplitOrigin(t.Origin)
-	if write.ID != t.ID+t.More+1 || write.ID > math.MaxInt64 || write.Settled >= t.ID ||
+	if write.ID != t.ID+t.More+1 || write.ID > math.MaxInt64 || write.Settled >= t.ID || RunOf(write) != t.Run ||
 		origin != "" && (run != own || number <= max(first, t.LastNumber)) {
 		return false
 	}
@@ -124,9 +136,11 @@ func (t Ticket) MayShare() bool { return t.ID > 1 && t.Origin == "" }
 
 // ClaimAll is Claim for several clients at once, under the first one's configuration and ledger. It does not say which failed.
 func ClaimAll(tickets []Ticket) Statement {
-	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil}
+	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil}
 	for _, t := range tickets {
-		for i, element := range [][]byte{strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled)} {
+		for i, element := range [][]byte{
+			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.runs()),
+		} {
 			args[2+i] = append(append(args[2+i], ','), element...)
 		}
 	}

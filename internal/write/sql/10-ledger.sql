@@ -93,6 +93,36 @@ BEGIN
     || unseen || coalesce(rejection, '[]');
 END $$;
 
+-- Copies of a device's storage share a client id. So that they can tell their writes apart, a first entry with the id 0 names
+-- the runs of the app that made the writes, as protocol.Runs describes. A claim's "runs" are "BEFORE.OWN": the run of the write
+-- that its client sent before it, and its own. Either may be empty.
+-- follows says whether the ledger's last write can be the one that the client sent before.
+CREATE OR REPLACE FUNCTION levada.follows(entries jsonb, runs text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN split_part(runs, '.', 1) = '' OR entries->0->>'code' IS DISTINCT FROM 'runs'
+  OR split_part(entries->0->>'message', ' ', 1) IN (split_part(runs, '.', 1), '-');
+
+-- next_list is next_entries for a column that may begin with that entry, and for the write after the id "reached".
+CREATE OR REPLACE FUNCTION levada.next_list(entries jsonb, settled bigint, rejection jsonb, runs text, reached bigint)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  own   CONSTANT text := coalesce(nullif(split_part(runs, '.', 2), ''), '-');
+  head  jsonb := '[]';
+  named text := '-';
+BEGIN
+  IF entries->0->>'code' = 'runs' THEN
+    head := jsonb_build_array(entries->0);
+    named := entries->0->>'message';
+    entries := entries - 0;
+  END IF;
+  IF own <> split_part(named, ' ', 1) THEN
+    head := jsonb_build_array(jsonb_build_object('id', 0, 'code', 'runs', 'message', array_to_string(own || ARRAY(
+      SELECT CASE place WHEN 1 THEN concat(run, ':', reached) ELSE run END
+      FROM unnest(string_to_array(named, ' ')) WITH ORDINALITY AS earlier (run, place)
+      WHERE reached > 0 AND split_part(run, ':', 1) <> own ORDER BY place LIMIT {{most_runs}} - 1), ' ')));
+  END IF;
+  RETURN head || CASE WHEN entries = '[]' AND rejection IS NULL THEN entries ELSE levada.next_entries(entries, settled, rejection) END;
+END $$;
+
 CREATE OR REPLACE FUNCTION levada.commit_durably() RETURNS text LANGUAGE sql
 RETURN CASE WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN set_config('synchronous_commit', 'on', true) END;
 
@@ -100,8 +130,9 @@ RETURN CASE WHEN current_setting('synchronous_commit') NOT IN ('on', 'remote_app
 -- why not. A row is never touched before its id's time of issue, whatever the clocks say.
 -- The UPDATE tests "last" under the row's lock, so of all who race for one id exactly one wins.
 DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, jsonb, text, int);
+DROP FUNCTION IF EXISTS levada.advance(text, bigint, bigint, bigint, bigint, jsonb, text, int);
 CREATE OR REPLACE FUNCTION levada.advance(
-  who text, id bigint, upto bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
+  who text, id bigint, upto bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int, runs text = '')
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   reached bigint;
@@ -116,9 +147,9 @@ BEGIN
 
   UPDATE levada.ledger
   SET last = upto, touched = greatest(touched, now()),
-      rejected = CASE WHEN rejected = '[]' AND rejection IS NULL THEN rejected ELSE levada.next_entries(rejected, settled, rejection) END
-  WHERE client = who AND last = id - 1 AND NOT retired
-    AND (rejected = '[]' OR levada.next_entries(rejected, settled, rejection) IS NOT NULL);
+      rejected = levada.next_list(rejected, settled, rejection, runs, last)
+  WHERE client = who AND last = id - 1 AND NOT retired AND levada.follows(rejected, runs)
+    AND (coalesce(rejected->-1->>'code' = 'runs', rejected = '[]') OR levada.next_list(rejected, settled, rejection, runs, last) IS NOT NULL);
   IF FOUND THEN
     RETURN 'ok';
   END IF;
@@ -127,7 +158,7 @@ BEGIN
   SELECT levada.forgotten(issued, whose), (SELECT last FROM levada.ledger WHERE client = who) INTO expired, reached;
   IF id = 1 AND reached IS NULL AND NOT expired THEN
     INSERT INTO levada.ledger (client, last, rejected, touched, owner)
-    VALUES (who, upto, '[]' || coalesce(rejection, '[]'::jsonb), greatest(to_timestamp(issued), now()), whose)
+    VALUES (who, upto, levada.next_list('[]', 0, NULL, runs, 0) || coalesce(rejection, '[]'), greatest(to_timestamp(issued), now()), whose)
     ON CONFLICT DO NOTHING;
     IF FOUND THEN
       IF most_rows > 0 THEN
@@ -153,7 +184,7 @@ BEGIN
     WHEN reached IS NULL AND expired THEN 'client_expired'
     WHEN id <= reached THEN 'repeat'
     WHEN settled > coalesce(reached, 0) OR (SELECT retired FROM levada.ledger WHERE client = who) THEN 'ledger_behind'
-    WHEN id = reached + 1 THEN 'unacknowledged'
+    WHEN id = reached + 1 AND (SELECT levada.follows(rejected, runs) FROM levada.ledger WHERE client = who) THEN 'unacknowledged'
     ELSE 'write_gap'
   END;
 END $$;
@@ -200,8 +231,9 @@ END $$;
 -- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
 -- It also claims so many more writes, of which those that have an origin are of the same run, and end at last_number.
 DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int);
+DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int, int, bigint);
 CREATE OR REPLACE FUNCTION levada.advance_from(origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb,
-  whose text, most_rows int, more int = 0, last_number bigint = 0)
+  whose text, most_rows int, more int = 0, last_number bigint = 0, runs text = '')
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   maker   CONSTANT text := split_part(origin, '.', 1);
@@ -223,7 +255,7 @@ BEGIN
   ELSIF number <= reached THEN
     rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
   END IF;
-  verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows);
+  verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows, runs);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
     PERFORM levada.expect_tables(may_be_gone => true);
   END IF;
@@ -244,7 +276,8 @@ RETURN concat(set_config('lock_timeout', '20ms', true), set_config('statement_ti
   set_config('levada.longest_row', '{{longest_shared_row}}', true));
 
 -- advance_all claims the writes from ids to uptos of several clients, which have rows. None of them has an origin.
-CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[]) RETURNS text
+DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[]);
+CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[], runs text[] = '{}') RETURNS text
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
   advanced int;
@@ -258,9 +291,10 @@ BEGIN
     END IF;
   END LOOP;
   UPDATE levada.ledger
-  SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = CASE WHEN rejected = '[]'
-    THEN rejected ELSE levada.next_entries(rejected, settleds[array_position(whos, client)], NULL) END
-  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired; -- it fails for a NULL of next_entries
+  SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = levada.next_list(
+    rejected, settleds[array_position(whos, client)], NULL, runs[array_position(whos, client)], last) -- it fails for a NULL
+  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired
+    AND levada.follows(rejected, coalesce(runs[array_position(whos, client)], ''));
   GET DIAGNOSTICS advanced = ROW_COUNT;
   RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
 END $$;

@@ -1,4 +1,4 @@
--- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin and client.
+-- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
@@ -10,7 +10,7 @@ BEGIN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
   END IF;
   RETURN ARRAY[parts[1], parts[2], parts[3], whose[1], whose[2], whose[3],
-    array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':')];
+    array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':'), coalesce(whose[4], '')];
 END $$;
 
 -- together returns the JSON of a ticket that stands for several writes, and otherwise NULL.
@@ -59,7 +59,7 @@ BEGIN
   unused := set_config('levada.mutating', 'on', true); -- for the ledger's trigger
   parts := levada.read_ticket(ticket);
   IF 'ok' <> levada.advance_from(
-    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int)
+    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int, runs => parts[8])
   THEN
     RETURN false;
   END IF;

@@ -147,3 +147,51 @@ test("a device with a slow clock may queue writes, and its backup repeats none",
   await rig.saved("UPDATE levada.ledger SET retired = true");
   expect(await saved(backup)).toEqual(all);
 });
+
+async function copies() {
+  const rig = await startRig({ sql: "CREATE TABLE note (id bigserial PRIMARY KEY, body text);", more: ["note"] });
+  onTestFinished(() => rig.stop());
+  const network = { loses: "\0" };
+  class Socket extends WebSocket {
+    override send(frame: string) {
+      if (!frame.includes(network.loses)) super.send(frame);
+    }
+  }
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket: Socket, connectOnServer: true };
+  const load = (db: InstanceType<typeof DatabaseSync>) => {
+    const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
+    const client = createClient({ ...options, schema, storage, log() {} });
+    onTestFinished(() => void client.close());
+    return client;
+  };
+  const db = new DatabaseSync(":memory:");
+  const client = load(db);
+  await client.insert("note", { body: "before" }).outcome;
+  return { rig, network, client, backup: copyOf(db), load };
+}
+
+test("a write is not taken for saved because a copy of the device has used its id", async () => {
+  const { rig, network, client: phone, backup, load } = await copies();
+  network.loses = "the phone's";
+  const insert = phone.insert("note", { body: "the phone's" });
+  await insert.queued;
+  phone.setOffline(true);
+  const tablet = load(backup);
+  await tablet.insert("note", { body: "the tablet's" }).outcome;
+  await tablet.close();
+
+  network.loses = "\0";
+  phone.setOffline(false);
+  expect(await insert.outcome).toEqual({ status: "saved", id: 3n });
+  expect(await rig.saved("SELECT body FROM note ORDER BY id")).toEqual(["before", "the tablet's", "the phone's"]);
+});
+
+test("what a restored device writes before it connects is saved", async () => {
+  const { rig, client, backup, load } = await copies();
+  for (const body of ["a", "b"]) await client.insert("note", { body }).outcome;
+  await client.close();
+  const restored = load(backup);
+  const writes = ["c", "d", "e"].map((body) => restored.insert("note", { body }).outcome);
+  expect((await Promise.all(writes)).map(({ status }) => status)).toEqual(["saved", "saved", "saved"]);
+  expect(await rig.saved("SELECT body FROM note ORDER BY id")).toEqual(["before", ..."abcde"]);
+});

@@ -278,5 +278,8 @@ test("a backup's queued insert does not take the result of another write that ha
     await online.close();
     failures.push(failed.map(({ code }) => code));
   }
-  expect(failures).toEqual([[], ["storage", "missing_id"]]);
+  expect(failures).toEqual([[], []]);
+  const parents = await rig.saved("SELECT 'see ' || id FROM note WHERE name = 'parent' ORDER BY id DESC LIMIT 2");
+  expect(parents).toHaveLength(2);
+  expect(await lastNote()).toEqual([parents[0]]);
 });

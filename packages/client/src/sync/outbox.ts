@@ -22,6 +22,7 @@ import type { PendingWrite } from "../view/screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
+import { authorOf, runOfName } from "./runs.ts";
 import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
 import { fromText } from "../replica/bytes.ts";
 import { BLOCKS_KEPT, MAX_IN_FLIGHT, MAX_MESSAGE_BYTES } from "./limits.ts";
@@ -37,6 +38,8 @@ const missingId: Problem = {
 };
 
 const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
+
+const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
@@ -144,6 +147,26 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     keepIds(before);
   }
 
+  function hasResult({ entries }: Ledger, number: number): boolean {
+    const [entry, name] = [entries.get(number - state.offset), writeAt(number)?.body.name];
+    return !!entry && !!name && name === originOf(entry);
+  }
+
+  /** The numbers of the last write that the ledger has, and of the last that it may have and that cannot be sent again. */
+  function inLedger(ledger: Ledger): [number, number] {
+    let [own, doubtful] = [state.settled, state.settled];
+    for (let number = own + 1; number <= Math.min(ledger.last + state.offset, writes.last()); number++) {
+      const name = writeAt(number)?.body.name;
+      const author = authorOf(ledger, number - state.offset, name);
+      if (author === "own" || hasResult(ledger, number)) own = doubtful = number;
+      else if (author !== "other" && doubtful === number - 1 && (number <= state.sent || !name)) {
+        if (author === "unnamed" && own === doubtful) own++;
+        doubtful++;
+      }
+    }
+    return [own, doubtful];
+  }
+
   const outbox = {
     /** Not yet stored, by number. */
     outcomes: new Map<number, Settlement>(),
@@ -200,7 +223,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
         const waited = sentAs !== stored.client && writes.onDevice;
         const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
-        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}`;
+        const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
+        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}`;
         const tail = (body || standIn(LACKS_ID)).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
         const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
@@ -212,27 +236,30 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       return messages;
     },
 
-    settle({ last, entries }: Ledger): void {
+    /**
+     * Returns false if a copy of the storage has written under the client's id. The writes that are still pending can
+     * then go to a new id: the ledger lacks them, or else they were sent with their origins.
+     */
+    settle(ledger: Ledger): boolean {
+      const { last, entries } = ledger;
       const [before, reached] = [state.settled, last + state.offset];
+      const [own, doubtful] = inLedger(ledger);
       // The ledger drops entries once they are acknowledged, which a state that came from a backup does not remember.
       const dropped = Math.max(...[...entries].map(([id, { code }]) => (code === "restored" ? id : 0)));
-      while (state.settled < Math.min(reached, state.sent)) {
+      while (state.settled < Math.min(own, state.sent)) {
         const id = ++state.settled - state.offset;
         const entry = entries.get(id) ?? (id < dropped && restored);
         if (entry) outbox.outcomes.set(state.settled, outcomeOf(state.settled, entry));
       }
       keepIds(before);
       if (state.settled >= (state.lost?.upTo ?? Infinity)) state.lost = undefined;
-      if (reached <= state.settled) return;
-      // The ledger has ids that this state never sent. They may have gone to these writes, or to others. Only a result can
-      // say which: a run whose storage had failed sent its writes with their origins.
-      for (const [id, entry] of entries) {
-        const number = id + state.offset;
-        const name = number > state.settled && writeAt(number)?.body.name;
-        if (name && name === originOf(entry)) outbox.outcomes.set(number, outcomeOf(number, entry));
+      // A run whose storage had failed sent writes without marking them, and with their origins.
+      for (let number = state.settled + 1; number <= doubtful; number++) {
+        if (hasResult(ledger, number))
+          outbox.outcomes.set(number, outcomeOf(number, entries.get(number - state.offset)!));
       }
-      abandon(reached, { code: "storage", message: "the stored state was out of date" });
-      state.offset = state.settled - last;
+      if (doubtful > state.settled) abandon(doubtful, outOfDate);
+      return own >= reached;
     },
 
     /** The ids that the client has given up, and whose inserts it still relies on. */

@@ -27,7 +27,7 @@ export interface Patch {
 
 export interface Ledger {
   readonly last: number;
-  /** By id: why a write was rejected, or under the code `saved`, its result in JSON. */
+  /** By id: why a write was rejected, or under the code `saved`, its result in JSON. Id 0 has the runs. */
   readonly entries: ReadonlyMap<number, Problem>;
 }
 

@@ -348,7 +348,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       offered.answered = true;
     }
     queries.receive(patch);
-    if (patch.ledger) outbox.settle(patch.ledger);
+    if (patch.ledger && !outbox.settle(patch.ledger)) {
+      newGroup();
+      link.hangUp(undefined);
+    }
     touch();
     unstoredBytes += bytes;
     if (unstoredBytes > MAX_UNSTORED_BYTES) link.hangUp({ code: "slow", message: "storage is behind" });

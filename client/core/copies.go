@@ -1,0 +1,43 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A saved state may be a backup, or have a copy that is in use elsewhere. The ledger's ids may then be those of other writes.
+
+var errCopied = errors.New("another copy of this client's saved state has written under its id")
+
+func (w *pendingWrite) run() string {
+	run, _, _ := strings.Cut(w.Origin, ".")
+	return run
+}
+
+// settle finishes the pending writes that the ledger has, or may have. It reports whether the ledger has others too. The
+// client then needs a new id, under which the rest can be sent: a write that a copy has sent is known by its origin.
+func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
+	if ledger.Last <= ws.settled {
+		return false
+	}
+	ahead := ledger.Last-ws.settled > uint64(ws.sentEver)
+	own, doubtful := 0, 0
+	for i := range int(min(ledger.Last-ws.settled, uint64(len(ws.pending)))) {
+		w, sent := &ws.pending[i], i < ws.sentEver
+		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.run()); {
+		case author == protocol.ThisRun, author == protocol.Unnamed && !ahead && own == i:
+			own, doubtful = min(i+1, ws.sentEver), i+1
+		case author != protocol.AnotherRun && doubtful == i && (sent || w.Origin == "" && i < ws.restored):
+			doubtful++
+		}
+	}
+	copied = ws.settled+uint64(own) < ledger.Last
+	ws.finish(client, own, ledger, nil)
+	if copied {
+		ws.finish(client, doubtful-own, nil, fmt.Errorf("%w: %w", ErrUnknown, errCopied))
+	}
+	return copied
+}

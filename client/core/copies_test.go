@@ -1,0 +1,45 @@
+package core
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestOnlyTheWritesOfItsOwnRunAreSettledByTheirIDs(t *testing.T) {
+	for _, c := range []struct {
+		last           uint64
+		runs           string
+		saved, unknown int
+		keepsID        bool
+	}{
+		{last: 2, runs: "OWN", saved: 2, keepsID: true},
+		{last: 2, runs: "", saved: 2, keepsID: true},
+		{last: 2, runs: "- OWN:1", saved: 2, keepsID: true},
+		{last: 2, runs: "copy"},
+		{last: 2, runs: "copy OWN:1", saved: 1},
+		{last: 5, runs: "OWN", saved: 3},
+		{last: 9, runs: "a b:8 c:7 d:6 e:5 f:4 g:3 h:2", unknown: 1},
+	} {
+		h := liveHarness(t)
+		h.config.Stored = true
+		for range 3 {
+			h.write(`{"delete": "note", "row": {"id": 1}}`)
+		}
+		p := ledger(c.last)
+		p.Ledger.Runs = protocol.Runs(strings.Replace(c.runs, "OWN", h.run, 1))
+		saved, unknown := 0, 0
+		for _, o := range h.patch(p, nil).Settled {
+			if o.Err == nil {
+				saved++
+			} else if errors.Is(o.Err, ErrUnknown) {
+				unknown++
+			}
+		}
+		if s := h.Status(); saved != c.saved || unknown != c.unknown || s.Pending != 3-saved-unknown || (s.Client != "") != c.keepsID {
+			t.Errorf("%+v: %d saved, %d unknown and %d pending, under the id %q", c, saved, unknown, s.Pending, s.Client)
+		}
+	}
+}
