@@ -86,6 +86,30 @@ func (s Sort) AppendKey(dst []byte, t *Table, c Cell) []byte {
 	return append(dst, tagLowNull)
 }
 
+// AppendKeyStart adds to dst the first bytes of a row's sort key in an order: all of them, or exactly enough.
+func (t *Table) AppendKeyStart(dst []byte, order []Sort, r Row, enough int) []byte {
+	end := len(dst) + enough
+	for _, s := range order {
+		if c, of := r.Cell(s.Column), t.Type(s.Column); of.Collated && c != nil {
+			start := len(dst)
+			if dst = of.appendCollatedKey(dst, c, end-start); s.Desc {
+				invert(dst[start:])
+			}
+		} else {
+			dst = s.AppendKey(dst, t, c)
+		}
+		if len(dst) >= end {
+			return dst[:end]
+		}
+	}
+	return dst
+}
+
+// appendCollatedKey gets at least enough bytes right.
+func (t *Type) appendCollatedKey(dst []byte, c Cell, enough int) []byte {
+	return append(collate.Root().AppendKeyStart(append(dst, tagValue), t.Fold.Apply(c), enough), 0)
+}
+
 // AppendSortKey adds the place of r in the index to dst.
 func (x *Index) AppendSortKey(dst []byte, r Row) []byte {
 	for _, s := range x.Order {
@@ -166,7 +190,7 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 	if t.Compares == ByOrder {
 		return appendIntervalKey(dst, c)
 	} else if t.Collated {
-		return append(collate.Root().AppendKey(append(dst, tagValue), t.Fold.Apply(c)), 0)
+		return t.appendCollatedKey(dst, c, math.MaxInt)
 	}
 	return append(append(append(dst, tagValue), t.Fold.Apply(c)...), 0) // Postgres allows no NUL in text
 }

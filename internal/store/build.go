@@ -33,7 +33,7 @@ func (tune *tuning) fill(w *run.Writer, dir string, t *row.Table, rows func(addR
 		previous, ref = append(previous[:0], primary...), binary.AppendUvarint(ref[:0], at)
 		for _, x := range t.Indexes[1:] {
 			if x.Has(cells) {
-				key = x.AppendSortKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
+				key = x.AppendEntryKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
 				held += batch.Add(key, ref)
 			}
 		}

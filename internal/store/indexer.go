@@ -200,7 +200,7 @@ func (n *indexer) choose(report *indexReport) ([]localIndex, error) {
 		if t.ready(local) {
 			status.State, status.BuildTime = IndexReady, cost.buildTime
 		}
-		if local.Index.Number == 0 {
+		if local.Index.Number == unnumbered {
 			local.Index.Number, n.number = n.number, n.number+1
 			local.revisions.Store(local.Index.Table, local.Index)
 		}

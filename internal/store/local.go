@@ -162,7 +162,7 @@ func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
 	if t == nil || t.Hidden {
 		return localIndex{}, false
 	}
-	x := moveIndex(&row.Index{Table: spec.Table, Order: spec.Order, Only: spec.Only}, t)
+	x := moveIndex(&row.Index{Table: spec.Table, Order: spec.Order, Only: spec.Only, Number: unnumbered}, t)
 	unordered := func(s row.Sort) bool { return t.Type(s.Column).Ordered() == (s.Path != "") }
 	switch {
 	case x == nil:
@@ -203,7 +203,7 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 
 // localID hashes everything that the bytes of a side file depend on, apart from its run.
 func localID(l run.Local) uint64 {
-	const formatVersion = 4
+	const formatVersion = 5
 	x, hash := l.Index, xxhash.New()
 	describe := func(values ...any) { _ = json.NewEncoder(hash).Encode(values) } // none of these can fail
 	describe(formatVersion, l.Trigram, l.Words, x.Table.Name, x.Table.Birth)
@@ -222,6 +222,9 @@ func localID(l run.Local) uint64 {
 
 // firstLocalNumber is above the number of any index that a table has of its own.
 const firstLocalNumber = 1 << 16
+
+// unnumbered is the number of a local index that has not been chosen yet. Only a primary index has 0.
+const unnumbered = -1
 
 // in returns the index as another revision of its table has it. It reports false if the entries would not be the same
 // there, because a column is gone or the labels of an enum have another order.

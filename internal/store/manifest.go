@@ -21,7 +21,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 9\n"
+	manifestMagic = "levada copy 10\n"
 	runSuffix     = ".run"
 )
 

@@ -249,7 +249,10 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 		if reverse {
 			slices.Reverse(want)
 		}
-		if got := r.Count(x, low, high); got != len(want) && slices.Contains(r.Indexes(x.Table), x) {
+		first, last := x.EntryRange(low, high) // a count takes in the rows that tie with a bound which is cut
+		from, _ = slices.BinarySearch(keys, string(first))
+		to, _ = slices.BinarySearch(keys, string(last))
+		if got := r.Count(x, low, high); got != max(to-from, 0) && slices.Contains(r.Indexes(x.Table), x) {
 			return fmt.Errorf("index %d of %s, [%.40x, %.40x): counted %d rows of %d",
 				x.Number, x.Table.Name, low, high, got, len(want))
 		}

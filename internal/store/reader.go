@@ -75,6 +75,7 @@ func (r *reader) find(l layer, key []byte, hash filter.Hash) (Stored, bool) {
 func (r *reader) Count(x *row.Index, low, high []byte) (rows int) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	s := r.snapshot
+	low, high = x.EntryRange(low, high)
 	parts, hash, samples := s.layout.tables[x.Table.ID].parts(x), filter.OfRange(x, low, high), s.engine.countSamples
 	parts.prefetchFilters(hash)
 	parts.readLeaves(r.turn, low, high, hash, low, high)
@@ -149,6 +150,7 @@ type cursor struct {
 	batch       [16]Stored
 	given, held int
 
+	ties   ties
 	bounds []byte
 	lists  []memtable.Scan
 	runs   []run.Scan
@@ -170,7 +172,9 @@ func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 		c.sign = -1
 	}
 	c.bounds = append(append(c.bounds[:0], low...), high...)
-	c.start(x, c.bounds[:len(low)], c.bounds[len(low):], reverse)
+	c.ties = ties{index: x, low: c.bounds[:len(low)], high: c.bounds[len(low):]}
+	low, high = x.EntryRange(c.ties.low, c.ties.high)
+	c.start(x, low, high, reverse)
 	return c
 }
 
@@ -220,7 +224,7 @@ func (c *cursor) reorder(i int) {
 
 func (c *cursor) Next() (Stored, bool) {
 	if c.given == c.held {
-		if len(c.sources) == 0 || c.reader.err != nil {
+		if len(c.sources)+len(c.ties.rows) == 0 || c.reader.err != nil {
 			return Stored{}, false
 		}
 		if c.fill(); c.held == 0 {
@@ -236,10 +240,24 @@ func (c *cursor) Next() (Stored, bool) {
 func (c *cursor) fill() {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
 	want := min(max(2*c.held, 1), len(c.batch))
-	for c.given, c.held = 0, 0; c.held < want && c.advance() && c.sift(); c.held++ {
-		c.batch[c.held] = c.reader.lend(c.sources[0].Row())
+	for c.given, c.held = 0, 0; c.held < want; {
+		switch {
+		case len(c.ties.rows) > 0:
+			n := copy(c.batch[c.held:want], c.ties.rows)
+			c.held, c.ties.rows = c.held+n, c.ties.rows[n:]
+		case !c.step():
+			return
+		case c.ties.index.Number != 0 && c.ties.index.Cuts(c.sources[0].Key()):
+			c.gatherTies()
+		default:
+			c.batch[c.held] = c.reader.lend(c.sources[0].Row())
+			c.held++
+		}
 	}
 }
+
+// step goes to the next row that passes the sieve, and reports whether there is one.
+func (c *cursor) step() bool { return len(c.sources) > 0 && c.advance() && c.sift() }
 
 // advance puts the source that has the next row first, standing on that row. It reports whether there is one.
 func (c *cursor) advance() bool {
@@ -265,6 +283,9 @@ func (c *cursor) advance() bool {
 func (c *cursor) Close() {
 	if c.open {
 		c.open, c.sources, c.given, c.sieve = false, c.sources[:0], c.held, nil
+		if c.ties = (ties{}); cap(c.bounds) > 2*row.CutKeyLen {
+			c.bounds = nil
+		}
 		c.spare, c.reader.spare = c.reader.spare, c
 	}
 }

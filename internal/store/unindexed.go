@@ -22,7 +22,7 @@ func scanUnindexed(t *pager.Turn, lacking []layer, x *row.Index, low, high []byt
 		scan, more := scanPrimary(t, l, tick)
 		for scan = withCast(scan, castOf(l, x.Table)); more; more = scan.Next() {
 			cells, version := scan.Row()
-			key = x.AppendSortKey(key[:0], cells)
+			key = x.AppendEntryKey(key[:0], cells)
 			if bytes.Compare(low, key) <= 0 && bytes.Compare(key, high) < 0 && x.Has(cells) {
 				sorted.add(bytes.Clone(key), Stored{cells, version})
 			}

@@ -67,6 +67,7 @@ var opCases = []struct {
 	{"the ledger", `{"delete": "levada.ledger", "row": {"client": "c"}}`, protocol.BadWrite, ""},
 	{"unsynced column", `{"update": "doc", "row": {"id": 1, "secret": "x"}}`, protocol.BadWrite, ""},
 	{"no key", `{"update": "doc", "row": {"title": "x"}}`, protocol.BadWrite, ""},
+	{"a key past the limit", `{"insert": "Other.a\"b", "row": {"Key": "` + strings.Repeat("k", 8<<10+1) + `"}}`, protocol.BadWrite, ""},
 	{"wrong type", `{"update": "doc", "row": {"id": 1, "team": "one"}}`, protocol.BadWrite, ""},
 	{"too long", `{"update": "doc", "row": {"id": 1, "title": "123456789012345678901"}}`, protocol.BadWrite, ""},
 	{"NUL", `{"update": "doc", "row": {"id": 1, "title": "\u0000"}}`, protocol.BadWrite, ""},

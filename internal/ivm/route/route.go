@@ -126,8 +126,5 @@ func Point(sortKey []byte, padding byte) uint64 {
 
 // AppendOrder adds to dst as much of a row's sort key as its point needs.
 func AppendOrder(dst []byte, t *row.Table, order []row.Sort, r row.Row) []byte {
-	for start := len(dst); len(order) > 0 && len(dst) < start+8; order = order[1:] {
-		dst = order[0].AppendKey(dst, t, r.Cell(order[0].Column))
-	}
-	return dst
+	return t.AppendKeyStart(dst, order, r, 8)
 }

@@ -165,8 +165,12 @@ func isPlain(text []byte) bool {
 
 func (t *Order) of(c rune) []element { return t.elements[t.first[c]:t.first[c+1]] }
 
-func (t *Order) appendElements(dst []element, text []byte) []element {
-	for len(text) > 0 {
+// piece has room for the elements of part of a text. No character, or pair that is read as one, has more than half as many.
+type piece [96]element
+
+// next returns the elements of the start of a text, and the rest of the text.
+func (t *Order) next(room *piece, text []byte) (dst []element, rest []byte) {
+	for dst = room[:0]; len(text) > 0 && len(dst) < len(room)/2; {
 		c, size := utf8.DecodeRune(text)
 		if text = text[size:]; isLeadingVowel(c) {
 			if next, size := utf8.DecodeRune(text); isConsonant(next) {
@@ -187,94 +191,7 @@ func (t *Order) appendElements(dst []element, text []byte) []element {
 			dst = append(dst, t.of(c)...)
 		}
 	}
-	return dst
-}
-
-// AppendKey adds bytes to dst that sort as the text does. None of them is zero, unless the text has a zero.
-// The key of ASCII text in lower case is as long as the text.
-func (t *Order) AppendKey(dst, text []byte) []byte {
-	const separator, plain = 1, 2 // which is a letter among the accents, and lower case among the cases
-	var room [64]element
-	elements, start := t.appendElements(room[:0], text), len(dst)
-	for _, e := range elements {
-		if e.letter == 0 {
-			continue
-		}
-		if dst = append(dst, e.lead); e.lead%2 == 1 {
-			dst = append(dst, 0x80|byte(e.letter>>14), 0x80|byte(e.letter>>7), 0x80|byte(e.letter))
-		}
-	}
-	// Texts with the same letters have equally many plain weights, so those at the end of a level can be left out.
-	dst = append(dst, separator)
-	for _, e := range elements {
-		dst = append(dst, plain+e.accent)
-	}
-	dst = append(trim(dst, start, plain), separator)
-	for _, e := range elements {
-		if e.letter != 0 {
-			dst = append(dst, plain+e.form)
-		}
-	}
-	if dst = trim(dst, start, plain); !isPlain(text) {
-		return append(append(dst, separator), text...)
-	}
-	// A plain text comes before any other that it ties with. So it does by its bytes, unless the other has a control.
-	return trim(dst, start, separator)
-}
-
-// MaxKeyLen returns at most how many bytes AppendKey adds for a text. One character can stand for 18 letters, so no
-// small multiple of the text's length will do.
-func (t *Order) MaxKeyLen(text []byte) int {
-	const separators, forEachElement = 3, 6
-	if isPlain(text) { // which has letters and cases but no accents
-		return 2*len(text) + separators
-	}
-	elements := 0
-	for _, c := range string(text) {
-		if elements++; c < spelled {
-			elements += max(len(t.of(c))-1, 0)
-		}
-	}
-	return forEachElement*elements + len(text) + separators
-}
-
-func trim(key []byte, start int, weight byte) []byte {
-	for len(key) > start && key[len(key)-1] == weight {
-		key = key[:len(key)-1]
-	}
-	return key
-}
-
-// Compare orders two texts as their keys do, but mostly without making those.
-func (t *Order) Compare(a, b []byte) int {
-	for x, y := a, b; ; {
-		first, n := t.onlyLetter(x)
-		second, m := t.onlyLetter(y)
-		if n == 0 || m == 0 {
-			break
-		} else if first != second {
-			return cmp.Compare(first, second)
-		}
-		x, y = x[n:], y[m:]
-	}
-	if bytes.Equal(a, b) {
-		return 0
-	}
-	var x, y [128]byte
-	return bytes.Compare(t.AppendKey(x[:0], a), t.AppendKey(y[:0], b))
-}
-
-// onlyLetter returns the letter of a text's first character, and that character's size. The size is 0 unless the
-// character is plainly one letter, with or without an accent.
-func (t *Order) onlyLetter(text []byte) (letter uint32, size int) {
-	c, size := utf8.DecodeRune(text)
-	if c >= utf8.RuneError || isLeadingVowel(c) || c == middleDot {
-		return 0, 0
-	}
-	if e := t.of(c); len(e) > 0 && e[0].letter != 0 && (len(e) == 1 || len(e) == 2 && e[1].letter == 0) {
-		return e[0].letter, size
-	}
-	return 0, 0
+	return dst, text
 }
 
 // Range returns two texts such that all that start with the prefix are at least low, and less than high.

@@ -50,6 +50,29 @@ func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
 	}
 }
 
+func TestLongTextsCompareAsTheirKeysAndTheStartsOfThose(t *testing.T) {
+	pieces := strings.Split("a|A|\t|\x01|é|e|\u0301|l|·|ŀ|ก|เ|\ufdfa", "|")
+	random, root := rand.New(rand.NewPCG(3, 4)), Root()
+	draw := func(runs, longest int) (text string) {
+		for range random.IntN(runs) {
+			text += strings.Repeat(pieces[random.IntN(len(pieces))], 1+random.IntN(longest))
+		}
+		return text
+	}
+	for range 30_000 {
+		start, middle := draw(5, 60), draw(5, 60)
+		a, b := []byte(start+draw(3, 1)+middle+draw(2, 1)), []byte(start+draw(3, 1)+middle+draw(2, 1))
+		key, enough := root.AppendKey(nil, a), random.IntN(200)
+		if root.Compare(a, b) != bytes.Compare(key, root.AppendKey(nil, b)) {
+			t.Fatalf("%q and %q do not compare as their keys", a, b)
+		}
+		got := root.AppendKeyStart(nil, a, enough)
+		if !bytes.Equal(got[:min(enough, len(got))], key[:min(enough, len(key))]) {
+			t.Fatalf("the first %d bytes of the key of %q are not %x", enough, a, got)
+		}
+	}
+}
+
 func BenchmarkOrder(b *testing.B) {
 	for name, pair := range map[string][2]string{
 		"ascii":    {"The Grand Budapest Hotel", "The Great Dictator"},

@@ -118,6 +118,9 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 			need += t.MaxSortKeyLen(cells.Cell(s.Column))
 		}
 	}
+	if x.Number != 0 && need >= row.CutKeyLen {
+		return forEachNode + row.LongestCutKey
+	}
 	return need
 }
 
@@ -211,7 +214,7 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 			continue
 		}
 		l := &t.lists[i]
-		a.key = x.AppendSortKey(a.key[:0], cells)
+		a.key = x.AppendEntryKey(a.key[:0], cells)
 		first := len(a.hashes)
 		a.hashes = filter.AppendAll(a.hashes, x, a.key)
 		for j := first; j < len(a.hashes); j++ {

@@ -148,7 +148,7 @@ func (p *DeleteBatch) seekEntries(r *Run, at Ref, doomed *Doomed) {
 	cells, _ := r.RowIn(p.Turn, at)
 	for _, order := range r.Table.Indexes[1:] {
 		if start := len(p.keys); order.Has(cells) {
-			p.keys = order.AppendSortKey(p.keys, cells)
+			p.keys = order.AppendEntryKey(p.keys, cells)
 			if p.add(r, order.Number, start, at, doomed) {
 				p.Finish()
 			}

@@ -213,7 +213,7 @@ func (r *Run) sortRows(sorter *extsort.Sorter, spec SideSpec, from, to int) erro
 		if !spec.Index.Has(cells) {
 			return nil
 		}
-		key = spec.Index.AppendSortKey(key[:0], cells)
+		key = spec.Index.AppendEntryKey(key[:0], cells)
 		value = le.AppendUint64(le.AppendUint32(value[:0], uint32(position)), at)
 		if held += batch.Add(key, value); held < sortBytes {
 			return nil
@@ -263,7 +263,7 @@ func (r *Run) EstimateSide(local Local) (size int64, err error) {
 					having[h]++
 				}
 			} else if local.Index.Has(cells) {
-				key = local.Index.AppendSortKey(key[:0], cells)
+				key = local.Index.AppendEntryKey(key[:0], cells)
 				size += int64(len(key) + forEachEntry)
 			}
 			return nil

@@ -11,6 +11,10 @@ import (
 
 type verb uint8
 
+// longestKey bounds each value of a new row's key, which the copy must sort whole. Postgres takes a longer one only if it
+// compresses to a third of this.
+const longestKey = 8 << 10
+
 // operation is a row operation that names only what exists.
 type operation struct {
 	number  int
@@ -90,6 +94,9 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 			if _, _, spelled := row.SpelledArray(raw); !spelled {
 				o.listed = append(o.listed, i)
 			}
+		}
+		if verb != update && verb != remove && o.isKey(i) && len(cell) > longestKey {
+			return bad("column %q: a new key may have %d bytes", column.Name, longestKey)
 		}
 		text := cellText(&column.Type, cell)
 		size.add(&column.Type, unwrapped(&column.Type, raw, cell), text)
