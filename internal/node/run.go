@@ -21,6 +21,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/internal/sys/checked"
 	"github.com/levada-sync/levada/internal/write"
 )
 
@@ -72,12 +73,12 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		}
 	}
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
-	text, _ := os.ReadFile(note)              // a new folder has none
+	text := checked.ReadFile(note)            // a new folder has none
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
 		n.db.Installation.Remember(database)
 	}
 	lastStart := filepath.Join(o.Data, "started")
-	if kept, _ := os.ReadFile(lastStart); json.Valid(kept) {
+	if kept := checked.ReadFile(lastStart); json.Valid(kept) {
 		n.db.Installation.LastStart = kept
 	}
 	n.db.Installation.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
@@ -88,9 +89,9 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		return err
 	}
 	if now := n.db.Address() + " " + identity.Database; now != string(text) {
-		_ = os.WriteFile(note, []byte(now), 0o600) // without it, such a restore only needs the folder to be emptied
+		_ = checked.WriteFile(note, []byte(now)) // without it, such a restore only needs the folder to be emptied
 	}
-	_ = os.WriteFile(lastStart, n.db.Installation.LastStart, 0o600) // without it, Postgres's note counts
+	_ = checked.WriteFile(lastStart, n.db.Installation.LastStart) // without it, Postgres's note counts
 	close(n.installed)
 	n.secret.Store(&identity.Secret)
 	if !o.NoTailer {

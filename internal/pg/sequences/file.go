@@ -9,10 +9,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/checked"
 )
 
-// The file has a JSON entry on each line. Marks only rise, so entries may be read in any order, and a torn one costs only
-// itself. An entry is with the kernel before its ids are shown, and on the disk a moment later.
+// The file has a JSON entry on each checked line. Marks only rise, so entries may be read in any order, and a torn or
+// damaged one costs only itself. An entry is with the kernel before its ids are shown, and on the disk a moment later.
 const (
 	syncAfter    = time.Second
 	mostAppended = 4 << 20 // bytes, after which the file is written afresh
@@ -39,7 +41,7 @@ func Open(path string) (*Marks, error) {
 	}
 	for line := range bytes.Lines(text) {
 		var e entry
-		if json.Unmarshal(line, &e) != nil {
+		if json.Unmarshal(checked.Text(line), &e) != nil {
 			continue
 		}
 		if e.Line != (Line{}) {
@@ -66,7 +68,7 @@ func (m *Marks) list() []mark { return slices.AppendSeq([]mark{}, maps.Values(m.
 
 func (e entry) text() []byte {
 	text, _ := json.Marshal(e) // nothing in it can fail to marshal
-	return append(text, '\n')
+	return checked.Line(text)
 }
 
 func (m *Marks) append(raised map[column]mark) error {
