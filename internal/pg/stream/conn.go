@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -28,6 +29,9 @@ type Options struct {
 	Text    bool          // values come as text, and not in binary
 	Silence time.Duration // after which a read or a write fails
 	Pause   time.Duration // for which messages gather whenever the socket is empty
+
+	// AtWork reports whether the process of Postgres that has been silent is still decoding. A read then goes on waiting.
+	AtWork func(pid uint32) bool
 }
 
 // Conn is the connection that holds a slot. One goroutine reads it while another writes, so that the slot is kept
@@ -107,12 +111,16 @@ func (s *Conn) Read(p []byte) (int, error) {
 	} else if s.Pause > 0 && s.drained && s.Socket != nil {
 		time.Sleep(s.Pause)
 	}
-	if s.Socket != nil {
-		_ = s.Socket.SetReadDeadline(time.Now().Add(s.Silence))
+	for {
+		if s.Socket != nil {
+			_ = s.Socket.SetReadDeadline(time.Now().Add(s.Silence))
+		}
+		n, err := s.source.Read(p)
+		s.drained = n < len(p)
+		if n > 0 || s.Socket == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.AtWork(s.PID) {
+			return n, err
+		}
 	}
-	n, err := s.source.Read(p)
-	s.drained = n < len(p)
-	return n, err
 }
 
 // Next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.

@@ -13,16 +13,22 @@ const (
 	holderTimeout  = "3s" // and after this much, the lock from one that is about to take the slot
 	statusInterval = 250 * time.Millisecond
 	silenceTimeout = 10 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
-	// Postgres is also silent while it prints a huge value, or before version 16 decodes a table's rewrite, and would start
-	// again for each new stream. So each silence in a row doubles our patience, up to so many times, which makes 11 hours.
+	// Postgres is also silent while it prints a huge value or decodes a large transaction, and would start again for each new
+	// stream. So we wait while it says that it is at work. In case it cannot be asked, each silence in a row also doubles our
+	// patience, up to so many times, which makes 11 hours.
 	// A stream that is really gone is found sooner, by watchForSilence.
 	mostDoublings = 12
 	closeTimeout  = time.Second
 )
 
+// decodingSQL is true of a process, in a run of Postgres, that waits neither for its client nor for more WAL.
+const decodingSQL = `select exists (select from pg_stat_activity where pid = $1 and backend_type = 'walsender'
+	and coalesce(wait_event_type, '') not in ('Client', 'Activity') and ` + HistorySQL + ` = $2)`
+
 // openStream takes the slot, or for a second Tail a copy of it.
 func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.Conn, error) {
 	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.db.silence << min(t.db.past.silences.Load(), mostDoublings)}
+	options.AtWork = func(pid uint32) bool { return t.db.connector.says(context.WithoutCancel(ctx), decodingSQL, pid, t.epoch.history) }
 	if t.second {
 		options.Pause = secondPause
 	}

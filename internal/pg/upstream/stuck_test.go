@@ -1,8 +1,10 @@
 package upstream
 
 import (
+	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 )
@@ -47,4 +49,34 @@ func TestACommitThatNeverDecodesLeavesAGap(t *testing.T) {
 			f.wantGap(TailOptions{})
 		})
 	}
+}
+
+// A lock on the catalog stands in for work that takes long, and that each new stream would begin again.
+func TestAStreamIsKeptWhilePostgresIsAtWorkOnIt(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.tail.Close()
+	f.exec("create type mood as enum ('fine')", "alter table t add mood mood", "insert into t (id, mood) values (9, 'fine')")
+	locker := f.open("lock pg_enum")
+	f.db.silence = 200 * time.Millisecond
+	tail := &Tail{db: f.db, epoch: f.tail.epoch, running: f.ctx}
+	f.await("the slot is free", func() bool {
+		var err error
+		tail.stream, err = tail.openStream(f.ctx, ask[string](f, "select "+slotNameSQL), false)
+		return err == nil
+	})
+	defer tail.stream.Socket.Close()
+	atWork := tail.stream.AtWork
+	f.awaitSQL("exists (select from pg_stat_activity where backend_type = 'walsender' and wait_event_type = 'Lock')")
+	f.await("Postgres says that it is at work", func() bool { return atWork(tail.stream.PID) })
+	tail.stream.AtWork = func(uint32) bool {
+		f.goOn(locker, "rollback")
+		return true
+	}
+	for message := []byte{0}; message[0] != 'I' || !bytes.HasSuffix(message, []byte("fine")); {
+		var err error
+		message, err = tail.receive(false)
+		f.must(err)
+	}
+	f.await("Postgres says that it has nothing to do", func() bool { return !atWork(tail.stream.PID) })
 }
