@@ -131,6 +131,7 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	pghosts.ChoosePrimary(&config.Config)
 	pghosts.KeepAlive(&config.Config, false)
 	config.RuntimeParams["application_name"] = sqlgen.ApplicationName
+	config.RuntimeParams["exit_on_error"] = "off"                             // or a rejection would look like a lost connection
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
 		ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout) // which pgconn applies only to the login
 		defer cancel()

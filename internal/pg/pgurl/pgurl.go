@@ -7,8 +7,10 @@ package pgurl
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -56,6 +58,9 @@ func Clean(text string) (string, error) {
 }
 
 // Parse reads any text that Clean accepts. Unlike pgx.ParseConfig, it keeps a pool's settings from Postgres.
+//
+// The names in RuntimeParams are in lower case. What a caller sets there under such a name overrides the URL, its
+// "options", and the settings of the role and of the database.
 func Parse(text string) (*pgxpool.Config, error) {
 	url, err := Clean(text)
 	if err != nil {
@@ -64,8 +69,20 @@ func Parse(text string) (*pgxpool.Config, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if splitsPassword(url, config) {
 		return nil, errors.New(`the URL has a "/" or an "@" too many; in a password or a name, write %2F and %40 for them`)
+	} else if err != nil {
+		return nil, err
 	}
-	return config, err
+	config.ConnConfig.RuntimeParams = lowerNames(config.ConnConfig.RuntimeParams)
+	return config, nil
+}
+
+// lowerNames gives each setting one spelling. Postgres ignores case, so of two spellings it would take whichever came last.
+func lowerNames(settings map[string]string) map[string]string {
+	lowered := make(map[string]string, len(settings))
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(settings))) { // the URL's TimeZone overrides PGTZ's timezone
+		lowered[strings.ToLower(name)] = settings[name]
+	}
+	return lowered
 }
 
 // splitsPassword reports whether a part of a URL's password seems to have been taken for something that errors show, such as the

@@ -43,6 +43,7 @@ var sessionSettings = settings{
 	"row_security":                        "off", // fail instead of leaving rows out
 	"quote_all_identifiers":               "off",
 	"constraint_exclusion":                "off", // or planning would parse the functions of a partition's checks
+	"exit_on_error":                       "off", // Levada's functions raise and catch errors
 	"jit":                                 "off",
 }
 
