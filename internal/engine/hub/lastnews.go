@@ -33,6 +33,7 @@ func (p *patcher) noteMigration() {
 	const longestWait = time.Second
 	g, h := p.group, p.hub
 	if g.state != live || g.schema.mustMove || g.schema.checked != g.schema.Client || p.replica.told != g.schema.Client ||
+		len(g.schema.Client.Lost) > 0 || // see bringsLostCells
 		p.timer.due == 0 && len(p.news.ledger) == 0 && len(p.slots.stale(h.views, nil)) == 0 {
 		return
 	}

@@ -212,6 +212,9 @@ func (p *patcher) cut() (at registry.Stamp, ok bool) {
 	} else if from := p.replica.position; from.Epoch == h.config.Epoch.ID && from.Version > at.Version {
 		p.await(span.Slowest) // the client comes from a node that was further ahead
 		ok = false
+	} else if p.bringsLostCells(at.Tick) {
+		h.migrator.moveSoon(g)
+		ok = false
 	}
 	return at, ok
 }

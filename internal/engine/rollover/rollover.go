@@ -44,10 +44,20 @@ type ClientSchema struct {
 	// Whole is the schema that the rows are encoded by. Left is that without the tables and columns that are gone.
 	Whole, Left *row.Schema
 	Public      *row.Public // of Left
+	// Lost has the columns that Left has no name for, by the ids of the tables that go on.
+	Lost map[uint32][]int
 }
 
 func newClientSchema(whole, left *row.Schema) *ClientSchema {
-	return &ClientSchema{Whole: whole, Left: left, Public: row.NewPublic(left)}
+	s := &ClientSchema{Whole: whole, Left: left, Public: row.NewPublic(left), Lost: map[uint32][]int{}}
+	for _, t := range left.Tables {
+		for i := 0; i < len(t.Columns) && !t.Hidden && !whole.Has(t); i++ {
+			if t.Columns[i].Name == "" {
+				s.Lost[t.ID] = append(s.Lost[t.ID], i)
+			}
+		}
+	}
+	return s
 }
 
 // Outdated reports whether a migration has begun since this version.
