@@ -93,9 +93,9 @@ func relationsToLock(ctx context.Context, conn *pgx.Conn, n *note) ([]string, er
 	if changed == nil && n.Shape.Published != 0 {
 		return nil, nil
 	}
-	rows, _ := conn.Query(ctx, `select oid::regclass::text from pg_class
+	rows, _ := conn.Query(ctx, `select coalesce(to_regclass(oid::regclass::text), oid::regclass)::text from pg_class
 		where (oid = any ($1) or oid = any ($2) and not relispartition)
-			and has_table_privilege(oid::regclass::text, 'update, delete, truncate') order by oid`,
+			and has_table_privilege(oid, 'update, delete, truncate') order by oid`,
 		append(changed, n.Shape.OID), n.Shape.leafOIDs())
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }

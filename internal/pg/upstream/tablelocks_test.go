@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -120,4 +121,16 @@ func TestAMintKeepsItsTurnAtATableWithAQueue(t *testing.T) {
 	}
 	f.goOn(next, "commit")
 	finish()
+}
+
+// A plan may test the role's privileges on every row of pg_class, those in schemas that it cannot use included.
+func TestRelationsToLockAreFoundUnderAnyPlanByTheDocumentedRole(t *testing.T) {
+	t.Parallel()
+	url := asRole(t, pgtest.Database(t), grantEnough)
+	ddl := "create table p (id int primary key) partition by hash (id);"
+	for i := range 8 {
+		ddl += fmt.Sprintf("create table p%d partition of p for values with (modulus 8, remainder %[1]d);", i)
+	}
+	pgtest.Exec(t, url, ddl, "alter role current_user set enable_indexscan = off", "alter role current_user set enable_bitmapscan = off")
+	follow(t, url, tables("p")).verify()
 }
