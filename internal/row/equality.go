@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/levada-sync/levada/internal/row/collate"
@@ -67,6 +68,12 @@ func (t *Type) ForLike(c Cell) Cell {
 
 // IgnoringCase returns how ilike lowercases the text and the pattern.
 func (t *Type) IgnoringCase() Fold { return cmp.Or(t.Fold, t.Lower, FoldSimple) }
+
+// AppsType comes before the Name of a type of the app's that would otherwise be taken for a built-in one.
+const AppsType = "app."
+
+// CatalogName returns the type's name in Postgres.
+func (t *Type) CatalogName() string { return strings.TrimPrefix(t.Name, AppsType) }
 
 // Padded reports whether the type is a char(n), whose cells leave out the spaces that Postgres pads it with.
 func (t *Type) Padded() bool { return t.Name == "bpchar" && t.Fold != FoldSpaces }

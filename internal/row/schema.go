@@ -51,7 +51,7 @@ func (k *Kind) UnmarshalText(name []byte) error {
 // Type is the type of a column.
 type Type struct {
 	Kind   Kind     `json:"kind"`
-	Name   string   `json:"name"` // pg_type.typname, of the base type for a domain
+	Name   string   `json:"name"` // pg_type.typname, of the base type for a domain; but see AppsType
 	Labels []string `json:"labels,omitempty"`
 	Elem   *Type    `json:"elem,omitempty"`
 

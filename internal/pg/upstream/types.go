@@ -67,6 +67,16 @@ func (t typeShape) printsNames() bool {
 		t.Elem != nil && t.Elem.printsNames() || slices.ContainsFunc(t.Parts, typeShape.printsNames)
 }
 
+// ownName returns the name of an enum, a composite type or a range. Nodes and clients know the base types by their names, so
+// it marks a name that one of those has.
+func (t typeShape) ownName() string {
+	_, taken := baseKinds[t.Name]
+	if taken || slices.Contains([]string{"xml", "tsvector", row.Scalar.Name}, t.Name) || strings.HasPrefix(t.Name, row.AppsType) {
+		return row.AppsType + t.Name
+	}
+	return t.Name
+}
+
 // lengthWord is what the typmod of char(n) has besides n.
 const lengthWord = 4
 
@@ -74,7 +84,7 @@ func (t typeShape) resolve() row.Type {
 	kind, known := baseKinds[t.Name]
 	switch {
 	case t.Enum:
-		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}
+		return row.Type{Kind: row.Enum, Name: t.ownName(), Labels: t.Labels}
 	case t.Elem != nil:
 		elem := t.Elem.resolve()
 		if elem.Collation = cmp.Or(elem.Collation, t.Collation); elem.Kind == row.Array { // by way of a domain
@@ -88,7 +98,7 @@ func (t typeShape) resolve() row.Type {
 		}
 		return array
 	case !t.Base:
-		return row.Type{Kind: row.Other, Name: t.Name}
+		return row.Type{Kind: row.Other, Name: t.ownName()}
 	case t.Name == "money" && t.Printed != "-$1,234.50": // a node could not tell whether a value is spelled as it is printed
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace}
 	case !known:

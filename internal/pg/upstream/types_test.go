@@ -88,3 +88,26 @@ func TestLengthsAndCollationsAreReadThroughDomains(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAppsTypesMayHaveTheNamesOfBuiltInOnes(t *testing.T) {
+	t.Parallel()
+	ddl := "create schema composite; create table t (id int primary key);"
+	for name := range baseKinds {
+		ddl += strings.ReplaceAll(`create type public."@" as enum ('a '); create type composite."@" as (n int);
+			alter table t add e_@ public."@" default 'a ', add a_@ public."@"[] default '{"a "}', add c_@ composite."@" default '(1)';`,
+			"@", name)
+	}
+	f := follow(t, pgtest.Database(t, ddl+"insert into t values (1)"), tables("t"))
+	f.exec("insert into t values (2)")
+	f.verify()
+	table := f.schema.Table("t")
+	for name := range baseKinds {
+		for _, of := range []*row.Type{
+			table.Type(table.Column("e_" + name)), table.Type(table.Column("a_" + name)).Elem, table.Type(table.Column("c_" + name)),
+		} {
+			if of.Name == name || of.CatalogName() != name {
+				t.Errorf("the app's %s is called %s", name, of.Name)
+			}
+		}
+	}
+}

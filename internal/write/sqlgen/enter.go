@@ -78,8 +78,8 @@ func namesOf(tables []*row.Table) []byte {
 func enterSQL(tables []*row.Table, e entry) string {
 	types := map[string]string{}
 	for _, c := range tables[0].Columns {
-		if types[c.Name] = c.Type.Name; c.Type.Kind == row.Array {
-			types[c.Name] = "_" + c.Type.Elem.Name
+		if types[c.Name] = c.Type.CatalogName(); c.Type.Kind == row.Array {
+			types[c.Name] = "_" + c.Type.Elem.CatalogName()
 		}
 	}
 	var sealed []string
