@@ -226,7 +226,7 @@ func (g *group) appendCells(dst row.Row, q *query.Query) row.Row {
 	switch {
 	case g.values == 0:
 	case g.sum != nil:
-		value = g.sum.Numeric()
+		value = g.sum.Scaled()
 	default:
 		value = g.extremes[0].value
 	}

@@ -18,7 +18,7 @@ const (
 	MaxSubqueries = 32
 	MaxTests      = 256
 	MaxListLength = 2000
-	MaxPattern    = 256
+	MaxSearch     = 256
 )
 
 // What a query weighs besides its text: about the bytes of a subscription with its view, and of a parsed part.

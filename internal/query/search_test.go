@@ -11,8 +11,17 @@ func TestARuleCannotSearchAndASearchIsShort(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "a rule cannot search") {
 		t.Errorf("a rule with a search: %v", err)
 	}
-	_, err = compile(c, `{"from": "task", "where": ["rank", "search", "`+strings.Repeat("a ", MaxPattern)+`"]}`, "ann")
+	_, err = compile(c, `{"from": "task", "where": ["rank", "search", "`+strings.Repeat("a ", MaxSearch)+`"]}`, "ann")
 	if err == nil || !strings.Contains(err.Error(), "the text of a search is over") {
 		t.Errorf("a long search: %v", err)
+	}
+}
+
+func TestAPatternMayBeAsLongAsAnyText(t *testing.T) {
+	for size, fits := range map[int]bool{MaxValueBytes - len(`""`): true, MaxValueBytes: false} {
+		_, err := compile(testCompiler(t), `{"from": "task", "where": ["rank", "like", "`+strings.Repeat("a", size-1)+`%"]}`, "ann")
+		if (err == nil) != fits {
+			t.Errorf("a pattern of %d bytes: %v", size, err)
+		}
 	}
 }

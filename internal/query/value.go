@@ -197,9 +197,7 @@ func (withoutNull) Append(dst []byte, list row.Row) ([]byte, error) {
 type checkedPattern struct{}
 
 func (checkedPattern) Append(dst []byte, run row.Row) ([]byte, error) {
-	if pattern := run.Cell(0); len(pattern) > MaxPattern {
-		return dst, fmt.Errorf("%w: a pattern is over %d bytes", ErrShape, MaxPattern)
-	} else if endsInEscape(pattern) {
+	if endsInEscape(run.Cell(0)) {
 		return dst, errors.New("a pattern must not end with a backslash")
 	}
 	return append(dst, run...), nil

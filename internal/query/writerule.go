@@ -233,10 +233,10 @@ func (w *WriteRules) checkVerb(t *row.Table, verb Verb) error {
 }
 
 // Migrating returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
-// depend on. That is one of its own write rules, or any rule that reads the table while a delete must reset nothing
-// that a rule reads.
+// depend on. That is one of its own write rules, its read rule, which says what a write may find and compare, or any rule
+// that reads the table while a delete must reset nothing that a rule reads.
 func (w *WriteRules) Migrating(t *row.Table) error {
-	err := w.broken.check(t, "write")
+	err := cmp.Or(w.broken.check(t, "write"), w.broken.check(t, "read"))
 	for _, verb := range verbs {
 		err = cmp.Or(err, w.broken.check(t, string(verb)))
 	}

@@ -47,16 +47,16 @@ type Sum struct {
 	high int64
 	low  uint64
 	// The finite numerics are added up apart for each number of decimals, so that one value with 16,383 of them does not
-	// make all others that long. The parts are in the order of their scales, and none is 0.
+	// make all others that long. The parts are in the order of their scales, and none is empty.
 	parts []scaled
 	// The others are counted.
 	nans, infinities, minusInfinities int
 }
 
-// scaled is the number digits / 10^scale.
+// scaled is the number digits / 10^scale, which is the sum of so many terms.
 type scaled struct {
-	digits *big.Int
-	scale  int
+	digits       *big.Int
+	scale, terms int
 }
 
 // Add adds a cell of the kind Int or Numeric that is not NULL, or takes it away if sign is -1.
@@ -85,9 +85,10 @@ func (s *Sum) Add(kind Kind, c Cell, sign int) {
 		}
 		i, found := slices.BinarySearchFunc(s.parts, len(fraction), func(p scaled, scale int) int { return p.scale - scale })
 		if !found {
-			s.parts = slices.Insert(s.parts, i, scaled{new(big.Int), len(fraction)})
+			s.parts = slices.Insert(s.parts, i, scaled{digits: new(big.Int), scale: len(fraction)})
 		}
-		if digits := s.parts[i].digits; digits.Add(digits, &term).Sign() == 0 {
+		part := &s.parts[i]
+		if part.terms += sign; part.digits.Add(part.digits, &term).Sign() == 0 && part.terms == 0 {
 			s.parts = slices.Delete(s.parts, i, i+1)
 		}
 	}
@@ -108,9 +109,21 @@ func (s *Sum) Digits() (digits int) {
 	return digits
 }
 
-// Numeric returns the sum as a numeric's cell. It has no trailing zeros after its point, so it does not depend on values
-// that have been taken away.
-func (s *Sum) Numeric() Cell {
+// Numeric returns the sum as a numeric's cell, with no trailing zeros after its point.
+func (s *Sum) Numeric() Cell { return trimScale(string(s.Scaled())) }
+
+func trimScale(number string) Cell {
+	if strings.Contains(number, ".") {
+		number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+	}
+	if number == "-0" {
+		return Cell("0")
+	}
+	return Cell(number)
+}
+
+// Scaled returns the sum as Postgres spells it, with as many decimals as the longest of its terms. An average depends on those.
+func (s *Sum) Scaled() Cell {
 	switch {
 	case s.nans > 0 || s.infinities > 0 && s.minusInfinities > 0:
 		return Cell("NaN")
@@ -129,7 +142,7 @@ func (s *Sum) Numeric() Cell {
 	digits, negative := strings.CutPrefix(total.String(), "-")
 	digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
 	point := len(digits) - scale
-	text := strings.TrimSuffix(digits[:point]+"."+strings.TrimRight(digits[point:], "0"), ".")
+	text := strings.TrimSuffix(digits[:point]+"."+digits[point:], ".")
 	if negative {
 		text = "-" + text
 	}
@@ -139,7 +152,7 @@ func (s *Sum) Numeric() Cell {
 // Average divides the sum by a positive count, and rounds as Postgres divides numerics: to at least 16 significant digits,
 // and to no fewer decimals than the sum has. The result has no trailing zeros.
 func (s *Sum) Average(count int64) Cell {
-	sum := s.Numeric()
+	sum := s.Scaled()
 	quotient, finite := new(big.Rat).SetString(string(sum))
 	if !finite {
 		return sum
@@ -151,14 +164,7 @@ func (s *Sum) Average(count int64) Cell {
 		weight--
 	}
 	const mostDecimals = 1000
-	text := quotient.Quo(quotient, big.NewRat(count, 1)).FloatString(min(max(16-4*weight, len(fraction)), mostDecimals))
-	if strings.Contains(text, ".") {
-		text = strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
-	}
-	if text == "-0" {
-		return Cell("0")
-	}
-	return Cell(text)
+	return trimScale(quotient.Quo(quotient, big.NewRat(count, 1)).FloatString(min(max(16-4*weight, len(fraction)), mostDecimals)))
 }
 
 // leadingGroup returns the place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics.

@@ -25,7 +25,9 @@ func (t *Type) ParseJSON(raw []byte) (Cell, error) {
 		return nil, nil
 	}
 	c, err := t.parseJSON(raw)
-	if err != nil {
+	if errors.Is(err, errNoOffset) {
+		return nil, fmt.Errorf("%.60s is not a valid %s: %w", raw, t.Name, errNoOffset)
+	} else if err != nil {
 		return nil, fmt.Errorf("%.60s is not a valid %s", raw, t.Name)
 	}
 	return c, nil

@@ -2,6 +2,7 @@ package row
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -18,9 +19,12 @@ const (
 
 // A year outside 0 to 9999 has a sign, as in ISO 8601.
 var (
-	dateTime = regexp.MustCompile(`^(\d{4}|[+-]\d{4,7})-(\d\d)-(\d\d)(?:[Tt ]([\d:.]+)(?:[Zz]|([+-]\d\d)(?::?(\d\d))?)?)?$`)
+	dateTime = regexp.MustCompile(`^(\d{4}|[+-]\d{4,7})-(\d\d)-(\d\d)(?:[Tt ]([\d:.]+)(?:([+-]\d\d)(?::?(\d\d))?|([Zz]))?)?$`)
 	clock    = regexp.MustCompile(`^([012]\d):([0-5]\d)(?::([0-5]\d)(\.\d+)?)?$`)
 )
+
+// Postgres would read such a time in the session's zone, and a device has no session.
+var errNoOffset = errors.New("give a time with Z or an offset")
 
 func number(digits string) int {
 	n, _ := strconv.Atoi(digits) // 0 if there are none
@@ -54,6 +58,9 @@ func (t *Type) parseTime(s string) (int64, error) {
 	micros, err := parseClock(cmp.Or(m[4], "00:00"))
 	if err != nil || max(days, -days) > math.MaxInt64/int64(microsPerDay)-6 {
 		return 0, errLiteral
+	}
+	if m[5] == "" && m[7] == "" && t.Name == "timestamptz" {
+		return 0, errNoOffset
 	}
 	if m[5] != "" && t.Name != "timestamp" { // Postgres ignores the zone for a column that has none
 		micros -= int64(number(m[5])*60+number(m[5][:1]+m[6])) * 60e6

@@ -67,7 +67,7 @@ func TestATablesOwnDeleteRuleLetsNoCascadePastABrokenRule(t *testing.T) {
 	if waited, saved := f.deleteUnder(broken, mended, "list", 1); !waited || saved {
 		t.Errorf("a cascade that would reset the author: waited %v, saved %v", waited, saved)
 	}
-	if waited, saved := f.deleteUnder(broken, mended, "item", 2); waited || !saved {
+	if waited, saved := f.deleteUnder(broken, mended, "item", 2); !waited || !saved {
 		t.Errorf("a delete that the table's own rule allows: waited %v, saved %v", waited, saved)
 	}
 }

@@ -129,6 +129,13 @@ func TestWritesWaitWhileARuleThatReadsTheirTableIsBroken(t *testing.T) {
 	}
 }
 
+func TestWritesWaitWhileTheirTablesReadRuleIsBroken(t *testing.T) {
+	p, _ := new(Writer).policyFor(postSchema(`{"seat": {"read": ["renamed", "=", 1], "update": {"before": true, "columns": ["person"]}}}`))
+	if err := p.Awaits(ops(1, `{"update": "seat", "row": {"id": 1, "person": 2, "role": "as it was"}}`).Ops); !errors.Is(err, row.ErrMigrating) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // An older release stored such rules. Until others are applied, they neither allow a write nor reject it.
 func TestWritesWaitUnderAStoredRuleWithNoColumns(t *testing.T) {
 	p, _ := new(Writer).policyFor(postSchema(`{"seat": {"write": true}}`))

@@ -107,7 +107,7 @@ func (x *translation) aggregate(q *query, parent source) string {
 	result, order := "count(*)", ""
 	if len(q.Aggregate) > 1 {
 		o := x.operand(s, q.Aggregate[1])
-		values, value = "count("+o.plain+")", "trim_scale(sum("+o.plain+")::numeric)"
+		values, value = "count("+o.plain+")", "sum("+o.plain+")::numeric"
 		if direction := map[string]string{"min": "ASC", "max": "DESC"}[q.Aggregate[0]]; direction != "" {
 			value = fmt.Sprintf(`(array_agg(%s ORDER BY %s %s NULLS LAST, %[1]s::text COLLATE "C"))[1]`, o.plain, o.ordered, direction)
 		}

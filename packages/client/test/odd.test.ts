@@ -58,3 +58,11 @@ test("a query whose view throws is refused until it can be answered again, and w
   expect(await write.outcome).toMatchObject({ status: "saved" });
   expect(live.current).toEqual({ status: "complete", data: [{ id: 2, doc: null }] });
 });
+
+test.each([
+  ["a_", "a日"],
+  ["%a", "ba"],
+  ["ab", "ab"],
+])("a pattern may have 8 KiB of %s", (pattern, text) => {
+  expect([4096, 4095].map((n) => like(pattern.repeat(4096))(text.repeat(n)))).toEqual([true, false]);
+});

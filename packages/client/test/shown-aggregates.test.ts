@@ -88,11 +88,9 @@ function inSQL({ from, on = {}, via, where, aggregate, group, order, limit, rela
   const value =
     name === "avg" && column === "n"
       ? "sum(n)::float8 / count(n)"
-      : name === "avg"
-        ? `trim_scale(trim_scale(sum(${column})) / count(*))`
-        : name === "sum"
-          ? `trim_scale(${exact}::numeric)`
-          : exact;
+      : name === "avg" || name === "sum"
+        ? `trim_scale(${exact}::numeric)`
+        : exact;
   const text = `coalesce((${value})::text, 'null')`;
   if (!group) return `(SELECT ${text} ${rows})`;
   return list(`coalesce(kind::text, 'null') || ':' || ${text} ${rows} GROUP BY kind ORDER BY kind`);
@@ -181,7 +179,8 @@ test("an average is rounded once", async () => {
   const { rig, q, connect } = await startWorld(
     `CREATE TABLE sale (id serial PRIMARY KEY, shop int, price numeric, big int8, n int);
      INSERT INTO sale (shop, price, big, n) SELECT shop, price, 9223372036854775807 - shop * i, shop * i * i
-     FROM unnest('{0.10, 19.99, 1e308}'::numeric[]) WITH ORDINALITY AS s (price, shop), generate_series(1, 3) i;`,
+     FROM unnest('{0.10, 19.99, 1e308}'::numeric[]) WITH ORDINALITY AS s (price, shop), generate_series(1, 3) i;
+     INSERT INTO sale (shop, price, big, n) SELECT 4, unnest('{1e4, 2e4, 2e4}'::numeric(38, 18)[]), 1, 1;`,
     ["sale"],
   );
   const client = connect();

@@ -113,9 +113,14 @@ function literalBytes(type: ColumnType, literal: Json): Bytes | undefined {
   }
 }
 
+export function notValid({ name }: ColumnType, literal: Json): TypeError {
+  const advice = name.includes("timestamptz") ? ": give a time with Z or an offset" : "";
+  return new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${name}${advice}`);
+}
+
 export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
   const bytes = literal === null ? null : literalBytes(type, literal);
-  if (bytes === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
+  if (bytes === undefined) throw notValid(type, literal);
   return bytes;
 }
 

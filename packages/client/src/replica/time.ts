@@ -40,18 +40,20 @@ function parseClock(text: string): bigint | undefined {
   return micros <= DAY ? micros : undefined;
 }
 
-const dateTime = /^(\d{4}|[+-]\d{4,7})-(\d\d)-(\d\d)(?:[T ]([\d:.]+)(?:Z|([+-])(\d\d)(?::?(\d\d))?)?)?$/i;
+const dateTime = /^(\d{4}|[+-]\d{4,7})-(\d\d)-(\d\d)(?:[T ]([\d:.]+)(Z|([+-])(\d\d)(?::?(\d\d))?)?)?$/i;
 
 export function parseTime(type: ColumnType, text: string): bigint | undefined {
   if (type.kind === "time") return parseClock(text);
   if (text === "infinity") return INFINITY;
   if (text === "-infinity") return ~INFINITY;
-  const [, year, month, day, clock, sign, hours, minutes = 0] = dateTime.exec(text) ?? [];
+  const [, year, month, day, clock, offset, sign, hours, minutes = 0] = dateTime.exec(text) ?? [];
   const cycles = Math.floor((Number(year) - 2000) / 400);
   const twin = new Date(Date.UTC(Number(year) - cycles * 400, Number(month) - 1, Number(day)));
   if (twin.getUTCDate() !== Number(day) || twin.getUTCMonth() + 1 !== Number(month)) return undefined;
   const days = BigInt((twin.getTime() - Y2K) / DAY_MS + cycles * CYCLE_DAYS);
   if (type.kind === "date") return clock && !text.endsWith("T00:00:00Z") ? undefined : days;
+  // Postgres would read a time without an offset in the session's zone, and a device has no session.
+  if (!offset && type.name === "timestamptz") return undefined;
   const micros = parseClock(clock ?? "00:00");
   // Postgres ignores the zone for a column that has none.
   const zone = sign && type.name !== "timestamp" ? Number(`${sign}1`) * (Number(hours) * 60 + Number(minutes)) : 0;

@@ -14,7 +14,7 @@ import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
 import { Tallies, rowsFor } from "./tallies.ts";
-import { Total, compareCells, decimal, isSum, knownBytes } from "./tally.ts";
+import { Total, compareCells, decimal, isSum, knownBytes, trimScale } from "./tally.ts";
 import { markStale, viewExtensions, type Level } from "./view.ts";
 
 export function enableAggregates(): void {
@@ -75,7 +75,7 @@ export function average(type: ColumnType, sum: string, count: number): number | 
   );
   const divisor = BigInt(count) * 10n ** BigInt(fraction.length);
   const rounded = (2n * BigInt(whole + fraction) * 10n ** BigInt(scale) + divisor) / (2n * divisor);
-  return decimal(sum[0] === "-" ? -rounded : rounded, scale);
+  return trimScale(decimal(sum[0] === "-" ? -rounded : rounded, scale));
 }
 
 /** Throws if the aggregate is none that a node would answer. */
@@ -153,7 +153,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     if (name === "count") return Math.max(Math.min(rows, limit), 0);
     if (value === null) return null;
     if (name === "avg") return average(type, value, values);
-    return name === "sum" ? (type.kind === "int" ? BigInt : String)(value) : appValue(type, value);
+    return name === "sum" ? (type.kind === "int" ? BigInt : trimScale)(value) : appValue(type, value);
   };
 
   const answer = (parent: Row | undefined): unknown => {

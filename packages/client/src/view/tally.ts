@@ -24,12 +24,15 @@ export const compareCells = (type: ColumnType, a: Bytes | null, b: Bytes | null)
 export const knownBytes = ({ bytes, absent }: Row) =>
   splitCells(bytes).map((c, at) => (absent?.includes(at) ? null : c));
 
-/** Spells a number that has so many decimals, without trailing zeros. */
+/** Spells a number that has so many decimals. */
 export function decimal(units: bigint, scale: number): string {
   const digits = String(units < 0 ? -units : units).padStart(scale + 1, "0");
   const point = digits.length - scale;
-  return `${units < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point)}`.replace(/\.0*$|(?<!0)0+$/, "");
+  return `${units < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point)}`.replace(/\.$/, "");
 }
+
+/** Leaves out the zeros that end a number's decimals. */
+export const trimScale = (number: string) => (number.includes(".") ? number.replace(/\.0*$|(?<!0)0+$/, "") : number);
 
 /** One group's total. A value is a number's text for a sum, and otherwise a cell. */
 export class Total {
