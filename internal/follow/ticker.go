@@ -89,7 +89,10 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 		return t.rest, nil
 	}
 	if transactions, err = t.readRepair(); len(transactions) == 0 && err == nil {
-		if transactions, err = t.readLog(ctx); err == nil {
+		transactions, err = t.readLog(ctx)
+		if err == nil && t.copy.Committed().IsZero() && t.reader.History() != t.copy.Origin().History {
+			return nil, errUnproven
+		} else if err == nil {
 			transactions = t.reader.AppendBacklog(ctx, transactions, min(t.Behind()/4, backlogPatience))
 		}
 	}
@@ -155,9 +158,10 @@ func (t *ticker) saveConfiguration(tick store.Tick) {
 // catchUp applies the log up to a commit that was made after the call, and returns the copy as it then stands.
 // While that leaves the copy behind, and it is gaining, it goes round again.
 func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
-	reporting, stop := context.WithCancel(ctx)
-	defer stop()
-	go t.reportProgress(reporting)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go t.reportProgress(ctx)
+	go func() { stop(t.awaitOtherHistory(ctx)) }()
 	for before := time.Duration(1<<63 - 1); ; {
 		var target, history uint64
 		err := t.retry(ctx, func(ctx context.Context) (err error) {
@@ -197,6 +201,16 @@ func (t *ticker) checkVersion(ctx context.Context, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return t.config.Upstream.CheckVersion(ctx, t.epoch, version)
+}
+
+// awaitOtherHistory ends a wait for a position of one server, which the next may not reach for a long time.
+func (t *ticker) awaitOtherHistory(ctx context.Context) error {
+	for sleep(ctx, progressEvery) {
+		if _, history, err := t.walEnd(ctx); err == nil && history != t.current.origin.History {
+			return errors.New("the database has restarted or failed over while the copy was catching up")
+		}
+	}
+	return nil
 }
 
 func (t *ticker) reportProgress(ctx context.Context) {

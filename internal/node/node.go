@@ -169,6 +169,7 @@ func (n *Node) openCopy() (err error) {
 	if n.db, err = o.database(); err != nil {
 		return err
 	}
+	n.rememberTimeline()
 	logConfig := o.LogConfig()
 	if o.Log == "" {
 		logConfig.Server, err = n.startLogServer(changelog.ServerConfig{}, "log")

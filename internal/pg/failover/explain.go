@@ -62,6 +62,9 @@ func (s *Standbys) Question() (why, command string) {
 	}
 	why = "nobody has said whether these replicas of Postgres may be promoted, so no commit reaches a client while one is away (" +
 		unsaid + "). Write --never for a replica that you will never promote, and --forget for one that is gone for good"
+	if slices.ContainsFunc(s.List, func(r Replica) bool { return r.NeedsWord && r.asked }) {
+		why += ". A restore may have lost what you said before"
+	}
 	if slices.ContainsFunc(s.List, func(r Replica) bool { return r.NeedsWord && r.Servers > 1 }) {
 		why += ". Several connections have had one name: if you have N servers of that name, also counting any that are away, end it with =N"
 	}
@@ -103,11 +106,23 @@ func (s *Standbys) Obstacle() string {
 	if away == "" {
 		return ""
 	}
-	remedy := "run levada standbys " + s.join(" ", func(r Replica) (string, bool) { return "--forget " + r.argument(1), isAway(r) }) +
-		`; or set "failover_may_lose_writes" in the configuration`
+	remedy := "run " + s.forget(isAway) + `; or set "failover_may_lose_writes" in the configuration`
 	if slices.ContainsFunc(s.List, func(r Replica) bool { return isAway(r) && r.Listed }) {
 		remedy = "take it out of synchronized_standby_slots"
 	}
 	return fmt.Sprintf("no commit reaches a client while a standby is away (%s), since a failover to it would lose the commit: "+
-		"bring it back; or if it is gone for good, %s", away, remedy)
+		"bring it back; if it was promoted, point Levada at it; or if it is gone for good, %s", away, remedy)
+}
+
+// Missing names the synchronous standbys that have followed this primary, are away, and may have been promoted. Commits
+// need not wait for them. It also gives the command that forgets them.
+func (s *Standbys) Missing() (names, command string) {
+	isMissing := func(r Replica) bool {
+		return r.named && r.Word != Never && r.Servers > 0 && r.Present < max(r.atOnce, 1)
+	}
+	return s.join(", ", func(r Replica) (string, bool) { return r.String(), isMissing(r) }), s.forget(isMissing)
+}
+
+func (s *Standbys) forget(which func(Replica) bool) (command string) {
+	return "levada standbys " + s.join(" ", func(r Replica) (string, bool) { return "--forget " + r.argument(1), which(r) })
 }

@@ -86,18 +86,33 @@ func (p *primary) stream(conn *pgconn.PgConn, slot string, replays bool) *pgconn
 	if slot != "" {
 		slot = "SLOT " + slot
 	}
-	report := make([]byte, 34) // r, the positions written, flushed and replayed, a time and a flag
-	report[0] = 'r'
-	binary.BigEndian.PutUint64(report[1:], from)
-	binary.BigEndian.PutUint64(report[9:], from)
-	if replays {
-		binary.BigEndian.PutUint64(report[17:], from)
-	}
 	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %v", slot, pglogrepl.LSN(from))})
-	conn.Frontend().Send(&pgproto3.CopyData{Data: report})
+	conn.Frontend().Send(report(from, replays))
 	p.must(conn.Frontend().Flush())
 	p.recordOnce("state = 'streaming' and write_lsn is not null from pg_stat_replication where pid = %d", conn.PID())
 	return conn
+}
+
+func report(position uint64, replays bool) *pgproto3.CopyData {
+	data := make([]byte, 34) // r, the positions written, flushed and replayed, a time and a flag
+	data[0] = 'r'
+	binary.BigEndian.PutUint64(data[1:], position)
+	binary.BigEndian.PutUint64(data[9:], position)
+	if replays {
+		binary.BigEndian.PutUint64(data[17:], position)
+	}
+	return &pgproto3.CopyData{Data: data}
+}
+
+// advance makes a commit, and has some standbys report it.
+func (p *primary) advance(standbys ...*pgconn.PgConn) (position uint64) {
+	p.must(p.admin.QueryRow(p.Context(), "select pg_logical_emit_message(true, 'test', '') - '0/0'").Scan(&position))
+	for _, conn := range standbys {
+		conn.Frontend().Send(report(position, true))
+		p.must(conn.Frontend().Flush())
+		p.recordOnce("flush_lsn - '0/0' = %d from pg_stat_replication where pid = %d", position, conn.PID())
+	}
+	return position
 }
 
 func (p *primary) standby(name, slot string) *pgconn.PgConn {
@@ -190,10 +205,12 @@ func TestOnlyTheOperatorCanSayThatTwoConnectionsAreOneServer(t *testing.T) {
 	p.say(MayPromote, "name:a")
 	p.leave(again)
 	p.want("name:a 0/1")
-	p.standby("a", "")
+	one := p.standby("a", "")
 	p.want("name:a 1/1")
 
-	p.leave(p.standby("a", ""))
+	other := p.standby("a", "")
+	p.advance(one, other)
+	p.leave(other)
 	p.want("name:a 1/2?")
 	p.say(MayPromote, "name:a=2")
 	p.want("name:a 1/2")
@@ -322,4 +339,60 @@ func TestEveryNameCanBeGivenBackAsItIsShown(t *testing.T) {
 			t.Errorf("%q was taken for a slot", wrong)
 		}
 	}
+}
+
+func TestAConnectionThatAServerHasLeftBehindIsNeitherAwaitedNorCounted(t *testing.T) {
+	p := newPrimary(t, false)
+	dead := p.standby("a", "")
+	p.say(MayPromote, "name:a")
+	if position := p.advance(p.standby("a", "")); p.want("name:a 1/1").Flushed() < position {
+		t.Error("commits wait for the dead connection")
+	}
+	p.leave(dead)
+	p.want("name:a 1/1")
+}
+
+func TestWordsThatARestoreMayHaveLostAreAskedForBesideSynchronousStandbys(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(*primary){
+		"a dump has moved them": func(p *primary) { p.exec("update levada.replica_word set home = 'elsewhere'") },
+		"the backup lacks them": func(p *primary) {
+			p.exec("delete from levada.replica_word")
+			p.must(AskAgain(p.Context(), p.role))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPrimary(t, false)
+			p.exec(makeSpare)
+			p.standby("Near-1", "spare")
+			p.standby("far", "")
+			p.say(MayPromote, "name:far")
+			restore(p)
+			p.exec(`alter system set synchronous_standby_names = 'ANY 1 ("near-1", other)'`)
+			p.exec("select pg_reload_conf()")
+			p.recordOnce("current_setting('synchronous_standby_names') <> ''")
+			for !p.want("name:far 1/1?").Synchronous { // each session hears of it by itself
+			}
+			p.say(Never, "name:far")
+			p.want("")
+		})
+	}
+}
+
+func TestABrokenHandshakeIsForgottenWhenItsStandbyGetsThroughUnlessItWasListed(t *testing.T) {
+	p := newPrimary(t, true)
+	p.exec(makeSpare)
+	p.say(MayPromote, "spare")
+	for range 2 {
+		p.leave(p.connect("walreceiver"))
+	}
+	conn := p.standby("walreceiver", "spare")
+	p.want("spare 1/1")
+
+	p.leave(conn)
+	p.leave(p.connect("walreceiver"))
+	_, err := Survey(p.Context(), p.role, false, true)
+	p.must(err)
+	p.standby("walreceiver", "spare")
+	p.want("name:walreceiver 0/1? spare 1/1")
 }

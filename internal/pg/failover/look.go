@@ -39,9 +39,10 @@ type sighting struct {
 	ID
 	Servers     int      `json:"servers"`     // that may have had every commit; 0 for a slot that no such server has used
 	AtOnce      int      `json:"at_once"`     // how many of those without a slot were connected together, and so are distinct
-	Presumed    bool     `json:"presumed"`    // nobody could see who used the slot, so it may yet prove to be a backup's
+	Presumed    bool     `json:"presumed"`    // nobody could see what it was, so it may yet prove to be no standby
 	Connections []string `json:"connections"` // those still open that are accounted for; nil if Servers covers all now open
-	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it
+	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it; or see seeName
+	Called      string   `json:"called"`      // the application_name of the slot's last user, if one has been seen
 }
 
 // look is all that one query finds.
@@ -53,7 +54,8 @@ type look struct {
 		ID
 		Servers int
 	}
-	Synchronous  bool     // synchronous_standby_names is set
+	WordsLost    bool     // by a restore, for all that is known
+	Synchronous  string   // synchronous_standby_names
 	Synchronized []string // synchronized_standby_slots
 	End          uint64   // of the WAL
 	Role         string   // quoted for SQL
@@ -115,20 +117,28 @@ func (l *look) sightings() map[ID]sighting {
 		if id.Slot {
 			continue
 		}
-		if seen[id] = l.seeName(was, senders[id], words[id]); seen[id].Servers == 0 || words.word(id) == Never {
+		if seen[id] = l.seeName(was, senders[id], words[id]); seen[id].Servers == 0 || words.word(id) == Never || l.retried(seen[id]) {
 			delete(seen, id)
 		}
 	}
 	return seen
 }
 
+// retried reports whether connections that showed nothing have all gone, and the next of their name has taken a slot, as
+// after handshakes that broke. Nobody may promote what they came from: levada standbys has never listed it.
+func (l *look) retried(name sighting) bool {
+	return name.Presumed && len(name.Connections) == 0 && slices.ContainsFunc(l.Senders, func(s sender) bool {
+		return s.Name == name.Name && s.Slot != "" && !slices.Contains(l.recorded()[ID{s.Slot, true}].Connections, s.Connection)
+	})
+}
+
 func (l *look) seeSlot(was sighting, slot slot, senders []sender, word Word) sighting {
-	now := sighting{ID: was.ID, Servers: was.Servers, Presumed: was.Presumed, Connections: []string{}}
+	now := sighting{ID: was.ID, Servers: was.Servers, Presumed: was.Presumed, Called: was.Called, Connections: []string{}}
 	var user senderKind
 	for _, s := range senders {
 		now.Connections = append(now.Connections, s.Connection)
 		if s.Slot != "" {
-			user = s.Kind
+			user, now.Called = s.Kind, s.Name
 		}
 	}
 	switch {
@@ -160,14 +170,16 @@ func (l *look) usedUnseen(was sighting, slot slot, inUse bool, word Word) bool {
 }
 
 // seeName counts the servers without a slot that have one application_name. Each connection is another server, unless the
-// operator has said how many there are. Then only more connections at once than that show another.
+// operator has said how many there are. Then only more living connections than that show another: a server that has lost
+// its power leaves one behind. They prove to live by getting past where the WAL ended when the latest was first seen.
 func (l *look) seeName(was sighting, senders []sender, said int) sighting {
-	now := sighting{ID: was.ID, Servers: was.Servers, Connections: []string{}}
+	now := sighting{ID: was.ID, Servers: was.Servers, Presumed: said == 0 && (was.Presumed || was.Servers == 0), Connections: []string{}}
 	for _, s := range senders {
 		if !s.counts() {
 			continue
 		}
 		now.Connections = append(now.Connections, s.Connection)
+		now.Presumed = now.Presumed && s.Kind == hidden
 		if said == 0 && was.Connections != nil && !slices.Contains(was.Connections, s.Connection) {
 			now.Servers++
 		}
@@ -178,7 +190,15 @@ func (l *look) seeName(was sighting, senders []sender, said int) sighting {
 			now.Servers--
 		}
 	}
-	now.Servers = max(now.Servers, len(now.Connections))
-	now.AtOnce = min(now.Servers, max(was.AtOnce, len(now.Connections)))
+	living := len(now.Connections)
+	if said > 0 && living > max(was.Servers, said) {
+		if now.IdleAt = was.IdleAt; now.IdleAt == 0 || !slices.Equal(was.Connections, now.Connections) {
+			now.IdleAt = l.End
+		}
+		isDoubtful := func(s sender) bool { return !s.counts() || s.Kind == following && s.Flushed <= now.IdleAt }
+		living = max(1, len(slices.DeleteFunc(slices.Clone(senders), isDoubtful)))
+	}
+	now.Servers = max(now.Servers, living)
+	now.AtOnce = min(now.Servers, max(was.AtOnce, living))
 	return now
 }

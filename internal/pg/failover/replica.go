@@ -1,8 +1,9 @@
 // Package failover owns the answer to one question: which replicas of Postgres must have a commit before a client sees it?
 //
 // It promises that these are awaited: those that Postgres's own settings name; those of which the operator has said that
-// they may be promoted; and, if no setting names any, those of which nothing was said. A replica that has been seen to
-// follow this primary stays awaited while it is away, until the operator says otherwise. No clock decides anything.
+// they may be promoted; and, if no setting names any or a restore may have lost words, those of which nothing was said.
+// A replica that has been seen to follow this primary stays awaited while it is away, until the operator says otherwise.
+// No clock decides anything.
 //
 // All its state is in Postgres, in levada.replica and levada.replica_word. A connection belongs to its caller, and any
 // goroutine may read a Standbys.

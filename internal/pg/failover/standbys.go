@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,7 +27,9 @@ type Replica struct {
 	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
 	Behind     uint64 `json:"behind_bytes"`
 
-	atOnce int // as in sighting
+	atOnce int  // as in sighting
+	named  bool // by synchronous_standby_names
+	asked  bool // for a word that a restore may have lost
 }
 
 // Standbys says what a commit waits for before it is delivered.
@@ -40,7 +44,7 @@ type Standbys struct {
 }
 
 func (l *look) standbys(mayLose bool) *Standbys {
-	s := &Standbys{Synchronous: l.Synchronous, MayLose: mayLose, Blind: l.Blind, List: []Replica{}, end: l.End}
+	s := &Standbys{Synchronous: l.Synchronous != "", MayLose: mayLose, Blind: l.Blind, List: []Replica{}, end: l.End}
 	seen, words, senders := l.sightings(), l.promotable(), l.sendersByID()
 	ids := map[ID]bool{} // whether each is listed
 	for id := range seen {
@@ -57,12 +61,18 @@ func (l *look) standbys(mayLose bool) *Standbys {
 	for _, name := range l.Synchronized {
 		ids[ID{name, true}] = true
 	}
-	asks := !l.Synchronous && len(l.Synchronized) == 0 && !mayLose
+	asks := !s.Synchronous && len(l.Synchronized) == 0 && !mayLose
 	for id, listed := range ids {
 		r := Replica{ID: id, Word: words.word(id), Listed: listed, Servers: seen[id].Servers, atOnce: seen[id].AtOnce}
 		if listed {
 			r.Servers = 1
 		}
+		r.named = Names(l.Synchronous, id.Name)
+		if id.Slot {
+			r.named = Names(l.Synchronous, seen[id].Called)
+		}
+		r.asked = l.WordsLost && !mayLose && !r.named
+		asks := asks || r.asked
 		r.measure(senders[id], l.End)
 		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
 		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
@@ -75,6 +85,15 @@ func (l *look) standbys(mayLose bool) *Standbys {
 	return s
 }
 
+var standbyName = regexp.MustCompile(`"((?:[^"]|"")*)"|([^\s(),"]+)`)
+
+// Names reports whether a value of synchronous_standby_names has an application_name.
+func Names(setting, name string) bool {
+	return slices.ContainsFunc(standbyName.FindAllStringSubmatch(setting, -1), func(match []string) bool {
+		return strings.EqualFold(strings.ReplaceAll(match[1], `""`, `"`)+match[2], name)
+	})
+}
+
 func (r *Replica) measure(senders []sender, end uint64) {
 	var positions []uint64
 	for _, s := range senders {
@@ -83,9 +102,11 @@ func (r *Replica) measure(senders []sender, end uint64) {
 			positions = append(positions, s.Flushed)
 		}
 	}
+	slices.Sort(positions) // any connection too many is one that a server has left behind
+	positions = positions[max(0, len(positions)-max(r.Servers, 1)):]
 	r.Present = len(positions)
 	if r.Connected = r.Present >= max(r.Servers, 1); r.Connected {
-		r.Flushed = slices.Min(positions)
+		r.Flushed = positions[0]
 	}
 	if r.Flushed > 0 {
 		r.Behind = end - min(end, r.Flushed)

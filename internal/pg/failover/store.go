@@ -36,7 +36,7 @@ const (
 		'senders', (select jsonb_agg(s order by connection) from (` + sendersSQL + `) s),
 		'slots', (select jsonb_agg(jsonb_build_object('name', slot_name, 'position', restart_lsn - '0/0', 'feedback', xmin is not null))
 			from pg_replication_slots where slot_type = 'physical' and not temporary),
-		'synchronous', current_setting('synchronous_standby_names') <> '',
+		'synchronous', current_setting('synchronous_standby_names'),
 		'synchronized', array(select (regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '\w+', 'g'))[1]),
 		'end', pg_current_wal_insert_lsn() - '0/0',
 		'role', quote_ident(current_user),
@@ -46,6 +46,7 @@ const (
 
 	lookSQL = factsSQL + ` || jsonb_build_object(
 		'seen', (select jsonb_agg(r) from levada.replica r where follows = ` + primarySQL + `),
+		'wordsLost', exists (select from levada.replica_word where home <> ` + homeSQL + `),
 		'words', (select jsonb_agg(w) from levada.replica_word w where home = ` + homeSQL + `))`
 )
 
@@ -65,6 +66,12 @@ func Survey(ctx context.Context, conn *pgx.Conn, mayLose, record bool) (*Standby
 	installed, err := Installed(ctx, conn)
 	if installed && record {
 		err = Record(ctx, conn, false)
+	}
+	if installed && record && err == nil { // the operator may now rely on whatever is listed
+		err = change(ctx, conn, func() error {
+			_, err := conn.Exec(ctx, "update levada.replica set presumed = false where presumed and not slot")
+			return err
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -102,10 +109,17 @@ func Record(ctx context.Context, conn *pgx.Conn, justPromoted bool) error {
 		}
 		var batch pgx.Batch
 		batch.Queue("delete from levada.replica")
-		batch.Queue(`insert into levada.replica select name, slot, `+primarySQL+`, servers, presumed, connections, idle_at, at_once
-			from jsonb_populate_recordset(null::levada.replica, $1)`, seen)
+		batch.Queue(`insert into levada.replica select r.* from jsonb_array_elements($1) seen,
+			jsonb_populate_record(null::levada.replica, seen || jsonb_build_object('follows', `+primarySQL+`)) r`, seen)
 		return conn.SendBatch(ctx, &batch).Close()
 	})
+}
+
+// AskAgain follows a restore, which may have lost the operator's words. From then on, every replica that Postgres's
+// settings do not name needs a word.
+func AskAgain(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "insert into levada.replica_word values ('', true, '', 0) on conflict do nothing")
+	return err
 }
 
 // change runs write in a transaction, alone. Its commit waits for no standby, since it may be what ends that wait.

@@ -1,7 +1,6 @@
 package pghosts
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,59 +13,147 @@ import (
 )
 
 const (
-	surveyTimeout = time.Second
-	lineSQL       = `select system_identifier, ('x' || left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8))::bit(32)::int
-		from pg_catalog.pg_control_system()`
+	firstSurveyWait = time.Second // for which a process's first connection waits to hear of the other hosts
+	surveyGap       = 5 * time.Second
 )
 
 // ErrFormerPrimary means that a server takes writes, although a failover has moved on from it.
-var ErrFormerPrimary = errors.New("this server is a former primary, and another in the URL has taken over: " +
-	"stop it, or, to go back to it, take the other out of the URL")
+var ErrFormerPrimary = errors.New("this server is a former primary, or a backup from before a failover, so it lacks saved writes: " +
+	"stop it; or, to go back to it, run levada resume on it, and have the URL lead to no later primary")
 
-// line is the branch of a cluster's history that a primary writes.
-type line struct {
-	system   string
-	timeline int
-	address  string
+// memory is what this process knows of the primaries behind one URL.
+type memory struct {
+	mu          sync.Mutex
+	latest      Line
+	keep        func(Line)
+	surveyed    time.Time
+	firstSurvey context.Context // ends when connections need wait for it no longer
 }
 
-// primaries is what this process knows of the hosts of one URL.
-type primaries struct {
-	surveyed sync.Once
-	mu       sync.Mutex
-	latest   map[string]line // by system
-}
+var memories sync.Map // of *memory, by the list of hosts
 
-var known sync.Map // of *primaries, by the list of hosts
+// Primaries tells the primary of a URL from those that a failover has left behind.
+type Primaries struct {
+	*memory
+	hosts []*pgconn.Config // none if the URL has only one
+}
 
 // ChoosePrimary has the connections of a configuration reach only a primary, and pass over silent hosts.
 //
-// Of several, it also passes over a primary that has come back after a failover, where saved writes would be missing. That is
-// one on an earlier timeline than this process has reached at another address, or than a tailer has followed there. A
-// promoted standby that nobody has followed counts for nothing, since it may have been split off for a test.
-func ChoosePrimary(config *pgconn.Config) {
+// It also passes over a primary that has come back after a failover, where saved writes would be missing. That is one on an
+// earlier timeline than this process has reached, or than a tailer has followed at another host of the URL. A promoted
+// standby that nobody has followed counts for nothing, since it may have been split off for a test.
+func ChoosePrimary(config *pgconn.Config) *Primaries {
+	p := &Primaries{memory: new(memory)}
+	if Several(config) {
+		config.ValidateConnect = nil
+		p.hosts = apart(config)
+		var list string
+		for _, host := range p.hosts {
+			list += net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port))) + ","
+		}
+		shared, _ := memories.LoadOrStore(list, p.memory)
+		p.memory = shared.(*memory)
+	}
+	config.ValidateConnect = p.validate
 	SkipSilent(config)
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	if !Several(config) {
-		return
+	return p
+}
+
+// Remember takes the line that an earlier process reached, before any connection is made. From then on, keep is given
+// each new one before that is used.
+func (p *Primaries) Remember(reached Line, keep func(Line)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.latest, p.keep = reached, keep
+}
+
+func (p *Primaries) validate(ctx context.Context, conn *pgconn.PgConn) error {
+	l, err := readLine(ctx, conn)
+	if isUnavailable(err) { // no tailer could follow this server either, and the caller's checks will say why
+		return pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn)
+	} else if err != nil {
+		return err
 	}
-	hosts := apart(config)
-	var list string
-	for _, host := range hosts {
-		list += net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port))) + ","
+	if p.hosts != nil {
+		select {
+		case <-p.surveyIfDue():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	entry, _ := known.LoadOrStore(list, &primaries{latest: map[string]line{}})
-	p := entry.(*primaries)
-	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+	return p.admit(ctx, conn, l)
+}
+
+// admit makes a connection's line the latest, unless that supersedes it.
+func (m *memory) admit(ctx context.Context, conn *pgconn.PgConn, l Line) (err error) {
+	m.mu.Lock()
+	latest := m.latest
+	m.mu.Unlock()
+	if l.System == latest.System && l.Timeline == latest.Timeline {
+		return nil
+	}
+	if max(l.Timeline, latest.Timeline) > 1 {
+		if l.Resumed, err = readInstalled(ctx, conn, resumedSQL); err != nil {
 			return err
 		}
-		p.surveyed.Do(func() { p.survey(hosts) })
-		l, err := readLine(ctx, conn, lineSQL)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.latest.supersedes(l) {
+		return fmt.Errorf("%w (its timeline is %d, and Levada has followed %d)", ErrFormerPrimary, l.Timeline, m.latest.Timeline)
+	}
+	if m.keep != nil && l != m.latest {
+		m.keep(l)
+	}
+	m.latest = l
+	return nil
+}
+
+// surveyIfDue keeps asking the hosts for as long as the process makes connections, since it may have missed a failover.
+func (p *Primaries) surveyIfDue() (mayGoOn <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.surveyed) > surveyGap {
+		p.surveyed = time.Now()
+		awaited, done := context.WithTimeout(context.Background(), firstSurveyWait)
+		if p.firstSurvey == nil {
+			p.firstSurvey = awaited
+		}
+		go func() {
+			defer done()
+			p.survey()
+		}()
+	}
+	return p.firstSurvey.Done()
+}
+
+// survey admits the primaries whose own timelines a tailer has followed.
+func (p *Primaries) survey() {
+	p.Visit(context.Background(), func(ctx context.Context, conn *pgconn.PgConn) {
+		l, err := readLine(ctx, conn)
 		if err != nil {
-			return err
+			return
 		}
-		return p.admit(l)
+		if followed, _ := readInstalled(ctx, conn, followedSQL); followed == l.Timeline {
+			_ = p.admit(ctx, conn, l) // it may be the former one
+		}
+	})
+}
+
+// Visit lends a plain connection to each host that soon answers, all at once. It does nothing if the URL has only one.
+func (p *Primaries) Visit(ctx context.Context, use func(context.Context, *pgconn.PgConn)) {
+	ctx, cancel := context.WithTimeout(ctx, surveyGap)
+	defer cancel()
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, host := range p.hosts {
+		group.Go(func() {
+			if conn, err := pgconn.ConnectConfig(ctx, host); err == nil {
+				defer conn.Close(ctx)
+				use(ctx, conn)
+			}
+		})
 	}
 }
 
@@ -83,47 +170,4 @@ func apart(config *pgconn.Config) (hosts []*pgconn.Config) {
 		hosts = append(hosts, host)
 	}
 	return hosts
-}
-
-// survey finds the primaries whose own timelines a tailer has followed.
-func (p *primaries) survey(hosts []*pgconn.Config) {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	defer group.Wait()
-	for _, host := range hosts {
-		group.Go(func() {
-			conn, err := pgconn.ConnectConfig(ctx, host)
-			if err != nil {
-				return
-			}
-			defer conn.Close(ctx)
-			const followed = "select l.* from (" + lineSQL + ") l(system, timeline) join levada.epoch using (timeline)"
-			if l, err := readLine(ctx, conn, followed); err == nil {
-				_ = p.admit(l)
-			}
-		})
-	}
-}
-
-func readLine(ctx context.Context, conn *pgconn.PgConn, sql string) (l line, _ error) {
-	results, err := conn.Exec(ctx, sql).ReadAll()
-	if err != nil || len(results[0].Rows) == 0 {
-		return l, cmp.Or(err, errors.New("no timeline"))
-	}
-	row := results[0].Rows[0]
-	l.system, l.address = string(row[0]), conn.Conn().RemoteAddr().String()
-	l.timeline, err = strconv.Atoi(string(row[1]))
-	return l, err
-}
-
-// admit lets a timeline fall only at the same address, where that is a restore.
-func (p *primaries) admit(l line) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if latest := p.latest[l.system]; l.timeline < latest.timeline && l.address != latest.address {
-		return fmt.Errorf("%w (%s)", ErrFormerPrimary, latest.address)
-	}
-	p.latest[l.system] = l
-	return nil
 }

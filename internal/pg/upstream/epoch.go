@@ -163,20 +163,6 @@ func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) er
 	return errors.Join(cause, endEpoch(ctx, conn, epoch, reasonForked))
 }
 
-// ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
-func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, err error) {
-	conn, err := db.connector.connect(ctx, "control", nil)
-	if err != nil {
-		return 0, err
-	}
-	defer hangUp(conn)
-	e, err := db.checkEpoch(ctx, conn, epoch)
-	if err != nil {
-		return 0, err
-	}
-	return e.walEnd, nil
-}
-
 const reasonForked = "Postgres has lost commits that were already delivered"
 
 func endEpoch(ctx context.Context, conn *pgx.Conn, id, reason string) error {

@@ -1,9 +1,11 @@
 package upstream
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -38,4 +40,30 @@ func TestAFormerPrimaryThatComesBackIsNotFollowed(t *testing.T) {
 		t.Fatal("went back to the former primary")
 	}
 	f.await("a new process passes over it too", func() bool { return reaches(start(), next) }) // one may time out as it asks
+}
+
+// On that word, a node that has missed the failover would take a client of the new primary back.
+func TestAFormerPrimaryConfirmsNoEpoch(t *testing.T) {
+	t.Parallel()
+	f, old := followServer(t, localpg.Options{})
+	next := pgtest.Standby(t, old, "next", localpg.Options{})
+	f.awaitSQL(standbyFollows)
+	epoch := f.tail.Epoch().ID
+	_, err := f.db.ConfirmEpoch(f.ctx, epoch)
+	f.must(err)
+	wantNoWord := func(when string) {
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		if _, err := f.db.ConfirmEpoch(ctx, epoch); err == nil {
+			s, _ := f.db.Standbys(f.ctx, nil)
+			t.Errorf("it confirmed the epoch %s: %v", when, s)
+		}
+	}
+	f.must(next.Promote(f.ctx))
+	wantNoWord("while it ran on")
+	old.Kill()
+	f.must(old.Restart(f.ctx))
+	wantNoWord("after it came back")
+	f.retail(TailOptions{})
+	wantNoWord("once a tailer had taken its slot")
 }

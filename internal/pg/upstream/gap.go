@@ -92,15 +92,19 @@ func (c *slotClaim) renewSlot(ctx context.Context, e *epochRow, id string, branc
 // commonPast looks for proof that Postgres has every commit that was delivered. After a failover it also returns where
 // the new timeline branched off.
 func (c *slotClaim) commonPast(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
-	var last uint64
-	err = c.conn.QueryRow(ctx, "select history from levada.mark order by position desc limit 1").Scan(&last)
+	var last, delivered uint64
+	err = c.conn.QueryRow(ctx, `select history, greatest(position, (select last_value from levada.delivered))
+		from levada.mark order by position desc limit 1`).Scan(&last, &delivered)
+	sameRun := last == e.history && e.timeline == e.nowTimeline
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return 0, "the slot is lost, and no tailer has left a mark", nil
-	case err != nil || last == e.history && e.timeline == e.nowTimeline:
+	case sameRun && c.options.seen(e.ID) > delivered: // a machine that is restored with its memory keeps its run
+		return 0, reasonForked, nil
+	case err != nil || sameRun:
 		return 0, "", err
 	case e.timeline == e.nowTimeline:
-		return 0, "the slot is lost and Postgres has restarted, as after a restore of its files", nil
+		return 0, reasonRestarted, nil
 	case !e.awaited || c.options.seen(e.ID) == 0:
 		return 0, reasonUnawaited, nil
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
-	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 const (
@@ -157,10 +156,7 @@ func (g *guard) followStandbys(ctx context.Context) error {
 var errMoved = errors.New("the upstream's address now leads to another Postgres server")
 
 // watchAddress notices that the database's name has moved to a new primary while the old one runs on.
-//
-// Of several hosts, a new connection may reach a former primary that has come back by mistake. That one is not followed.
 func (g *guard) watchAddress(ctx context.Context) error {
-	several := pghosts.Several(&g.db.connector.config.Config)
 	return repeat(ctx, addressInterval, func() error {
 		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 		defer cancel()
@@ -170,9 +166,8 @@ func (g *guard) watchAddress(ctx context.Context) error {
 		}
 		defer hangUp(conn)
 		var history uint64
-		var timeline int32
-		err = conn.QueryRow(ctx, "select "+HistorySQL+", "+timelineSQL).Scan(&history, &timeline)
-		if err != nil || history == g.epoch.history || several && timeline < g.epoch.nowTimeline {
+		err = conn.QueryRow(ctx, "select "+HistorySQL).Scan(&history)
+		if err != nil || history == g.epoch.history {
 			return nil
 		}
 		return errMoved
@@ -251,11 +246,12 @@ func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
 }
 
 // askForTriggers finds whether the event triggers are as the epoch began with them, and if so moves checked on.
+// It also moves levada.delivered past the commits that this lets through.
 func (g *guard) askForTriggers(batch *pgx.Batch, unchanged *bool) {
 	batch.Queue(`select pg_snapshot_xmax(now)::xid, array(select pg_snapshot_xip(now)::xid),
 			coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
 				from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
-		from pg_current_snapshot() now`, g.epoch.ID).QueryRow(func(r pgx.Row) error {
+		from pg_current_snapshot() now, levada.note_delivery()`, g.epoch.ID).QueryRow(func(r pgx.Row) error {
 		var now snapshot
 		err := r.Scan(&now.next, &now.open, unchanged)
 		if err == nil && *unchanged {

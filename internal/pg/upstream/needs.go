@@ -55,7 +55,8 @@ func (db *DB) Needs(ctx context.Context) (needs []Need, _ error) {
 	if version, err := installedVersion(ctx, conn); err != nil || version != installVersion {
 		return nil, err
 	}
-	var failures []error
+	needs, err = db.doubtPrimary(ctx, conn)
+	failures := []error{err}
 	for _, finder := range needFinders {
 		if finder.kind == standbysNeedKind && db.FailoverMayLoseWrites { // that setting is the word on every replica
 			continue

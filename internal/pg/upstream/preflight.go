@@ -3,9 +3,10 @@ package upstream
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg/failover"
 )
 
 // checkServer reports everything about the server and the role that would stop a tailer or a copy.
@@ -100,12 +101,7 @@ func checkSchemaIsFree(ctx context.Context, conn *pgx.Conn) error {
 
 // countsAsStandby reports whether Postgres could take the tailer's confirmations for a standby's.
 func countsAsStandby(names string) bool {
-	for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return strings.ContainsRune(`(), "`, r) }) {
-		if name == "*" || strings.EqualFold(name, "levada-tailer") {
-			return true
-		}
-	}
-	return false
+	return failover.Names(names, "*") || failover.Names(names, "levada-tailer")
 }
 
 func standbyProblem(names string) string {

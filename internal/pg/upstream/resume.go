@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -79,6 +80,14 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		}
 		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
 			return err
+		}
+		if _, err := conn.Exec(ctx, chooseLineSQL+" where not $1", r.Migrated); err != nil {
+			return err
+		}
+		if !kept {
+			if err := failover.AskAgain(ctx, conn); err != nil {
+				return err
+			}
 		}
 		// So a table that a mutator wrote once, and that is swapped every night, stops the writes only once.
 		if _, err := conn.Exec(ctx, "delete from levada.written where $1 and name = any ($2)", r.Migrated, now.Replaced); err != nil {

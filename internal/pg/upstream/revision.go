@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -103,7 +104,7 @@ func (t *Tail) recallState(ctx context.Context, conn *pgx.Conn) error {
 func (t *Tail) recordState(c commit) error {
 	was := t.state.Swap(c.state)
 	if t.second {
-		return nil
+		return t.awaitRevision(c.version)
 	}
 	if c.state.Number != was.Number {
 		t.db.log.Info("following a migration", "schema", c.state.Number, "version", c.version)
@@ -118,10 +119,29 @@ func (t *Tail) recordState(c commit) error {
 		insert into levada.revision (version, state, partial)
 		select $1, $2, true from levada.epoch where id = $3 for share on conflict do nothing`,
 		c.version, c.state.textAfter(was), t.epoch.ID)
-	if err == nil {
-		t.lastRevision.Store(&revision{c.state, c.version})
+	if err != nil {
+		return err
 	}
-	return err
+	t.lastRevision.Store(&revision{c.state, c.version})
+	return t.awaitRevision(c.version)
+}
+
+// awaitRevision returns once a failover could not lose the row of a version, without which no copy of that version could be
+// repaired. Only the slot's holder writes it.
+func (t *Tail) awaitRevision(version uint64) error {
+	for ; t.guard.standbys.Load().Awaited(); time.Sleep(secondPause) {
+		var written bool
+		var flushed uint64
+		err := t.guard.barriers.conn.QueryRow(t.running,
+			"select exists (select from levada.revision where version >= $1), pg_current_wal_flush_lsn() - '0/0'", version).
+			Scan(&written, &flushed)
+		if err != nil {
+			return err
+		} else if written {
+			return t.guard.awaitStandbys(t.running, flushed)
+		}
+	}
+	return nil
 }
 
 // makeWhole replaces the latest row that this Tail has recorded, unless that is done.

@@ -24,6 +24,7 @@ type slot struct {
 	WALStatus   string `json:"wal_status"`
 	Invalidated string `json:"invalidation_reason"`
 	Failover    bool   `json:"failover"`
+	Synced      bool   `json:"synced"` // from a primary, while this server was its standby
 }
 
 // readSlot returns the zero slot if there is none.
@@ -153,6 +154,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	if err == nil && strings.Contains(reason, reasonForked) { // a machine that is restored with its memory keeps its history
 		_, err = c.conn.Exec(ctx, seal.TurnSQL)
 	}
+	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || strings.Contains(reason, reasonForked)) {
+		err = failover.AskAgain(ctx, c.conn)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +212,7 @@ func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 
 const (
 	reasonUnawaited = "Postgres failed over to a standby that may lack delivered commits"
+	reasonRestarted = "the slot is lost and Postgres has restarted, as after a restore of its files"
 
 	slotPositionSQL = `(select (confirmed_flush_lsn - '0/0')::bigint from pg_replication_slots
 		where slot_name = ` + slotNameSQL + `)`
@@ -225,6 +230,10 @@ func (c *slotClaim) sentOpenTransactions(ctx context.Context) (sent bool, err er
 func (c *slotClaim) whyLost(ctx context.Context, e *epochRow) (loss string, _ error) {
 	s, err := readSlot(ctx, c.conn, slotNameSQL)
 	confirmed, _ := pglogrepl.ParseLSN(s.Confirmed) // 0 if it has no place yet
+	var oldestSchema uint64
+	if err == nil {
+		err = c.conn.QueryRow(ctx, "select coalesce(min(version), 0) from levada.revision where not partial").Scan(&oldestSchema)
+	}
 	switch {
 	case err != nil:
 		return "", err
@@ -232,9 +241,9 @@ func (c *slotClaim) whyLost(ctx context.Context, e *epochRow) (loss string, _ er
 		return "the slot is gone", nil
 	case s.WALStatus == "lost" || s.Invalidated != "":
 		return "Postgres invalidated the slot", nil
-	case uint64(confirmed) < e.began:
+	case uint64(confirmed) < max(e.began, oldestSchema):
 		return "the slot was given up, or is that of a former primary", nil
-	case e.timeline != e.nowTimeline && !s.Failover:
+	case e.timeline != e.nowTimeline && !(s.Failover && s.Synced):
 		return "the slot did not follow the failover", nil
 	case e.timeline != e.nowTimeline:
 		return "", nil

@@ -1,9 +1,14 @@
 package upstream
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // A former primary keeps its own slot while it is a standby, and has it again after a switchover back.
@@ -24,4 +29,34 @@ func TestASlotOfAnEarlierEpochIsReplaced(t *testing.T) {
 	f.exec("select pg_copy_logical_replication_slot('kept', " + slotNameSQL + ")")
 	f.exec("select pg_drop_replication_slot('kept')")
 	f.wantGap(TailOptions{})
+}
+
+func TestASlotFromBeforeTheOldestSchemaIsReplacedWithinItsEpoch(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.exec("select pg_copy_logical_replication_slot("+slotNameSQL+", 'kept')", "alter table t add n int")
+	f.catchUp()
+	f.awaitSQL("count(*) > 1 from levada.revision where not partial")
+	f.loseSlot("delete from levada.revision where version = 0", // as a tailer does after many more migrations
+		"select pg_copy_logical_replication_slot('kept', "+slotNameSQL+")", "select pg_drop_replication_slot('kept')")
+	f.wantGap(TailOptions{})
+}
+
+func TestAFormerPrimaryLosesItsSlotOnceItIsAStandby(t *testing.T) {
+	t.Parallel()
+	f, old := followPostgres17(t)
+	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+	f.awaitSQL(standbyFollows)
+	f.awaitSlotOn(next)
+	f.catchUp()
+	f.tail.Close()
+	old.Shutdown()
+	f.must(next.Promote(f.ctx))
+	f.must(os.WriteFile(filepath.Join(old.DataDir(), "standby.signal"), nil, 0o644))
+	f.must(old.Restart(f.ctx))
+	f.url = next.URL("postgres")
+	f.db = newFixture(t, strings.Replace(f.url, "@", fmt.Sprintf("@127.0.0.1:%d,", old.Port()), 1), tables("t")).db
+	f.wantSameEpoch()
+	f.url = old.URL("postgres")
+	f.awaitSQL("count(*) = 0 from pg_replication_slots where slot_type = 'logical'")
 }

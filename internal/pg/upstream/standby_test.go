@@ -3,6 +3,7 @@ package upstream
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pglogrepl"
@@ -52,6 +53,8 @@ func (f *fixture) wantAskedToRun(want string) {
 		f.Fatalf("the operator is asked to run %q, not %q", got, want)
 	}
 }
+
+const standbyFollows = "synchronous and exists (select from levada.replica where servers > 0 and not presumed) from levada.epoch"
 
 const noPhysicalSender = "count(*) = 0 from pg_stat_activity where backend_type = 'walsender' and datid is null"
 
@@ -330,5 +333,33 @@ func TestAFailoverSlotOnAnAwaitedStandbyKeepsTheEpoch(t *testing.T) {
 			f.wantSameEpoch()
 			f.wantAskedToRun("")
 		})
+	}
+}
+
+// After a failover, a copy can be repaired only if Postgres has the revision of its schema.
+func TestAMigrationWaitsUntilTheStandbysHaveItsRevision(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL(standbyFollows)
+	f.catchUp()
+	second, blocker := f.second(), pgtest.Connect(t, f.url)
+	_, err := blocker.Exec(f.ctx, "begin; lock levada.revision in share mode")
+	f.must(err)
+	f.exec("create index on t (v)")
+	migrated := ask[uint64](f, "select pg_current_wal_flush_lsn() - '0/0'")
+	f.awaitSQL(fmt.Sprintf("flush_lsn - '0/0' >= %d from pg_stat_replication where application_name = 'spare'", migrated))
+	var receiver int
+	f.must(pgtest.Connect(t, standby.URL("postgres")).QueryRow(f.ctx, "select pid from pg_stat_wal_receiver").Scan(&receiver))
+	f.must(syscall.Kill(receiver, syscall.SIGSTOP))
+	defer syscall.Kill(receiver, syscall.SIGCONT)
+	_, err = blocker.Exec(f.ctx, "commit")
+	f.must(err)
+	f.awaitSQL("max(version) > 0 from levada.revision")
+	version := ask[uint64](f, "select max(version) from levada.revision")
+	for _, reader := range []*fixture{f, second} {
+		if reader.wantHeldBack(""); reader.tail.decoded.Load() >= version {
+			t.Errorf("it was delivered; by the second tailer: %v", reader == second)
+		}
 	}
 }

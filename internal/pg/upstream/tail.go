@@ -89,6 +89,11 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if err := checkStandbyNames(ctx, conn); err != nil { // before a commit that could wait for a tailer
 		return nil, err
 	}
+	if doubts, err := db.doubtPrimary(ctx, conn); err != nil {
+		return nil, err
+	} else if len(doubts) > 0 {
+		return nil, errors.New(doubts[0].String())
+	}
 	t := &Tail{db: db, options: options}
 	if t.epoch, err = (&slotClaim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
@@ -185,6 +190,7 @@ func (t *Tail) run() {
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
+		group.Go(func() { t.fail(t.dropLeftSlots()) })
 	}
 	if t.epoch.polled {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}

@@ -112,6 +112,7 @@ type DB struct {
 
 	Wanted       *Wanted
 	Installation *Installation
+	Primaries    *pghosts.Primaries
 
 	connector *connector
 	log       *slog.Logger
@@ -183,7 +184,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	}
 	config := pool.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
-	pghosts.ChoosePrimary(&config.Config)
+	primaries := pghosts.ChoosePrimary(&config.Config)
 	config.DialFunc, config.BuildFrontend = watching(config.DialFunc), watchedFrontend
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
@@ -204,7 +205,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	}
 	return &DB{
 		BackfillRate: DefaultBackfillRate, Wanted: wanted, Installation: &Installation{connector: c, log: log, wanted: wanted},
-		connector: c, log: log, silence: silenceTimeout,
+		Primaries: primaries, connector: c, log: log, silence: silenceTimeout,
 	}, nil
 }
 

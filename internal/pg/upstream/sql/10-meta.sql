@@ -44,6 +44,8 @@ alter table levada.ledger add if not exists retired boolean not null default fal
 create table if not exists levada.applied (one boolean primary key default true check (one), at bigint not null, started_with jsonb);
 -- When the first epoch was minted here, if this database is a copy of another; likewise in microseconds.
 alter table levada.applied add if not exists copied_at bigint not null default 0;
+-- When levada resume last chose this database's history, as pghosts.Line explains.
+alter table levada.applied add if not exists resumed_at bigint not null default 0;
 insert into levada.applied (at) values (0) on conflict do nothing;
 -- A dump from before this table was made, if restored in place, brings back its rules and leaves the later time here.
 update levada.applied set at = 0 from levada.meta where version < 25;

@@ -12,8 +12,9 @@ create table if not exists levada.replica (
   at_once     int not null default 0,
   primary key (name, slot)
 );
+alter table levada.replica add if not exists called text not null default '';
 
--- What levada standbys was told.
+-- What levada standbys was told. A row of another home, even one for no replica, says that words may have been lost.
 create table if not exists levada.replica_word (
   name    text,
   slot    boolean,

@@ -73,6 +73,6 @@ begin
     end if;
     select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
   end if;
-  perform levada.set_vouched(greatest(reached, upto));
+  perform levada.set_vouched(greatest(reached, upto)), levada.note_delivery();
 end $$;
 

@@ -1,0 +1,67 @@
+package pghosts
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	// lineSQL gives no row on a standby.
+	lineSQL = `select system_identifier, ('x' operator(pg_catalog.||)
+			pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8))::bit(32)::int
+		from pg_catalog.pg_control_system() where not pg_catalog.pg_is_in_recovery()`
+	resumedSQL  = "select resumed_at from levada.applied"
+	followedSQL = "select timeline from levada.epoch"
+)
+
+// Line is the branch of a cluster's history that a primary writes.
+type Line struct {
+	System   string `json:"system"`
+	Timeline int64  `json:"timeline"`
+	// Resumed rises with each levada resume. A promoted standby inherits it, so an earlier timeline has a higher one only
+	// if the operator has chosen that since the failover.
+	Resumed int64 `json:"resumed"`
+}
+
+// supersedes reports whether a failover has led from the other line to this one, and nobody has asked to go back.
+func (l Line) supersedes(other Line) bool {
+	return l.System == other.System && other.Timeline < l.Timeline && other.Resumed <= l.Resumed
+}
+
+// readLine fails on a standby. It leaves out Resumed, which is seldom needed.
+func readLine(ctx context.Context, conn *pgconn.PgConn) (l Line, _ error) {
+	results, err := conn.Exec(ctx, lineSQL).ReadAll()
+	if err != nil {
+		return l, err
+	} else if len(results[0].Rows) == 0 {
+		return l, pgconn.ErrStandbyConnection
+	}
+	row := results[0].Rows[0]
+	l.System = string(row[0])
+	l.Timeline, err = strconv.ParseInt(string(row[1]), 10, 64)
+	return l, err
+}
+
+// readInstalled returns a number from the schema levada, or 0 if there is none that this role may read.
+func readInstalled(ctx context.Context, conn *pgconn.PgConn, sql string) (int64, error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if isUnavailable(err) || err == nil && len(results[0].Rows) == 0 {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(string(results[0].Rows[0][0]), 10, 64)
+}
+
+// isUnavailable reports whether a query needs something that is missing, forbidden, unsupported or turned off.
+func isUnavailable(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.ContainsFunc([]string{"42", "3F", "0A", "55000"}, func(class string) bool {
+		return strings.HasPrefix(refusal.Code, class)
+	})
+}

@@ -1,0 +1,86 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/failover"
+)
+
+// Nothing in a former primary says that a standby has taken over. Package pghosts passes over one if this process has
+// heard of the failover. What follows is for a process that has not. All that it can see is that the standby stays away.
+
+const (
+	// chooseLineSQL lets processes go back to this server from a later timeline.
+	chooseLineSQL = "update levada.applied set resumed_at = greatest(resumed_at + 1, extract(epoch from clock_timestamp()) * 1e6)"
+	// restartedSQL says whether Postgres has been stopped since a tailer last followed it, as it is for a failover.
+	restartedSQL = "select coalesce((select history from levada.mark order by position desc limit 1) <> " + HistorySQL + ", false)"
+)
+
+// doubtPrimary returns a Need if the server may have been stopped for a failover, and have come back. Under a quorum, the
+// standbys that still follow it would confirm its commits.
+func (db *DB) doubtPrimary(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
+	var restarted bool
+	if err := conn.QueryRow(ctx, restartedSQL).Scan(&restarted); !restarted {
+		return nil, err
+	}
+	standbys, err := failover.Read(ctx, conn, db.FailoverMayLoseWrites)
+	if err != nil {
+		return nil, err
+	}
+	missing, command := standbys.Missing()
+	if missing == "" {
+		return nil, nil
+	}
+	return []Need{{Kind: standbysNeedKind, Command: command, Why: "nothing is synced, since this may be a former primary: " +
+		"it has restarted, and a synchronous standby has not come back (" + missing + "). If that was promoted, point Levada " +
+		"at it, and stop this server. Otherwise bring it back, or forget it"}}, nil
+}
+
+// ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
+//
+// A client is taken back on that word, so it must not be a former primary's. It is given only once a tailer has followed
+// this run of Postgres, and the awaited standbys have a commit that was made after the call.
+func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, err error) {
+	control, err := db.connector.connectCommitter(ctx, "control")
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp(control.conn)
+	e, err := db.checkEpoch(ctx, control.conn, epoch)
+	if err != nil {
+		return 0, err
+	}
+	var restarted bool
+	if err := control.conn.QueryRow(ctx, restartedSQL).Scan(&restarted); err != nil {
+		return 0, err
+	} else if restarted {
+		return 0, errors.New("no tailer has followed Postgres since it restarted")
+	}
+	position, err := control.commit(ctx, barrierPrefix)
+	if err != nil {
+		return 0, err
+	}
+	return e.walEnd, failover.Await(ctx, control.conn, db.FailoverMayLoseWrites, position, failover.Forever)
+}
+
+// dropLeftSlots keeps dropping the slot that a former primary still has as a standby, wherever the URL leads to one. That
+// slot would keep WAL without end, and keep Postgres from synchronizing the present one.
+func (t *Tail) dropLeftSlots() error {
+	const gap = 5 * time.Second
+	const dropSQL = `select pg_drop_replication_slot(slot_name) from pg_replication_slots s, levada.epoch
+		where pg_is_in_recovery() and id = $1 and slot_name = slot and not active
+			and (to_jsonb(s) @> '{"failover": true, "synced": false}' or confirmed_flush_lsn < began and not to_jsonb(s) @> '{"synced": true}')`
+	return repeat(t.running, gap, func() error {
+		t.db.Primaries.Visit(t.running, func(ctx context.Context, conn *pgconn.PgConn) {
+			if conn.Exec(ctx, "set search_path = "+sessionSettings["search_path"]).Close() == nil {
+				conn.ExecParams(ctx, dropSQL, [][]byte{[]byte(t.epoch.ID)}, nil, nil, nil).Read() // the next round tries again
+			}
+		})
+		return nil
+	})
+}

@@ -1,0 +1,17 @@
+# N10. A machine that was restored with its memory, and lost the slot, kept its epoch
+
+**Found by.** A reader of the project's own records, who then reproduced it.
+
+**How it showed.** The node repaired its copy, and kept a value that Postgres had lost. The restore was emulated by a start time that does not change.
+
+**Cause.** An unchanged start time was taken as proof that Postgres had every delivered commit. Marks could not show more, since they come once a second.
+
+**Fix** (`commonPast`). The unlogged sequence `levada.delivered` moves before every delivery. It goes back with the machine. A tailer that has seen a later version starts a new epoch.
+
+**Tests.** `TestAResumedSnapshotThatHasLostTheSlotStartsAnEpoch`.
+
+**Cost.** One more function call in a query that each delivery already made. It was not measured. A slot that is lost across the upgrade to this release can cost an epoch.
+
+**What failed.** The first version stopped all sync after a failover, since an unlogged sequence can be unusable on a promoted standby. The second used `levada.vouched`, which has the start of the last commit and not its end, and so saw forks where there were none.
+
+**What is left.** If the log is lost too, and every tailer has restarted, no tailer knows the later version.

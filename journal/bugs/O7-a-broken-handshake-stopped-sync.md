@@ -1,0 +1,15 @@
+# O7. A broken handshake stopped sync until an operator answered
+
+**Found by.** The project's own fault runs.
+
+**How it showed.** With a role that lacks `pg_read_all_stats`, a standby's connection that broke before it took its slot was awaited for good, as a replica without a slot.
+
+**Cause.** Such a role sees only a connection's name, so the two look alike.
+
+**Fix** (`retried`). Such a sighting is dropped when all its connections have gone, and a new one of that name takes a slot. The name proves nothing. What makes this safe is that only a replica which `levada standbys` has listed may be promoted, and a sighting that it has listed is never dropped.
+
+**Tests.** `TestABrokenHandshakeIsForgottenWhenItsStandbyGetsThroughUnlessItWasListed`.
+
+**Cost.** Under such a role, a real replica without a slot, which is away and was never listed, stops being awaited when a namesake reconnects. Nothing had been delivered while it was connected.
+
+**What is left.** If `levada standbys` is run between the broken handshake and the standby's return, the operator must still answer.
