@@ -47,8 +47,9 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 
 func TestARequestRepeatsLongIntegersAsText(t *testing.T) {
 	for args, want := range map[string]string{
-		`[7, "1234567890123456789", 0.1234567890123456789]`: "",
-		`[1234567890123456789]`:                             `{"args":[1234567890123456789],"claims":{"sub":1}}`,
+		`[7, "1234567890123456789", 0.30000000000000004]`: "",
+		`[1234567890.123456789]`:                          `{"args":[1234567890.123456789],"claims":{"sub":1}}`,
+		`[1234567890123456789]`:                           `{"args":[1234567890123456789],"claims":{"sub":1}}`,
 	} {
 		if got := requestFor(ticket{}, pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}, mutator.Tables{}).Exact; got != want {
 			t.Errorf("%s gives %q", args, got)

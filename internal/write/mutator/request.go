@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -49,14 +50,27 @@ func NewRequest(write *protocol.Write, claims query.Values, client, ticket strin
 	}
 }
 
-var sixteenDigits = regexp.MustCompile(`\d{16}`)
+var mayBeLong = regexp.MustCompile(`[\d.]{16}|\d[eE][+-]?\d{3}`)
+
+// isLong reports whether a number is an integer of 16 digits or more, or has other digits than the nearest double.
+func isLong(n json.Number) bool {
+	if !strings.ContainsAny(string(n), ".eE") {
+		return mayBeLong.MatchString(string(n))
+	}
+	digits := func(number string) string {
+		mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
+		return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
+	}
+	nearest, err := n.Float64()
+	return err != nil || digits(string(n)) != digits(strconv.FormatFloat(nearest, 'e', -1, 64))
+}
 
 // exact repeats the claims and the arguments as a string, if they have a number that a double may not hold. A JavaScript
 // framework rounds such a number before the backend's own code sees the request.
 func exact(write *protocol.Write, claims query.Values) string {
-	long := sixteenDigits.Match(write.Args)
+	long := mayBeLong.Match(write.Args)
 	for _, claim := range claims {
-		long = long || sixteenDigits.Match(claim)
+		long = long || mayBeLong.Match(claim)
 	}
 	if !long {
 		return ""
@@ -69,7 +83,7 @@ func exact(write *protocol.Write, claims query.Values) string {
 	tokens := json.NewDecoder(bytes.NewReader(text))
 	tokens.UseNumber()
 	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
-		if n, ok := token.(json.Number); ok && !strings.ContainsAny(string(n), ".eE") && sixteenDigits.MatchString(string(n)) {
+		if n, ok := token.(json.Number); ok && isLong(n) {
 			return string(text)
 		}
 	}

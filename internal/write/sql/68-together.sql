@@ -27,7 +27,7 @@ DECLARE
   deletes boolean;
 BEGIN
   FOR name, deletes IN SELECT value->>'table', value->'deletes' FROM jsonb_array_elements(report->'written') LOOP
-    IF levada.is_active(name::regclass, deletes)
+    IF levada.is_active(name::regclass, CASE WHEN deletes THEN 'delete' ELSE 'insert' END)
       OR name::regclass IN (SELECT to_regclass(value) FROM jsonb_array_elements_text(tickets->'guarded'))
     THEN
       RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: active', DETAIL = name;

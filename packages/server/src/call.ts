@@ -1,6 +1,6 @@
-/** Reads a node's request, without rounding its long integers. */
+/** Reads a node's request, without rounding its long numbers. */
 import type { Claims, Json } from "@levada/client";
-import { exactClaims, parseJson, type Hints } from "@levada/client/internal";
+import { exactClaims, longNumber, parseJson, type Hints } from "@levada/client/internal";
 
 export interface Call {
   readonly mutator: string;
@@ -17,7 +17,7 @@ export interface Call {
   readonly client: string;
   readonly id: number;
   readonly ticket: string;
-  /** The claims and the arguments again, as a text that a framework's parser has left alone. Only if they have a long integer. */
+  /** The claims and the arguments again, as a text that a framework's parser has left alone. Only if they have a long number. */
   readonly exact?: string;
   /** Inside `exact`: the client is not one of JavaScript, so no long integer of its arguments is a double. */
   readonly bigints?: boolean;
@@ -34,11 +34,11 @@ export function readCall(text: string, shared = false): Call | undefined {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || (!shared && typeof call.ticket !== "string")) return undefined;
     const exact = call.exact ?? (shared ? "" : text);
-    if (!/\d[\d.]{15}(?![\d.]*@)/.test(exact)) return call; // a ticket's digits end in "@"
+    if (!/\d[\d.]{15}(?![\d.]*@)|\d[eE][+-]?\d{3,}\s*[,\]}]/.test(exact)) return call; // a ticket's digits end in "@"
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;
-    const { args } = parse(exact, (digits) => (isDouble(digits) ? digits : `{"$bigint":"${digits}"}`));
+    const { args } = parse(exact, (digits) => (isDouble(digits) ? digits : `{"$bigint":"${digits}"}`), whole);
     return { ...call, claims, args };
   } catch {
     return undefined;
@@ -56,7 +56,11 @@ export function readTogether(text: string): { tickets: string; calls: Call[] } |
   }
 }
 
-function parse(text: string, long: (digits: string) => string): Call {
-  const isLong = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
-  return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (t) => (isLong(t) ? long(t) : t)));
+/** A decimal that no double holds becomes what a JavaScript client would have sent for it. */
+const whole = ($number: string) => (longNumber({ $number }) ? JSON.stringify({ $number }) : $number);
+
+function parse(text: string, long: (digits: string) => string, other = (token: string) => token): Call {
+  const exactly = (token: string) =>
+    !/^-?\d+$/.test(token) ? other(token) : Number.isSafeInteger(Number(token)) ? token : long(token);
+  return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, exactly));
 }

@@ -20,8 +20,11 @@ type Run = (statement: Statement) => Promise<QueryResult>;
 
 /** The statement that makes the change, if no trigger is in the way and no stored value has to be kept. */
 export interface Change extends Statement {
-  /** Makes the change in any case. For an insert, it gives the row's serial column as text, if it has one. */
-  make(run: Run): Promise<string | undefined>;
+  /**
+   * Makes the change in any case. For an insert, it gives the row's serial column as text, if it has one.
+   * Unless the transaction has `oneSnapshot`, another's change of the row does not fail it, and could pass for a trigger's.
+   */
+  make(run: Run, oneSnapshot: boolean): Promise<string | undefined>;
 }
 
 /** A row that can be seen while its writer is still in progress is this transaction's own. */
@@ -175,8 +178,9 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     return undefined;
   }
 
-  async function make(run: Run) {
-    if (verb === "update" && findable && others.length > 0 && json.length === 0) return updateAtOnce(run);
+  async function make(run: Run, oneSnapshot: boolean) {
+    if (verb === "update" && oneSnapshot && findable && others.length > 0 && json.length === 0)
+      return updateAtOnce(run);
     const place = verb !== "insert" && findable ? await find(run) : undefined;
     if (verb === "upsert" && !place && ifNew) throw ifNew;
     if (verb === "upsert" && place && others.length === 0) return undefined;

@@ -12,7 +12,10 @@ export class TookTooLong extends RetryLater {}
 /** The mutator may have seen a table as empty that was not. See rewrites.ts. */
 export class TableRewritten extends RetryLater {}
 
-/** The backend's schema has a name that Postgres lacks. Many writes may wait for that at once, and for long. */
+/** The mutator has taken a lock that its snapshot would not heed. See locks.ts. */
+export class LockedLate extends RetryLater {}
+
+/** The backend's schema has a name or a type that Postgres lacks. Many writes may wait for that at once, and for long. */
 export class OutOfStep extends RetryLater {}
 
 /** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
@@ -87,7 +90,7 @@ export function isTimeout(error: unknown): boolean {
 
 /** Adds the fix to a failure of `levada.claim` that is for want of a privilege. Until that is mended, every mutator waits. */
 export function explainClaim(error: unknown): never {
-  if (!isPostgresError(error) || error.code !== "42501") throw error;
+  if (!lacksPrivilege(error)) throw error;
   const grants =
     "GRANT USAGE ON SCHEMA levada TO backend; " +
     "GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend";
@@ -100,8 +103,19 @@ export function explainClaim(error: unknown): never {
  */
 export function outOfStep(error: unknown): OutOfStep | undefined {
   if (!isPostgresError(error) || !/^(42703|42P01)$/.test(error.code) || error.where) return undefined;
-  return new OutOfStep(`${error.message}: unless a migration is about to add it, ${regenerate}`, { cause: error });
+  return misfit(error.message, error);
 }
+
+export const misfit = (what: string, cause?: unknown) =>
+  new OutOfStep(`${what}: unless a migration is about to change that, ${regenerate}`, { cause });
+
+export const lacksPrivilege = (error: unknown): error is Error => isPostgresError(error) && error.code === "42501";
+
+/** A statement names a table or a column that Postgres lacks, or uses one as another type. */
+export const mayMeetMigration = (error: unknown): error is Error =>
+  isPostgresError(error) && /^42(703|P01|804|846|883)$/.test(error.code) && !error.where;
+
+export const writesInReadOnly = (error: unknown) => isPostgresError(error) && error.code === "25006";
 
 /** The SQLSTATEs that may say more about the moment than about the write. A node uses the same for row operations. */
 const momentary = /^(08(?!P01)|25006|25P03|25P04|26|40(?!002)|42P05|53|55P03|55006|57|58|72|F0|XX)/;

@@ -12,12 +12,12 @@ import {
   judgesWrite,
   mayBeStalePlan,
 } from "./failure.ts";
-import { RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
-import { now } from "./helpers.ts";
+import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
+import { Locks } from "./locks.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
-import { claim, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
+import { claim, defaultIsolation, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
 import type { Claimed, HandlerOptions, Identity, Plan } from "./run.ts";
 import type { Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
@@ -107,7 +107,7 @@ export function createMutatorHandler<S extends Schema>(
   }
 
   const respond: Responder = async (authorization, read) => {
-    const began = now();
+    const began = Date.now();
     if (!sameText(authorization, `Bearer ${options.secret}`)) {
       return { status: 401, text: "the secret is not the one in this backend's options" };
     }
@@ -122,7 +122,7 @@ export function createMutatorHandler<S extends Schema>(
     let answer = first;
     // The node sends again whatever is not answered here.
     for (const [before, text] of (call.more ?? []).entries()) {
-      const next = answer.committed > before && now() - began < longestSeriesMs && readCall(text);
+      const next = answer.committed > before && Date.now() - began < longestSeriesMs && readCall(text);
       const served = next && (await serve(next, deadline));
       if (!served || "status" in served) break;
       answer = { ...served, committed: answer.committed + served.committed };
@@ -156,15 +156,17 @@ async function decide<S extends Schema>(
   deadline: number,
 ): Promise<Verdict> {
   const rewrites = new Rewrites(session, options.isolation !== "read committed");
+  const locks = new Locks(session, options.mutators[call.mutator] ?? {}, options.isolation ?? defaultIsolation);
   let conflict: unknown;
   let races = 0;
   const trial = new Trial();
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const held = await rewrites.locksToHold(lockTimeoutOf(options));
-      const claimed = await claim(options, call.ticket, session, { ...plan, held });
+      const held = [...locks.early, await rewrites.locksToHold(lockTimeoutOf(options))].filter(Boolean).join("; ");
+      const claimed = await claim(options, call.ticket, session, { ...plan, held, isolation: locks.isolation });
       if (claimed === undefined) return { outcome: "done" };
+      locks.role = claimed.role === "none" ? claimed.login : claimed.role;
       await rewrites.lockLate();
       if (rewrites.tentative) await session.query("SET LOCAL lock_timeout = 1");
       restartClock();
@@ -173,31 +175,30 @@ async function decide<S extends Schema>(
         return run(plan);
       }
       session.mayHaveRaced = false;
-      const started = now();
+      const started = Date.now();
       const conduct = reputations.hasStrayed(call.mutator) ? undefined : new Conduct();
-      const verdict = await attempt(options, call, session, claimed, rewrites, trial, conduct);
+      const verdict = await attempt(options, call, session, claimed, rewrites, trial, { conduct, locks });
       if (conduct && verdict.outcome === "done") reputations.note(call.mutator, conduct.plain);
       if (trial.wanted) return run(plan);
       // The node stops waiting for an answer, and its next request would count the races from 0.
-      const anotherFits = now() - started < deadline - now();
+      const anotherFits = Date.now() - started < deadline - Date.now();
       return verdict.outcome === "rejected" && session.mayHaveRaced && anotherFits && races++ < mostRaces
         ? run(plan)
         : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
-      if (!stale && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
+      const again = stale || error instanceof LockedLate;
+      if (!again && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
       await session.startOver();
-      if (stale) {
-        session.replans = true;
-        return run(plan);
-      }
+      session.replans ||= stale;
+      if (again) return run(plan);
       conflict = error;
       return undefined;
     }
   }
 
-  const began = now();
-  const promising = () => conflict instanceof TableRewritten || now() - began < longestConflictsMs;
+  const began = Date.now();
+  const promising = () => conflict instanceof TableRewritten || Date.now() - began < longestConflictsMs;
   for (let runs = 0; runs < 2 || (runs < mostConflicts && promising()); runs++) {
     const verdict = await run({});
     if (verdict) return verdict;
@@ -273,11 +274,11 @@ async function attempt<S extends Schema>(
   claimed: Claimed,
   rewrites: Rewrites,
   trial: Trial,
-  conduct: Conduct | undefined,
+  watchers: { conduct: Conduct | undefined; locks: Locks },
 ): Promise<Verdict> {
   let committing = false;
   try {
-    const { result, leftRunning } = await runMutator(options, call, session, trial, { conduct });
+    const { result, leftRunning } = await runMutator(options, call, session, trial, watchers);
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
@@ -295,6 +296,7 @@ async function attempt<S extends Schema>(
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
     await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
+    await session.fit.confirm(options.schema, reason);
     return { outcome: "rejected", message: explain(reason), error, refused: judgesWrite(reason) };
   }
 }

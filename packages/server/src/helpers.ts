@@ -1,9 +1,11 @@
 /**
  * Finds the work that a mutator has begun and not awaited, from the promises and timers that it makes.
  *
- * Such a helper's promise is one on which nothing else waits. A library may keep promises and timers for as long as it
- * likes, so only those count that the app's own code made. Only the stack tells who made one, and how.
+ * Such a helper's promise is one on which nothing else waits. Only the stack tells who made one, and how. A library may keep
+ * promises and timers for as long as it likes, but the app's own code may be installed as a package too. So a package's work counts
+ * until it has been waited for in vain, and always if that package has ever used `tx`.
  */
+import { Operation } from "./operation.ts";
 
 /** A bare timer often only cleans up, or aborts a request that has long ended. So one that is further off is not waited for. */
 const longestTimerMs = 1000;
@@ -23,8 +25,8 @@ function isPending(promise: Promise<unknown>): boolean {
 interface Maker {
   /** The built-in functions that were called, such as `then` or `race`. */
   readonly through: string[];
-  /** Whose code called those, whose code called that, and so on. */
-  readonly by: ("app" | "library" | "node")[];
+  /** Whose code called those, whose code called that, and so on: "app", "node" or a package's folder. */
+  readonly by: string[];
   /** It runs inside `new Promise`. */
   readonly inExecutor: boolean;
 }
@@ -41,6 +43,25 @@ function callSites(): NodeJS.CallSite[] {
   }
 }
 
+const ownerOf = (file: string) =>
+  file.startsWith("node:")
+    ? "node"
+    : (/^.*node_modules[\\/]((?:@[^\\/]+[\\/])?[^\\/]+)/.exec(file)?.[1]?.concat("/") ?? "app");
+
+const usersOfTx = new Set(["app"]);
+/** The packages whose work has been waited for, and has left `tx` alone. */
+const excused = new Set<string>();
+
+/** Notes whose code has called this package. */
+export function noteUserOfTx(): void {
+  const files = callSites().flatMap((site) => site.getFileName() ?? []);
+  const own = files[0]?.replace(/[^\\/]*$/, "") ?? "";
+  const user = ownerOf(files.find((file) => !file.startsWith(own)) ?? "");
+  if (user !== "node") usersOfTx.add(user);
+}
+
+const classOf = (site: NodeJS.CallSite) => (site.isConstructor() ? site.getFunctionName() : site.getTypeName());
+
 function maker(): Maker {
   const through: string[] = [];
   const by: Maker["by"] = [];
@@ -54,8 +75,8 @@ function maker(): Maker {
     if (!file && by.length === 0) through.push(site.getFunctionName() ?? "");
     else if (!file) inExecutor ||= site.getFunctionName() === "Promise";
     else if (by.length === 0 && /^node:.*(_hooks|timers)$/.test(file)) continue;
-    else if (by.length === 0 && (site.getTypeName() ?? site.getFunctionName()) === "Operation") continue;
-    else by.push(file.startsWith("node:") ? "node" : file.includes("node_modules") ? "library" : "app");
+    else if (by.length === 0 && classOf(site) === Operation.name) continue;
+    else by.push(ownerOf(file));
   }
   return { through, by, inExecutor };
 }
@@ -74,20 +95,26 @@ interface Made {
   readonly parent: number | undefined;
 }
 
+type Owned = Made & { readonly owner: string };
+
 /** The work of one run of a mutator. */
 export class Helpers {
   /** By their ids, the promises on which nothing waits. Each has been settled, or stands for a helper. */
-  readonly #loose = new Map<number, Made>();
+  readonly #loose = new Map<number, Owned>();
   /** The promises that were entered in a race. The losers are left behind on purpose. */
   readonly #raced = new Set<number | undefined>();
-  readonly #timers = new Set<Timer>();
+  /** With their owners. */
+  readonly #timers = new Map<Timer, string>();
+  /** The owners of the work that has been found running. */
+  readonly #waitedFor = new Set<string>();
   /** The latest promise, if an `await` made it, and what that took out of `#loose`. */
-  #awaited: { id: number; taken: Made | undefined } | undefined;
-  /** The latest outermost `new Promise`, if it is the app's. It stands for what its executor begins, if anything. */
-  #constructed: Made | undefined;
+  #awaited: { id: number; taken: Owned | undefined } | undefined;
+  /** The latest outermost `new Promise`, unless it is Node's. It stands for what its executor begins, if anything. */
+  #constructed: Owned | undefined;
 
   notePromise(made: Made): void {
     const { through, by, inExecutor } = maker();
+    const [owner = "node", caller = "node"] = by;
     const [awaited, follows] = [this.#awaited, through.includes("then")];
     const inRace = follows && (through.includes("race") || through.includes("any"));
     this.#awaited = undefined;
@@ -101,32 +128,43 @@ export class Helpers {
       this.#loose.delete(made.parent);
     }
     if (through.join() === "Promise") {
-      if (!inExecutor) this.#constructed = by[0] === "app" ? made : undefined;
+      if (!inExecutor) this.#constructed = owner !== "node" ? { ...made, owner } : undefined;
     } else if (through.length === 0) {
       // An async function counts even if it is a library's, which the app may have given a callback.
-      if (made.parent === undefined && by[0] !== "node" && by.slice(0, 2).includes("app")) this.#loosen(made);
-    } else if (by[0] === "app" && !inRace && through.some((name) => /^(all|allSettled|any|race|then)$/.test(name))) {
-      this.#loosen(inExecutor ? this.#constructed : made);
+      if (made.parent === undefined && owner !== "node")
+        this.#loosen({ ...made, owner: usersOfTx.has(caller) ? caller : owner });
+    } else if (owner !== "node" && !inRace && through.some((name) => /^(all|allSettled|any|race|then)$/.test(name))) {
+      this.#loosen(inExecutor ? this.#constructed : { ...made, owner });
     }
   }
 
   noteTimer(timer: Timer): void {
     const { by, inExecutor } = maker();
-    if (by[0] !== "app") return;
+    const [owner = "node"] = by;
+    if (owner === "node") return;
     if (inExecutor) this.#loosen(this.#constructed);
-    else if (timer._idleTimeout <= longestTimerMs) this.#timers.add(timer);
+    else if (timer._idleTimeout <= longestTimerMs) this.#timers.set(timer, owner);
   }
 
-  #loosen(made: Made | undefined): void {
+  #loosen(made: Owned | undefined): void {
     if (made) this.#loose.set(made.id, made);
   }
 
-  /** Some helper has yet to end. */
-  get busy(): boolean {
-    for (const { id, promise, parent } of this.#loose.values()) {
-      if (!this.#raced.has(parent) && isPending(promise)) return true;
-      this.#loose.delete(id);
+  /** Whose work has yet to end, if any: the app's, or only that of packages which have never used `tx`. */
+  get busy(): "app" | "library" | undefined {
+    const owners = [...this.#timers].flatMap(([timer, owner]) => (!timer._destroyed && timer.hasRef() ? owner : []));
+    for (const { id, promise, parent, owner } of this.#loose.values()) {
+      if (this.#raced.has(parent) || !isPending(promise)) this.#loose.delete(id);
+      else if (usersOfTx.has(owner)) return "app";
+      else owners.push(owner);
     }
-    return [...this.#timers].some((timer) => !timer._destroyed && timer.hasRef());
+    if (owners.some((owner) => usersOfTx.has(owner))) return "app";
+    for (const owner of owners) this.#waitedFor.add(owner);
+    return owners.some((owner) => !excused.has(owner)) ? "library" : undefined;
+  }
+
+  /** The wait has ended, and nothing has used `tx` during it. */
+  excuseLibraries(): void {
+    for (const owner of this.#waitedFor) excused.add(owner);
   }
 }

@@ -2,6 +2,14 @@
 interface Incoming extends AsyncIterable<Uint8Array> {
   readonly headers: { readonly authorization?: string };
   readonly body?: unknown;
+  readonly readableDidRead?: boolean;
+}
+
+/** What a framework has read of a request. Express 4's parsers set `body` even when they leave the stream unread. */
+function parsedText({ body, readableDidRead }: Incoming): string | undefined {
+  if (body === undefined || (readableDidRead === false && Object.keys(body ?? {}).length === 0)) return undefined;
+  if (body instanceof Uint8Array) return new TextDecoder().decode(body);
+  return typeof body === "string" ? body : JSON.stringify(body);
 }
 
 /** What is needed of Node's `ServerResponse`. */
@@ -40,7 +48,7 @@ export function toNodeHandler(handler: (request: Request) => Promise<Response>) 
   const respond = responders.get(handler);
   async function reply(incoming: Incoming): Promise<Reply> {
     const authorization = incoming.headers.authorization ?? "";
-    const parsed = incoming.body === undefined ? undefined : JSON.stringify(incoming.body);
+    const parsed = parsedText(incoming);
     if (respond) return respond(authorization, async () => parsed ?? textOf(incoming));
     const init = { method: "POST", headers: { authorization }, duplex: "half" };
     const response = await handler(new Request("http://backend/", { ...init, body: parsed ?? lazyStream(incoming) }));

@@ -3,6 +3,8 @@ import { decodeArgs, type Schema } from "@levada/client";
 import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
 import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
+import { Fit } from "./fit.ts";
+import type { Locks } from "./locks.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
 import { catalogueReads, type Snapshot } from "./rewrites.ts";
@@ -26,7 +28,7 @@ export interface HandlerOptions<S extends Schema> {
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
 
-const defaultIsolation = "repeatable read";
+export const defaultIsolation = "repeatable read";
 
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
@@ -82,8 +84,9 @@ export interface Plan {
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
   readonly tables?: string;
-  /** Statements that lock tables before the snapshot too, but only against a rewrite. */
+  /** Statements that lock tables before the snapshot too: the mutator's own, and those against a rewrite. */
   readonly held?: string;
+  readonly isolation?: Isolation;
   readonly lockTimeoutMs?: number;
 }
 
@@ -92,11 +95,22 @@ export async function runMutator<S extends Schema>(
   call: Call,
   session: Session,
   trial: Trial,
-  { concealed = new Set(), conduct }: { concealed?: Set<string>; conduct?: Conduct | undefined } = {},
+  {
+    concealed = new Set(),
+    conduct,
+    locks,
+  }: { concealed?: Set<string>; conduct?: Conduct | undefined; locks?: Locks } = {},
 ) {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
   const isolation = options.isolation ?? defaultIsolation;
-  const tx = new PostgresTransaction(options.schema, session, call.claims, isolation, new PassedRows(call, trial));
+  const tx = new PostgresTransaction(
+    options.schema,
+    session,
+    call.claims,
+    isolation,
+    new PassedRows(call, trial),
+    locks,
+  );
   const args = decodeArgs(call.args);
   conceal(args, concealed);
   const start = () => options.mutators[call.mutator]!(tx as never, args as never);
@@ -130,7 +144,8 @@ export async function claim<S extends Schema>(
     : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
-  const isolation = plan.rehearsal ? "read committed" : (options.isolation ?? defaultIsolation);
+  session.fit = new Fit(session);
+  const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation ?? defaultIsolation);
   // Postgres keeps the time too, in case this process freezes.
   const results = await session
     .query(

@@ -8,6 +8,8 @@ export interface Command {
   readonly words: string;
   /** The last of those, which names a savepoint. */
   readonly name: string;
+  /** It asks for locks: on tables, or on rows or advisory ones. */
+  readonly locks?: "tables" | "other";
 }
 
 const token =
@@ -38,11 +40,13 @@ export function split(script: string): Command[] {
   let [start, at, previous] = [0, 0, ""];
   let depth = 0; // of parentheses
   let atomic = 0; // of BEGIN ATOMIC, and of each CASE inside that
+  let locks: Command["locks"];
   const finish = () => {
     const joined = words.join(" ");
     const kind = kinds.find(([pattern]) => pattern.test(joined))?.[1] ?? "other";
-    if (words.length > 0) commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)! });
-    [start, words] = [at, []];
+    if (words.length > 0)
+      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks });
+    [start, words, locks] = [at, [], undefined];
   };
   while (at < script.length) {
     token.lastIndex = at;
@@ -53,7 +57,10 @@ export function split(script: string): Command[] {
     if (text === ";" && depth <= 0 && atomic === 0) finish();
     else if (words.length < mostWords) words.push(word);
 
+    if (/^pg_(try_)?advisory_(xact_)?lock/.test(word)) locks = "other";
     if (text[0] === '"') continue;
+    if (word === "lock" && words.length === 1) locks = "tables";
+    if (previous === "for" && /^(update|share|no|key)$/.test(word)) locks = "other";
     if (word === "(") depth++;
     else if (word === ")") depth--;
     else if (atomic > 0 ? word === "case" : word === "atomic" && previous === "begin" && words[0] === "create")

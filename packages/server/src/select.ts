@@ -20,10 +20,10 @@ import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
-export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
+export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { sources: Source[] } {
   const compiler = new Compiler(schema, claims);
   const text = `SELECT ${compiler.answer(query)}::text AS answer`;
-  return { text, values: compiler.parameters.values, styled: compiler.sources.some((source) => source.styled) };
+  return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
 
 /** The columns that a query's rows have, in the schema's order. */

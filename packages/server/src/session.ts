@@ -1,5 +1,7 @@
 /** One borrowed connection, for one write. */
 import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
+import { writesInReadOnly } from "./failure.ts";
+import { Fit } from "./fit.ts";
 import { now } from "./helpers.ts";
 
 export interface QueryResult {
@@ -11,6 +13,7 @@ export interface QueryResult {
 /** A statement with options for the driver, such as how to parse its rows. They are passed on unread. */
 export interface QueryConfig {
   readonly text: string;
+  readonly values?: unknown[];
   readonly queryMode?: string;
 }
 
@@ -52,6 +55,10 @@ export class Session {
   mayHaveRaced = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
+  /** That of the present transaction. */
+  fit = new Fit(this);
+  /** The app has asked that the running statement write nothing. */
+  #readOnly = false;
   #began = now();
   /** The time that the statements which have ended took, and when the one that is running began. */
   #busyMs = 0;
@@ -73,6 +80,15 @@ export class Session {
   /** Runs a statement that the mutator has asked for, or one that sets off the app's deferred constraints. */
   forApp(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     return this.#inTurn(() => this.#run(query, values, false));
+  }
+
+  /** Runs a statement of a `READ ONLY` transaction of the app's. Postgres ends that mode with its savepoint. */
+  async readOnly<T>(send: () => Promise<T>): Promise<T> {
+    await this.query("SAVEPOINT levada_read_only; SET LOCAL transaction_read_only = on");
+    this.#readOnly = true;
+    const result = await send().finally(() => (this.#readOnly = false));
+    await this.query("RELEASE levada_read_only");
+    return result;
   }
 
   /** Notes a failure of Levada's own, and returns the error for which the write waits. */
@@ -103,6 +119,7 @@ export class Session {
     } catch (error) {
       this.lastError ??= error;
       if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);
+      if (this.#readOnly && writesInReadOnly(error)) throw error;
       this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;

@@ -30,6 +30,8 @@ export class Source {
   readonly alias: string;
   /** Some column has been used whose text may depend on the session's styles and time zone, as an interval's or a range's does. */
   styled = false;
+  /** The columns that have been named. */
+  readonly used = new Set<string>();
 
   constructor(schema: Schema, name: string, alias = "t") {
     if (!Object.hasOwn(schema, name)) throw new TypeError(`the schema has no table ${name}`);
@@ -57,7 +59,13 @@ export class Source {
 
   /** A column's name in SQL, without its table. */
   bare(column: string): string {
-    return quote(this.type(column).sqlName ?? column);
+    return quote(this.using([column]).type(column).sqlName ?? column);
+  }
+
+  /** Notes those of the fields that are columns as used. */
+  using(fields: readonly string[]): this {
+    for (const field of fields) if (Object.hasOwn(this.table.columns, field)) this.used.add(field);
+    return this;
   }
 
   column(column: string): string {

@@ -155,7 +155,8 @@ const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for(
 
 /** One run of one mutator. */
 export class Trace {
-  active = false;
+  /** How many calls of `run` are under way. */
+  active = 0;
   /** The running code is the handler's own, and so is all that follows from it. */
   inner = false;
   /** Is told of each promise and timer that the mutator makes. */
@@ -167,11 +168,11 @@ export class Trace {
   #resumed = 0;
 
   async run<T>(work: () => Promise<T>): Promise<T> {
-    this.active = true;
+    this.active++;
     try {
       return await (watcher ? watcher.follow(this, work) : work());
     } finally {
-      this.active = false;
+      this.active--;
       this.helpers = undefined;
     }
   }

@@ -1,15 +1,18 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
-import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
+import { MAX_IDS, readId, serialColumn, writtenFields } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
-import { lacksArbiter, mayBeLostRace, outOfStep } from "./failure.ts";
-import { Helpers, now, pause } from "./helpers.ts";
+import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
+import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
+import { Precedence, type Locks } from "./locks.ts";
+import { Operation } from "./operation.ts";
 import type { PassedRows } from "./passed.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
+import { Settings } from "./settings.ts";
 import { Source, type Statement } from "./statement.ts";
 import { afterMicrotasks, nextTurn, Trace } from "./trace.ts";
 
@@ -25,26 +28,15 @@ export interface Borrower {
   transaction?: object;
 }
 
-/** The promise of an operation, which knows whether the mutator would hear of its failure. */
-class Operation<T> extends Promise<T> {
-  /** Shared with the promises that `then` makes of this one. */
-  attention = { handled: false };
-
-  override then<A = T, B = never>(
-    fulfilled?: ((value: T) => A | PromiseLike<A>) | null,
-    rejected?: ((reason: unknown) => B | PromiseLike<B>) | null,
-  ): Promise<A | B> {
-    if (rejected) this.attention.handled = true;
-    return Object.assign(super.then(fulfilled, rejected), { attention: this.attention });
-  }
-}
-
 const undoneByAnother =
   "a rollback to a savepoint has also undone what another part of the mutator did meanwhile: run the two one after the other";
 
 const notUndone =
   "a ROLLBACK in the mutator could not undo its transaction alone, and so undoes the whole write: " +
   "use your ORM's transactions or savepoints, one after the other";
+
+const lockedByItself =
+  "a transaction of the mutator kept waiting for another that had taken a lock: run the two one after the other";
 
 /** How values are printed for the nodes, and so for clients. */
 const nodeStyles = ["ISO", "postgres", "UTC"];
@@ -68,7 +60,13 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #passed: PassedRows | undefined;
+  readonly #locks: Locks | undefined;
   readonly #savepoints = new Savepoints();
+  readonly #precedence = new Precedence();
+  readonly #settings: Settings;
+  /** Stands for a transaction that was begun without a connection of its own. It has settings and a mode, but no savepoint. */
+  #bare: object | undefined;
+  readonly #readOnly = new WeakSet<object>();
   readonly #trace = new Trace();
   readonly #running = new Set<Promise<unknown>>();
   readonly #failures: { error: unknown; attention: { handled: boolean } }[] = [];
@@ -80,6 +78,8 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
   #mutator: object | undefined;
+  /** When its time is up. */
+  #end = 0;
   #returned = false;
   #finished = false;
   /** When the mutator or its latest operation ended. */
@@ -88,7 +88,16 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** Why the write must fail, even if its mutator goes on and returns. */
   #doom: TypeError | undefined;
 
-  constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation, passed?: PassedRows) {
+  constructor(
+    schema: Schema,
+    session: Session,
+    claims: Claims,
+    isolation: Isolation,
+    passed?: PassedRows,
+    locks?: Locks,
+  ) {
+    this.#locks = locks;
+    this.#settings = new Settings(session);
     this.#passed = passed;
     this.#schema = schema;
     this.#session = session;
@@ -97,19 +106,33 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    const { styled, ...statement } = select(this.#schema, ast, this.claims);
+    const { sources, ...statement } = select(this.#schema, ast, this.claims);
+    this.#expect(sources);
     return this.#start(async () => {
-      const before = styled && (await this.#setStyles(nodeStyles));
-      const { rows } = await this.#generated(statement);
+      await this.#settings.enter(this.#bare);
+      const before = sources.some((source) => source.styled) && (await this.#setStyles(nodeStyles));
+      const { rows } = await this.#generated(statement, sources);
       if (before) await this.#setStyles(before);
-      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
+      try {
+        return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
+      } catch (error) {
+        throw error instanceof OutOfStep ? this.#session.fail(error) : error;
+      }
     });
   }
 
+  /** Notes an operation that the mutator is asking for. */
+  #expect(sources: Source[]): void {
+    this.#session.fit.note(sources);
+    if (!this.#trace.conduct?.abandon) noteUserOfTx();
+  }
+
   /** Runs a statement that was made from the schema. */
-  async #generated({ text, values }: Statement): Promise<QueryResult> {
+  async #generated({ text, values }: Statement, sources: Source[]): Promise<QueryResult> {
     try {
-      return await this.#session.forApp(text, values);
+      const result = await this.#session.forApp(text, values);
+      await this.#session.fit.check(sources);
+      return result;
     } catch (error) {
       this.#session.trouble ??= lacksArbiter(error) ? error : outOfStep(error);
       throw error;
@@ -145,12 +168,17 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
   #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T): Promise<T> {
+    const target = new Source(this.#schema, table);
+    this.#expect([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
     const { make } = change(this.#schema, verb, table, row, this.#passed);
-    this.#trace.conduct?.written.push({ table: new Source(this.#schema, table).qualified, deletes: verb === "delete" });
+    this.#trace.conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
     return this.#start(async (origin) => {
       this.#savepoints.ran(origin);
       try {
-        return read(await make((statement) => this.#generated(statement)));
+        await this.#settings.enter(this.#bare);
+        return read(
+          await make((statement) => this.#generated(statement, [target]), this.isolation !== "read committed"),
+        );
       } catch (error) {
         this.#session.mayHaveRaced ||= verb === "upsert" && mayBeLostRace(error);
         throw error;
@@ -163,10 +191,20 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /** Gives a list of results for a text of several statements, as the driver does. */
-  query(query: string | QueryConfig, values: unknown[] | undefined, borrower?: Borrower) {
+  query(
+    query: string | QueryConfig,
+    values: unknown[] | undefined,
+    borrower?: Borrower,
+  ): Promise<QueryResult | QueryResult[]> {
     if (typeof query === "object" && "submit" in query)
       throw new TypeError("a mutator cannot use a cursor or a stream");
     const config = typeof query === "string" ? { text: query } : query;
+    const turn =
+      borrower?.transaction && this.#precedence.ask(borrower.transaction, split(config.text), (this.#end - now()) / 2);
+    if (turn)
+      return turn.then((came) =>
+        came ? this.query(config, values, borrower) : Promise.reject((this.#doom ??= new TypeError(lockedByItself))),
+      );
     return this.#start(async (origin) => {
       const results = await this.#script(config, values, borrower, origin);
       return results.length > 1 ? results : (results[0] ?? noResult);
@@ -180,7 +218,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     for (const command of split(config.text)) {
       // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
       const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
-      const send = () => this.#session.forApp(unnamed, values);
+      const send = () => this.#forApp(command, unnamed, values, origin.owner ?? this.#bare);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
       try {
@@ -193,6 +231,22 @@ export class PostgresTransaction implements Transaction<Schema> {
     return results;
   }
 
+  /** Runs a statement of the app's, with the settings and the mode of the transaction that it is in. */
+  async #forApp(command: Command, config: QueryConfig, values: unknown[] | undefined, transaction?: object) {
+    await this.#settings.enter(transaction);
+    await this.#settings.expect(command.text, values ?? config.values);
+    const plainly = () => this.#session.forApp(config, values);
+    const readOnly = command.kind === "other" && this.#readOnly.has(transaction!);
+    const send = readOnly ? () => this.#session.readOnly(plainly) : plainly;
+    const result = await (this.#locks?.watch(command, send) ?? send()).catch((error) => {
+      this.#session.fit.noteStatement(command.text, error);
+      throw error;
+    });
+    this.#session.fit.noteStatement(command.text);
+    if (command.kind === "undo") this.#settings.rolledBackTo(transaction);
+    return result;
+  }
+
   /** Stands in for a statement that would begin or end a transaction, and returns false for any other. */
   async #nests({ kind, words }: Command, borrower: Borrower | undefined): Promise<boolean> {
     const send = (text: string) => this.#session.forApp(text);
@@ -203,22 +257,36 @@ export class PostgresTransaction implements Transaction<Schema> {
         const fix = `give createMutatorHandler the option isolation: "${asked}"`;
         throw new TypeError(`a mutator runs at ${this.isolation}: ${fix}`);
       }
-      if (kind === "begin" && borrower) borrower.transaction ??= await this.#savepoints.begin(this.#ids.length, send);
+      if (kind === "begin" && borrower && !borrower.transaction) {
+        await this.#settings.enter(undefined);
+        borrower.transaction = await this.#savepoints.begin(this.#ids.length, send);
+        this.#settings.inherit(borrower.transaction, this.#bare);
+      }
+      const [readOnly, readWrite] = [words.includes("read only"), words.includes("read write")];
+      if (!borrower?.transaction && (kind === "begin" || readOnly)) this.#bare ??= {};
+      if (readOnly || readWrite) this.#readOnly[readOnly ? "add" : "delete"](borrower?.transaction ?? this.#bare!);
       return true;
     }
     if (kind !== "commit" && kind !== "rollback") return false;
     if (kind === "rollback") {
       const savepoint = this.#savepoints.rollBack(borrower?.transaction);
       if (savepoint) [this.#rolledBack, this.#ids.length] = [savepoint.name, savepoint.ids];
-    } else if (borrower?.transaction) await this.#savepoints.commit(borrower.transaction, send);
-    if (borrower) borrower.transaction = undefined;
+    } else {
+      await this.#settings.commit(borrower?.transaction ?? this.#bare);
+      if (borrower?.transaction) await this.#savepoints.commit(borrower.transaction, send);
+    }
+    this.#precedence.end(borrower?.transaction);
+    if (borrower?.transaction) borrower.transaction = undefined;
+    else this.#bare = undefined;
     return true;
   }
 
   async #finishRollback(): Promise<void> {
     const name = this.#rolledBack;
     this.#rolledBack = undefined;
-    if (name) await this.#session.forApp(`ROLLBACK TO ${name}; RELEASE ${name}`);
+    if (!name) return;
+    await this.#session.forApp(`ROLLBACK TO ${name}; RELEASE ${name}`);
+    this.#settings.rolledBackTo(undefined);
   }
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
@@ -268,7 +336,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#mutator = mutator;
     this.#trace.conduct = conduct;
     return this.#trace.run(() => {
-      const end = now() + timeoutMs;
+      const end = (this.#end = now() + timeoutMs);
       if (!conduct?.abandon) this.#trace.helpers = new Helpers();
       const returning = this.#call(start);
       return this.#trace.own(() => this.#finish(returning, end, timeoutMs));
@@ -291,25 +359,28 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   async #finish(returning: Promise<unknown>, end: number, timeoutMs: number): Promise<string | undefined> {
     const { helpers, conduct } = this.#trace;
+    const untilTheEnd = () => new Promise((resolve) => setTimeout(resolve, end - now()).unref?.());
     try {
       this.#expectProgress();
       const value = await returning;
-      for (this.#quietSince = now(); ; await pause()) {
+      const returnedAt = now();
+      for (this.#quietSince = returnedAt; ; await pause()) {
         do {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
         } while (this.#running.size > 0);
         const mayBeBusy = conduct?.hasLeftWork();
         const busy = helpers ? helpers.busy : mayBeBusy;
-        if (this.#trace.unhandled.size > 0 || this.#doom || this.#savepoints.inTransaction || !busy) break;
+        if (this.#trace.unhandled.size > 0 || this.#doom || !busy) break;
         const quiet = now() - this.#quietSince;
-        if (careless.has(this.#mutator!)) {
+        if (careless.has(this.#mutator!) && busy !== "library") {
           if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");
         } else if (quiet > Math.min(timeoutMs / 10, end - now())) {
-          this.leftRunning = true;
+          this.leftRunning = busy !== "library";
           break;
         }
       }
+      if (this.#quietSince === returnedAt) helpers?.excuseLibraries();
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;
@@ -319,23 +390,26 @@ export class PostgresTransaction implements Transaction<Schema> {
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");
       this.#finished = true;
       await this.#finishRollback();
+      await this.#settings.enter(this.#bare);
       if (value === undefined && this.#ids.length === 0) return undefined;
       return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
     } catch (error) {
       this.#finished = true;
       await this.#queue; // or what is left of it would run after the handler's ROLLBACK, and commit by itself
       await nextTurn(); // or a helper that fails with it would end the process
+      if (helpers?.busy) void this.#trace.run(untilTheEnd); // as would one that finds tx closed later
       throw error;
     } finally {
       this.#finished = true;
       // Its helpers will find the connection closed. They are followed until then, so that their failures end no process.
-      if (conduct?.abandoned) await new Promise((resolve) => setTimeout(resolve, end - now()).unref?.());
+      if (conduct?.abandoned) await untilTheEnd();
     }
   }
 }
 
 export function onBackend(tx: object, caller: string): PostgresTransaction {
   if (!(tx instanceof PostgresTransaction)) throw new TypeError(`${caller} needs the tx of a mutator on the backend`);
+  noteUserOfTx();
   return tx;
 }
 

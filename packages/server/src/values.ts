@@ -1,6 +1,7 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
 import type { ColumnType, Json } from "@levada/client";
 import { literalText, parseJson, spelledArray, type Stored } from "@levada/client/internal";
+import { misfit } from "./failure.ts";
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {
@@ -119,7 +120,9 @@ export function fromJson(type: ColumnType, json: Json): unknown {
   const text = json as string;
   switch (type.kind) {
     case "int":
-      return type.name === "int8" ? BigInt(text) : Number(text);
+      if (type.name === "int8") return BigInt(text);
+      if (!Number.isSafeInteger(Number(text))) throw misfit(`Postgres has a value that is too large for ${type.name}`);
+      return Number(text);
     case "float":
       return Number(text);
     case "json":

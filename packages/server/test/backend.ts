@@ -2,20 +2,26 @@ import { randomUUID } from "node:crypto";
 import type { Mutator } from "@levada/client";
 import pg from "pg";
 import { onTestFinished } from "vitest";
-import { createMutatorHandler } from "../src/index.ts";
+import { createMutatorHandler, type HandlerOptions } from "../src/index.ts";
 import { startDev } from "../../testing/dev.ts";
 
 /** Starts a database for one test. `post` sends one client's first write, and returns its outcome or the status. */
-export async function startBackend(ddl: string, it: Mutator<{}, never>) {
+export async function startBackend(
+  ddl: string,
+  it: Mutator<{}, never>,
+  options: Partial<HandlerOptions<{}>> = {},
+  create = createMutatorHandler,
+) {
   const dev = await startDev();
   const pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
   onTestFinished(() => pool.end().finally(() => dev.stop()));
   await pool.query(ddl);
-  const handler = createMutatorHandler({ schema: {}, mutators: { it }, pool, secret: "s", onError() {} });
+  const handler = create({ schema: {}, mutators: { it }, pool, secret: "s", onError() {}, ...options });
   const [usual, issued] = [randomUUID(), Math.floor(Date.now() / 1000)];
   async function post(client = usual): Promise<string | number> {
     const body = JSON.stringify({
       mutator: "it",
+      args: client,
       client,
       id: 1,
       ticket: `1:0:${issued}:${client}`,

@@ -52,27 +52,6 @@ test("work that is not awaited, and comes after the end, throws and leaves the e
     expect(await rig.saved(`SELECT part FROM ${table} ORDER BY 1`), table).toEqual(["event", "service", "timer"]);
 });
 
-test("a local setting outlasts the nested transaction that made it", async () => {
-  async function settingsAfter(db: any, statement: string) {
-    await db.transaction((inner: any) => inner.execute(statement));
-    const { rows } = await db.execute(
-      "SELECT concat(current_setting('app.tenant', true), current_setting('role')) AS s",
-    );
-    return rows[0].s;
-  }
-  const sql = `CREATE FUNCTION enter() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.tenant', '7', true) $$`;
-  const { pool, client } = await start(sql, [], (tx, statement) => settingsAfter(drizzle(poolOf(tx)), statement));
-  for (const [statement, left] of [
-    ["SET LOCAL app.tenant = '7'", "7none"],
-    ["SELECT set_config('app.tenant', '7', true)", "7none"],
-    ["SELECT enter()", "7none"],
-    ["SET LOCAL ROLE pg_monitor", "pg_monitor"],
-  ] as const) {
-    expect(await drizzle(pool).transaction((outer) => settingsAfter(outer, statement))).toBe(left);
-    expect(await client.mutate.it(statement).outcome).toEqual({ status: "saved", value: left });
-  }
-});
-
 test("a copy of a serialized row loses bounds, a JSON null, trailing zeros and the sign of zero", async () => {
   const sql = `CREATE TABLE doc (id int PRIMARY KEY, nothing jsonb, price jsonb, bounded int[], zero float8);
     INSERT INTO doc VALUES (0, 'null', '19.90', '[0:1]={1,2}', '-0');`;

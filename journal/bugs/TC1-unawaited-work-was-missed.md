@@ -1,0 +1,14 @@
+# TC1, TC4, TC5. The commit did not wait for some unawaited work
+
+**Found by.** An independent tester of clients and connectors.
+
+**How it showed.** A write was saved without its unawaited inserts if the mutators were installed under `node_modules`, or the handler was minified. An unawaited transaction of Kysely's ended the backend's process.
+
+**Cause.** The handler told the app's work by file names, and its own promises by a class name. An open transaction ended the wait at once, and its later failure had no listener.
+
+**Fix.** A package's work counts until it has once been waited for in vain, and always if the package has used `tx`. The class is compared by the name that it has at run time.
+An open transaction is waited for like any helper, and the helpers of a failed mutator are followed until its time is up.
+
+**Tests.** packages/server/test/installed.test.ts.
+
+**Cost.** The first write in which a library leaves work running waits for that, for up to 2 s.

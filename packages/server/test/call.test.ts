@@ -1,0 +1,11 @@
+import { expect, test } from "vitest";
+import { readCall } from "../src/call.ts";
+
+test.each([
+  ["1.234567890123456789", { $number: "1.234567890123456789" }],
+  ["1e400", { $number: "1e400" }],
+  ["0.30000000000000004", 0.30000000000000004],
+  ['"1.234567890123456789"', "1.234567890123456789"],
+])("the argument %s keeps its value", (sent, read) => {
+  expect(readCall(`{"mutator":"it","args":[${sent}],"claims":{},"ticket":"t"}`)!.args).toEqual([read]);
+});

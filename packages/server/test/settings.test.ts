@@ -1,0 +1,64 @@
+/** A transaction inside a mutator has its own settings and mode, as it has on a plain pool. */
+import { sql } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/node-postgres";
+import { expect, test } from "vitest";
+import { poolOf } from "../src/orm.ts";
+import { startBackend } from "./backend.ts";
+
+const ddl = `CREATE TABLE note (n int);
+  CREATE FUNCTION enter() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.inner', '7', true) $$;
+  CREATE FUNCTION enter(key text) RETURNS text LANGUAGE sql RETURN set_config('app.' || key, '7', true);
+  CREATE POLICY mine ON note USING (current_setting('app.computed') = '7')`;
+
+const shown = `SELECT concat(current_setting('role'), current_setting('search_path'), string_agg(current_setting('app.' || key, true), '')) AS s
+  FROM unnest('{tenant,inner,computed}'::text[]) key`;
+const show = async (db: any) => (await db.execute(shown)).rows[0].s;
+const within = (db: any, statement: unknown) => db.transaction(async (t: any) => (await t.execute(statement), show(t)));
+const codeOf = (error: any) => error.cause.code;
+
+const scripts: Record<string, (db: any) => Promise<unknown>> = {
+  "a setting": (db) => within(db, "SET LOCAL app.tenant = '7'"),
+  "a parameter": (db) => within(db, sql`SELECT set_config(${"app.tenant"}, '7', true)`),
+  "a function": (db) => within(db, "SELECT enter()"),
+  "a computed name": (db) => within(db, "SELECT enter('computed')"),
+  "a role and a path": (db) => within(db, "SET LOCAL ROLE pg_monitor; SET LOCAL search_path = ''"),
+  "a login": (db) => within(db, "SET LOCAL SESSION AUTHORIZATION pg_monitor; SET LOCAL ROLE pg_read_all_stats"),
+  "three at once": (db) => Promise.all([1, 2, 3].map((n) => within(db, `SET LOCAL app.tenant = ${n}`))),
+  "a failure": (db) => within(db, "SET LOCAL app.tenant = '7'; SELECT 1 / 0").catch(codeOf),
+  "one text": async (db) => void (await db.execute("BEGIN; SET LOCAL ROLE pg_monitor; COMMIT")),
+  "a read": (db) => db.transaction(show, { accessMode: "read only" }),
+  "a forbidden write": (db) =>
+    db
+      .transaction((t: any) => t.execute("INSERT INTO note VALUES (1)"), { accessMode: "read only" })
+      .then(() => "written", codeOf),
+};
+
+test("what a transaction sets ends with it", async () => {
+  let [script, seen]: [(db: any) => Promise<unknown>, unknown] = [show, undefined];
+  const run = async (db: any) => [
+    await script(db),
+    await show(db),
+    (await db.execute("INSERT INTO note VALUES (2)")).rowCount,
+  ];
+  const { pool, post } = await startBackend(ddl, async (tx) => void (seen = await run(drizzle(poolOf(tx)))));
+  for (const name in scripts) {
+    script = scripts[name]!;
+    expect(await post(crypto.randomUUID()), name).toBe("done");
+    expect(seen, name).toEqual(await run(drizzle(pool)));
+  }
+});
+
+test("what the mutator has set itself holds inside a transaction, and after it", async () => {
+  let seen: string[] = [];
+  const { post } = await startBackend(ddl, async (tx) => {
+    const db = drizzle(poolOf(tx));
+    await db.execute("SET LOCAL app.tenant = 1; SET LOCAL search_path = p; SET LOCAL ROLE pg_monitor");
+    seen = [
+      await within(db, "SELECT"),
+      await within(db, "SET LOCAL app.tenant = 2; SET LOCAL ROLE NONE"),
+      await show(db),
+    ];
+  });
+  expect(await post()).toBe("done");
+  expect(seen).toEqual(["pg_monitorp1", "nonep2", "pg_monitorp1"]);
+});
