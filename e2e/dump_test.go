@@ -59,7 +59,7 @@ func TestNothingIsWrittenWhileADumpIsBeingRestored(t *testing.T) {
 	w.restore(`DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop, levada_rewrite; DROP PUBLICATION levada;
 		ALTER TABLE note DROP CONSTRAINT note_body_check; DROP TABLE IF EXISTS levada.record;
 		ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL);
-		INSERT INTO levada.ledger TABLE levada.lost`)
+		INSERT INTO levada.ledger TABLE levada.lost; ` + replaceTable("note") + replaceTable("tally"))
 
 	bad, good := u.write(client.Insert("note", note(1002, 1, "bad"))), u.write(client.Insert("note", note(1003, 1, "good")))
 	w.untilResumeIsAskedFor()

@@ -52,7 +52,8 @@ const (
 	NotFound   Code = "not_found"
 	Constraint Code = "constraint"
 	Mutator    Code = "mutator"
-	GaveUp     Code = "gave_up" // it failed or timed out again and again, while whatever ran it was up
+	GaveUp     Code = "gave_up"    // it failed or timed out again and again, while whatever ran it was up
+	MissingID  Code = "missing_id" // it uses the id of a row that was lost or never saved
 	// Restored is for a write whose Origin was, or may have been, settled under another client id, with whatever outcome.
 	Restored Code = "restored"
 )

@@ -112,6 +112,9 @@ type Write struct {
 	Origin string `json:"origin,omitempty"`
 	// Run is the RUN of the write's origin, whether or not that is sent. See Ledger.Runs.
 	Run string `json:"run,omitempty"`
+	// Basis names the rows that the device had when the write was made. Original is needed only if Postgres may have lost those.
+	Basis    string    `json:"basis,omitempty"`
+	Original *Original `json:"original,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in
 	// which its mutator can make ids.
 	Block  int64    `json:"block,omitempty"`
@@ -157,6 +160,7 @@ type Welcome struct {
 	Epoch    string          `json:"epoch"`
 	History  string          `json:"history"`
 	Rewound  bool            `json:"rewound,omitempty"` // Postgres has lost the hello's version, so Epoch is a new name
+	Line     string          `json:"line,omitempty"`    // for Write.Basis
 	SchemaID string          `json:"schema_id"`
 	Schema   json.RawMessage `json:"schema,omitempty"`
 	BeatMS   int64           `json:"beat_ms"` // the longest that the socket is ever silent
@@ -290,6 +294,8 @@ func newMessage(name string) Message {
 		return new(Welcome)
 	case "schema":
 		return new(Schema)
+	case "line":
+		return new(Line)
 	case "need_content":
 		return new(NeedContent)
 	case "verify":

@@ -33,7 +33,7 @@ const (
 
 // ErrMissingID rejects a write that uses the id of a row that is not known to be in Postgres under it.
 var ErrMissingID = &protocol.Error{
-	Code:    "missing_id",
+	Code:    protocol.MissingID,
 	Message: "it uses the id of a row that was not saved, that a restore has lost, or whose real id is no longer known",
 }
 

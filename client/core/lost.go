@@ -8,7 +8,8 @@ import (
 )
 
 // A restored sequence gives out the ids of lost rows again, so a write that was made on the old rows would reach other
-// ones. Only the client's own inserts are known to be lost: a row with a higher id may be an older one.
+// ones. A node judges that by the write's basis, unless it was resumed from a snapshot together with Postgres, and so knows
+// of no loss. The ledger shows even then that the client's own inserts are lost.
 
 // noteLostRows notes the inserts of the writes from an id on. Zero says that the node has named no such id.
 func (ws *writes) noteLostRows(from uint64) {

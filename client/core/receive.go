@@ -53,6 +53,10 @@ func (c *Core) receiveMessage(frame []byte) error {
 		if c.welcome != nil {
 			c.welcome.SchemaID, c.welcome.Schema = m.ID, m.Schema
 		}
+	case *protocol.Line:
+		if c.welcome != nil {
+			c.welcome.Line = m.Line
+		}
 	case *protocol.NeedContent:
 		c.driver.send(&protocol.Have{Content: c.held.content(c.driver.link.Brief(true))})
 	case *protocol.Verify:
@@ -104,7 +108,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if rows != nil && p.Reset {
 		c.stats.Resets++
 	}
-	c.position = c.welcome.After(p)
+	c.position, c.writes.line = c.welcome.After(p), c.welcome.Line
 	if p.First {
 		c.driver.link.MarkLive(c.driver.now)
 		c.writes.sentHere, c.writes.lost = 0, nil

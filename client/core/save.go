@@ -33,6 +33,7 @@ type saved struct {
 	MadeIDs []madeID           `json:"made_ids,omitempty"`
 	Forgot  spans              `json:"forgotten_ids,omitempty"`
 	Lost    map[string][]int64 `json:"lost_ids,omitempty"`
+	Line    string             `json:"line,omitempty"`
 	User    string             `json:"user,omitempty"`
 	Untold  []untold           `json:"untold,omitempty"`
 	Check   uint32             `json:"check,omitempty"` // zero in the state of an older client
@@ -74,7 +75,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
 		Claims: c.held.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Lost: c.writes.lost,
+		Lost: c.writes.lost, Line: c.writes.line,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -116,13 +117,16 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
-	c.writes.forgotten, c.writes.takenRef, c.writes.lost = s.Forgot, s.LastRef, s.Lost
+	c.writes.forgotten, c.writes.takenRef, c.writes.lost, c.writes.line = s.Forgot, s.LastRef, s.Lost, s.Line
 	for _, id := range s.MadeIDs {
 		id.Write = cmp.Or(id.Write, s.Settled) // a state may not say which write it was, but it was no later
 		c.writes.remember(id)
 	}
 	c.writes.inferNeeds()
 	for i, w := range s.Pending {
+		if w.Basis == "" && s.Line == "" { // an earlier release stored it, and had seen no later rows than these
+			c.writes.noteBasis(&c.writes.pending[i], s.Position)
+		}
 		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.
 			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}

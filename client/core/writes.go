@@ -64,6 +64,8 @@ type writes struct {
 	// lost has, by table, the ids of this client's inserts that a restore has lost. It is kept for as long as the
 	// replica has the rows from before that restore.
 	lost map[string][]int64
+
+	line string // of the replica's last patch
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
@@ -73,6 +75,9 @@ type pendingWrite struct {
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
 	Barrier bool            `json:"barrier,omitempty"`
+
+	Basis    string             `json:"basis,omitempty"`
+	Original *protocol.Original `json:"original,omitempty"` // nil unless real ids may come into it
 
 	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
 	Temporary map[string][]string `json:"temporary,omitempty"`
@@ -144,6 +149,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if c.config.Stored {
 		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
 	}
+	c.writes.noteBasis(&w, c.position)
 	c.writes.retry(&w)
 	c.writes.resolve(&w)
 	c.writes.doomIfRowLost(&w)
@@ -203,11 +209,29 @@ func (ws *writes) send() {
 		ws.driver.send(&protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
+			Basis: w.Basis, Original: ws.originalToSend(w),
 		})
 	}
 	if ws.sentHere > ws.sentEver {
 		ws.sentEver, ws.driver.out.Save = ws.sentHere, true
 	}
+}
+
+func (ws *writes) noteBasis(w *pendingWrite, at protocol.Position) {
+	if w.Basis = protocol.Basis(ws.line, at); w.Basis != "" && ws.growth(w) > 0 {
+		w.Original = &protocol.Original{Ops: cloneOps(w.Ops), Args: w.Args}
+	}
+}
+
+// originalToSend returns nil for a write that was made in the present line, or that has no room for its original.
+func (ws *writes) originalToSend(w pendingWrite) *protocol.Original {
+	if line, _, _ := protocol.SplitBasis(w.Basis); w.Original == nil || line == "" || line == ws.line {
+		return nil
+	}
+	if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Original: w.Original}); err != nil {
+		return nil
+	}
+	return w.Original
 }
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.

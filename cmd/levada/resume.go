@@ -35,6 +35,7 @@ func resumeCommand() *cobra.Command {
 				return err
 			}
 			r.CheckRules, r.InstallLedger = c.CheckRules, func(ctx context.Context) error { return write.Install(ctx, url) }
+			r.Mutators = c.Mutators.URL != ""
 			expired, err := r.Resume(ctx, db)
 			if err != nil {
 				return err

@@ -148,6 +148,8 @@ type History struct {
 	Loaded uint64
 	// Ledger is the one that the copy is of, as upstream.LedgerSQL names it.
 	Ledger uint32
+	// Line is the upstream.Line of the copy, as clients are told it.
+	Line string
 }
 
 // History returns the copy's. It changes before the Sink gets the first tick that it is about.

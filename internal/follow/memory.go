@@ -28,6 +28,9 @@ func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
 				return err
 			}
 		}
+		if _, err := conn.Exec(ctx, upstream.BeginRunSQL+"; commit; select levada.note_kept()"); err != nil {
+			return err
+		}
 		denied, err := f.marks.MoveOn(ctx, conn, current.line())
 		if len(denied) > 0 {
 			f.logger.Warn("Postgres may have lost commits, and Levada's role may not move these sequences past the lost ids; "+

@@ -18,6 +18,7 @@ type postgresState struct {
 	origin store.Origin
 	secret []byte
 	ledger uint32
+	cut    uint64
 }
 
 // retry asks Postgres until it answers.
@@ -59,7 +60,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			f.config.Identified(identity.Secret)
 		}
 		before := identity
-		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger}
+		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger, cut: before.Cut}
 		err := f.retry(ctx, func(ctx context.Context) (err error) {
 			if current.origin.History, err = db.History(ctx); err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -28,8 +29,10 @@ const (
 type ticker struct {
 	*Follower
 	epoch         string
-	loaded        uint64 // as in a History
-	ledger        uint32 // likewise
+	loaded        uint64        // as in a History
+	ledger        uint32        // likewise
+	line          upstream.Line // of the last tick
+	lineName      string
 	reader        *changelog.Reader
 	current       *postgresState
 	known         uint64            // a run of Postgres that had the copy's version, or 0
@@ -127,7 +130,10 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 		return store.Tick{}, began, err
 	}
 	t.known = t.reader.History()
-	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger})
+	if line := (upstream.Line{History: t.known, Cut: t.current.cut}); line != t.line {
+		t.line, t.lineName = line, line.String()
+	}
+	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName})
 	tick, err := t.apply(transactions)
 	t.applied.Add(1)
 	t.needsRollback = err != nil || tick.More

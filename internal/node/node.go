@@ -234,6 +234,7 @@ func (n *Node) openStores() (err error) {
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
 		History:   func() uint64 { return n.follower.History().ID },
+		Line:      func() string { return n.follower.History().Line },
 		Ledger:    func() uint32 { return n.follower.History().Ledger },
 	})
 	if err != nil {

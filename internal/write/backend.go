@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,9 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		return outcome{rejection: unclaimed}
 	}
 	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
+	if t.Doubts != nil && strings.Contains(answer.Message, lostRowConstraint) {
+		rejection = errLostRow
+	}
 	if answer.Unknown != nil {
 		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
 	}

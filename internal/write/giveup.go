@@ -183,7 +183,7 @@ func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pend
 func (w *Writer) retryOrGiveUp(ctx context.Context, f *failures, t ticket, p pending, err error) outcome {
 	o := w.countFailure(ctx, f, t, p, err)
 	if o.rejection != nil {
-		o = w.unlessTableIsGone(ctx, p, o.rejection)
+		o = w.unlessHalfRestored(ctx, p, outcome{rejection: o.rejection, mayLackTable: true})
 	}
 	if f.verdict = o.rejection; f.verdict != nil {
 		w.givenUp.Add(1)

@@ -54,14 +54,28 @@ func (h *historyGuard) expectLedger() statement {
 	}
 }
 
-// unlessTableIsGone turns a rejection into a retry while a table that clients write is gone. A restore may bring that
-// table back, so a write must not be rejected for a failure that may come from its absence.
-func (w *Writer) unlessTableIsGone(ctx context.Context, p pending, rejection *protocol.Error) outcome {
-	expect := statement{sql: "SELECT levada.expect_tables(may_be_gone => false)"}
-	if err := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{expect}}).err; err != nil {
-		return outcome{retry: err}
+// goneTables lists the tables that clients write, and that were dropped or replaced.
+type goneTables string
+
+func (g goneTables) Error() string {
+	return "these synced tables were dropped or replaced, so the write waits; levada status says what to run: " + string(g)
+}
+
+// unlessHalfRestored turns a rejection into a retry if a restore may have caused it. That is so while a synced table has no
+// key. While one is gone, it is so unless the app has judged the write, and that table was gone before the attempt began.
+func (w *Writer) unlessHalfRestored(ctx context.Context, p pending, o outcome) outcome {
+	if o.rejection == nil || o.rejection == unclaimed ||
+		!o.mayLackTable && o.rejection.Code != protocol.Constraint && o.rejection.Code != protocol.Mutator {
+		return o
 	}
-	return outcome{rejection: rejection}
+	r := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{{sql: "SELECT levada.gone_tables()"}}})
+	if r.err != nil {
+		return outcome{retry: r.err}
+	}
+	if gone := goneTables(r.verdict); gone != "" && (o.mayLackTable || gone != p.gone) {
+		return outcome{retry: gone}
+	}
+	return outcome{rejection: o.rejection}
 }
 
 // expectHistory fails unless the connection is to that run of Postgres. Any will do for 0.

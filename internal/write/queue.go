@@ -34,6 +34,7 @@ type Queue struct {
 
 	// Only the goroutine that runs the writes uses these.
 	admittedRun string // the last that awaitRun let in
+	pasts       pasts
 	stride
 
 	mu      sync.Mutex
@@ -57,12 +58,14 @@ type pending struct {
 	queue       *Queue
 	admittedRun *string // its queue's
 	runBefore   string  // as in its ticket
+	pasts       *pasts  // likewise
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
 	answer   *keptAnswer
-	lockouts int // how often an attempt at it has given up on a lock
-	silences int // how often an attempt at it has been cut off as silent
+	gone     goneTables // as they were after its last attempt
+	lockouts int        // how often an attempt at it has given up on a lock
+	silences int        // how often an attempt at it has been cut off as silent
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }
@@ -82,12 +85,12 @@ type Socket struct {
 
 // Open makes the queue of a socket.
 func (w *Writer) Open(socket Socket) *Queue {
-	return &Queue{writer: w, socket: socket, stride: stride{reach: firstReach}}
+	return &Queue{writer: w, socket: socket, pasts: pasts{writer: w}, stride: stride{reach: firstReach}}
 }
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
-	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun}
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun, pasts: &q.pasts}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes
@@ -114,9 +117,12 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write holds.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Run) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
+	}
+	if o := write.Original; o != nil {
+		n += size(&protocol.Write{Ops: o.Ops, Args: o.Args})
 	}
 	for _, table := range write.Tables {
 		n += perColumn + len(table)

@@ -56,6 +56,8 @@ type Config struct {
 	History func() uint64
 	// Ledger, if set, returns the ledger that the node follows, as upstream.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
+	// Line, if set, returns the upstream.Line that the node follows.
+	Line func() string
 
 	Log *slog.Logger
 
@@ -183,6 +185,8 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			p.silences++
 		} else if lockedOut(o.retry) {
 			p.lockouts++
+		} else if gone, ok := errors.AsType[goneTables](o.retry); ok {
+			p.gone = gone
 		}
 		if o.retry != nil && ctx.Err() == nil {
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
@@ -248,7 +252,10 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 			return outcome{retry: err}
 		}
 	}
-	switch {
+	var lost outcome
+	switch t.Doubts, lost = p.pasts.judge(ctx, p, patient); {
+	case lost != outcome{}:
+		return lost
 	case p.write.Mutator != "" && len(p.write.Ops) > 0:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "a write has ops or a mutator, not both")}
 	case p.write.Mutator != "" && w.backend == nil:
@@ -272,10 +279,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}
-		if o.mayLackTable {
-			return w.unlessTableIsGone(ctx, p, o.rejection)
-		}
-		return o
+		return w.unlessHalfRestored(ctx, p, o)
 	}
 	policy, err := w.policyFor(schema)
 	if err == nil {
@@ -290,10 +294,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 			return outcome{retry: err}
 		}
 	}
-	if o.mayLackTable {
-		return w.unlessTableIsGone(ctx, p, o.rejection)
-	}
-	return o
+	return w.unlessHalfRestored(ctx, p, o)
 }
 
 // runOps runs a write's row operations, and again at once if another manner would tell more.

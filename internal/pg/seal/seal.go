@@ -35,6 +35,9 @@ type State struct {
 // database, since that could collide with what a restore has yet to make.
 func (s State) Foreign() bool { return s.Partial || s.Unsealed || s.Moved || s.NewLedger }
 
+// Kept reports whether the database and the ledger are those that were sealed.
+func (s State) Kept() bool { return s.Installed && !s.Moved && !s.NewLedger }
+
 // Stopped reports whether all writes wait.
 func (s State) Stopped() bool { return !s.Installed || s.Foreign() || len(s.Replaced) > 0 }
 
@@ -122,15 +125,30 @@ func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	if err == nil {
 		_, err = conn.Exec(ctx, unmarkSQL)
 	}
+	if err == nil && !restored { // whatever a device has seen before was another installation's
+		_, err = conn.Exec(ctx, "select levada.add_cut(null)")
+	}
 	return err
 }
 
 // unmarkSQL undoes levada.mark_emptied.
 const unmarkSQL = "comment on table levada.seal is null"
 
+// Misfit says how a restore has left the ledger and the tables apart. With any but the first, every client id expires.
+type Misfit int
+
+// The misfits.
+const (
+	InStep Misfit = iota
+	// LedgerAhead says that the ledger has writes that the tables lack. It still knows which were never applied.
+	LedgerAhead
+	// TablesAhead says that a table may have writes that the ledger lacks. Nothing knows which.
+	TablesAhead
+)
+
 // Renew seals the database as it is now, and ends the epoch. It needs a transaction, and returns once the writes under
-// way have ended. With expire, the ledger has writes that the tables lack, so every client id expires.
-func Renew(ctx context.Context, conn *pgx.Conn, expire bool) error {
+// way have ended.
+func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		insert into levada.ended (reason) values ('levada resume was run');
 		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
@@ -138,14 +156,23 @@ func Renew(ctx context.Context, conn *pgx.Conn, expire bool) error {
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held' where note->'held' = 'true';
-		delete from levada.sealed;
+		delete from levada.sealed; delete from levada.sealed_part;
 		insert into levada.sealed select s.*
 		from levada.synced, levada.seal_of(note->'wanted', (levada.table_shape(note->'wanted')->>'oid')::oid) s
-		where s.name <> 'levada.ledger' and s.relation is not null`)
-	if err == nil && expire {
-		_, err = conn.Exec(ctx, `update levada.seal set former = secret || former[:15] from levada.meta;
-			update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`)
+		where s.name <> 'levada.ledger' and s.relation is not null;
+		select levada.seal_parts(s) from levada.sealed s`)
+	return err
+}
+
+// Expire ends every client id, unless ledger and tables are in step. A client with one of the former secrets is told which of its
+// writes to send again.
+func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn) error {
+	if m == InStep {
+		return nil
 	}
+	_, err := conn.Exec(ctx, `with former as (
+			update levada.seal set former = case when $1 then secret || former[:15] else '{}' end from levada.meta)
+		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead)
 	return err
 }
 

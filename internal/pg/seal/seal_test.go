@@ -44,7 +44,7 @@ func TestEachStepOfARestoreIsReadAndOnlyRenewEndsIt(t *testing.T) {
 		{"drop schema levada cascade", seal.State{}, true},
 	} {
 		if step.sql == renew {
-			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return seal.Renew(ctx, conn, false) })
+			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return seal.Renew(ctx, conn) })
 		} else {
 			_, err = conn.Exec(ctx, step.sql)
 		}

@@ -1,8 +1,8 @@
 // Package sequences owns a node's memory of the highest id that each sequence has given to a synced row.
 //
-// A restore or a lossy failover puts sequences back, while clients still hold the lost rows' ids in queued writes. Such a
-// write must not reach a new row. So the package promises that after MoveOn, no sequence gives out a value that was passed
-// to Note or found by Sample, even if the process was killed in between.
+// A restore or a lossy failover puts sequences back, while the lost rows' ids live on in links, in open forms and in other
+// systems. So the package promises that after MoveOn, no sequence gives out a value that was passed to Note or found by
+// Sample, even if the process was killed in between. Queued writes do not rely on that: see upstream's sql/76-cuts.sql.
 //
 // One goroutine may use a Marks.
 package sequences
@@ -109,22 +109,13 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 }
 
 // sequencesSQL lists the sequences of the synced tables' columns, but for those that go round.
-const sequencesSQL = `
-	select name, attname::text, seqrelid::regclass as sequence, seqstart, sign(seqincrement)::int as way
-	from levada.sealed join pg_attribute on attrelid = relation and attnum > 0 and (atthasdef or attidentity <> '')
-	cross join lateral (
-		select objid from pg_depend
-		where (refclassid, refobjid, refobjsubid, classid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass, 'i')
-		union select refobjid from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
-		where (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass)) used(oid)
-	join pg_sequence on seqrelid = used.oid and not seqcycle`
+const sequencesSQL = "select name, attname, sequence, way from levada.numbered() where sequence is not null and not cycles"
 
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
 func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
-	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0, coalesce(
-		case when has_sequence_privilege(sequence, 'select, usage') then way * pg_sequence_last_value(sequence) end,
-		greatest(way * seqstart::numeric - 1, -9223372036854775808))::bigint
+	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0,
+		case when has_sequence_privilege(sequence, 'select, usage') then levada.drawn(sequence)::bigint else 0 end
 		from (`+sequencesSQL+`) s`)
 	var k mark
 	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Highest}, func() error {
@@ -141,6 +132,12 @@ func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
 	return m.rewrite()
 }
 
+// noteGivenSQL gives the marks to the cuts that may lie behind them: the end of their run, and the latest restore.
+const noteGivenSQL = `update levada.cut set given = given || (
+		select coalesce(jsonb_object_agg(key, greatest("Highest", (given->key)::bigint)), '{}')
+		from jsonb_to_recordset($1) m("Table" text, "Column" text, "Highest" bigint), concat("Table", ' ', "Column") key)
+	where at in ((levada.run_of($2, 0)).at, (select max(at) from levada.cut where history is null))`
+
 // MoveOn moves each sequence past its mark, if commits may have been lost since the last Sample. It returns the
 // statements that Levada's role may not run.
 func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied []string, _ error) {
@@ -149,6 +146,9 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 	}
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "update levada.seal set moved = true"); err != nil { // first, so that nodes take turns
+			return err
+		}
+		if _, err := tx.Exec(ctx, noteGivenSQL, m.list(), m.line.History); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),

@@ -48,7 +48,8 @@ func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity,
 	}
 	id, err := readIdentity(ctx, conn)
 	if err == nil {
-		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+" from levada.meta").Scan(&id.Secret, &id.Ledger)
+		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+", (select coalesce(max(at), 0) from levada.cut) from levada.meta").
+			Scan(&id.Secret, &id.Ledger, &id.Cut)
 	}
 	return id, err
 }

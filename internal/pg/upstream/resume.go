@@ -22,6 +22,8 @@ type Resumption struct {
 	RowsOnly bool
 	// Reset says that the tables were made afresh and are no backup's, so none has a column that was dropped for a reason.
 	Reset bool
+	// Mutators says that the app has some, so a client's write may have changed any table.
+	Mutators bool
 	// CheckRules is Apply's check.
 	CheckRules func(*row.Schema) error
 	// InstallLedger installs the ledger's functions, before any write is let in.
@@ -55,6 +57,10 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	if _, err := conn.Exec(ctx, "rollback"); err != nil {
 		return false, err
 	}
+	stayed, err := found.Stayed(ctx, conn)
+	if err != nil {
+		return false, err
+	}
 	if err := db.Installation.runInstall(ctx, conn, resuming); err != nil {
 		return false, err
 	}
@@ -72,9 +78,6 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		if err != nil {
 			return err
 		}
-		// A ledger that came with the tables knows by itself which writes are lost.
-		kept := found.Installed && !found.Moved && !found.NewLedger
-		expired = r.RowsOnly || !r.Migrated && kept && (now.Unsealed || len(now.Replaced) > 0)
 		if _, err := storeTables(ctx, conn, db.Wanted.sources); err != nil || r.Migrated && !now.Stopped() {
 			return err
 		}
@@ -84,18 +87,40 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		if _, err := conn.Exec(ctx, chooseLineSQL+" where not $1", r.Migrated); err != nil {
 			return err
 		}
-		if !kept {
+		if !found.Kept() {
 			if err := failover.AskAgain(ctx, conn); err != nil {
 				return err
 			}
 		}
-		// So a table that a mutator wrote once, and that is swapped every night, stops the writes only once.
-		if _, err := conn.Exec(ctx, "delete from levada.written where $1 and name = any ($2)", r.Migrated, now.Replaced); err != nil {
+		if err := seal.Renew(ctx, conn); err != nil || r.Migrated {
 			return err
 		}
-		return seal.Renew(ctx, conn, expired)
+		misfit, err := r.misfit(ctx, conn, found, now, stayed)
+		if expired = misfit != seal.InStep; err == nil {
+			err = misfit.Expire(ctx, conn)
+		}
+		if err == nil {
+			_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1)", stayed)
+		}
+		return err
 	})
 	return expired || !found.Installed, err
+}
+
+// misfit takes the seal as it was found, and as it was once Levada had been installed.
+func (r Resumption) misfit(ctx context.Context, conn *pgx.Conn, found, now seal.State, stayed []uint32) (seal.Misfit, error) {
+	if found.NewLedger {
+		var written bool
+		err := conn.QueryRow(ctx, `select exists (select from levada.sealed
+			where relation = any ($1) and (writable or name in (table levada.written)))`, stayed).Scan(&written)
+		if err != nil || written || r.Mutators && len(stayed) > 0 {
+			return seal.TablesAhead, err
+		}
+	}
+	if r.RowsOnly || found.Kept() && (now.Unsealed || len(now.Replaced) > 0) {
+		return seal.LedgerAhead, nil
+	}
+	return seal.InStep, nil // a ledger that came with the tables knows by itself which writes are lost
 }
 
 // WithConn lends a connection to the app's database, with Levada's settings.

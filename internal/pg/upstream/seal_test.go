@@ -23,6 +23,7 @@ const (
 	dropTriggers  = "drop event trigger if exists levada_ddl, levada_start, levada_drop, levada_rewrite"
 	replaceLedger = "alter table levada.ledger rename to lost; create table levada.ledger (like levada.lost including all)"
 	replaceItem   = "drop table item; create table item (id int primary key, n int)"
+	replaceEvent  = "drop table event; create table event (id int primary key)"
 	replaceRate   = "drop table rate; create table rate (id int primary key)"
 	secretSQL     = "select secret::text from levada.meta"
 
@@ -99,11 +100,12 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		expires bool
 	}{
 		"of a table that a rule lets clients write": {replaceItem, true},
-		"of one that a mutator wrote":               {"drop table event; create table event (id int primary key)", true},
+		"of one that a mutator wrote":               {replaceEvent, true},
 		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
 		"that pauses after a commit":                {"drop publication levada; " + replaceItem + "; create index on item (n); commit", true},
-		"of the ledger too":                         {replaceItem + "; " + replaceLedger, false},
-		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal; insert into levada.seal table saved", false},
+		"of the ledger too":                         {replaceItem + "; " + replaceEvent + "; " + replaceLedger, false},
+		"of the ledger, but not of every table":     {replaceItem + "; " + replaceLedger, true},
+		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", false},
 		"into another database":                     {"update levada.seal set place = '1 1'", false},
 	} {
 		for _, triggered := range []bool{true, false} {
@@ -208,13 +210,31 @@ func TestAMigrationThatIsTakenBackNeedsNoResume(t *testing.T) {
 	}
 }
 
-func TestATableThatAMutatorWroteOnceNeedsOneResume(t *testing.T) {
-	const swap = "drop table event; create table event (id int primary key)"
+func TestATableThatAMutatorWroteStaysSealedAfterAMigration(t *testing.T) {
 	f := followSealed(t, true)
-	f.exec(swap)
+	f.exec(replaceEvent)
 	f.wantResumed(Resumption{Migrated: true}, false)
-	if f.exec(swap); f.writesWait() {
-		t.Error("writes wait again")
+	if f.exec(replaceEvent); !f.writesWait() {
+		t.Error("a write was let in")
+	}
+}
+
+func TestWritesWaitAfterThePartitionOfADumpHasBeenAttached(t *testing.T) {
+	t.Parallel()
+	const attach = "create table event_1 (id int not null); alter table event attach partition event_1 for values in "
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered ", triggered), func(t *testing.T) {
+			f := followSealed(t, triggered)
+			f.exec("drop table event_1; " + attach + "(2)")
+			if f.awaitSQL("count(*) = 2 from levada.sealed_part"); f.writesWait() {
+				t.Error("writes wait for a partition with other bounds")
+			}
+			f.exec("drop table event_1; " + attach + "(1)")
+			if f.awaitClosed("event"); !f.writesWait() {
+				t.Error("a write was let in")
+			}
+			f.wantResumed(Resumption{}, true)
+		})
 	}
 }
 
@@ -303,6 +323,9 @@ func TestAWriteThatBeganBeforeItsTableWasReplacedDoesNotCommit(t *testing.T) {
 				writes[end] = pgtest.Connect(t, f.url)
 				f.goOn(writes[end], "begin isolation level serializable; "+beginWrite)
 			}
+			const early = "set constraints all immediate; "
+			writes[early+"commit"] = pgtest.Connect(t, f.url)
+			f.goOn(writes[early+"commit"], "begin; "+beginWrite+early)
 			f.exec(replaceItem)
 			for end, conn := range writes {
 				if _, err := conn.Exec(f.ctx, end); sqlState(err) != lockNotAvailable {
@@ -325,7 +348,7 @@ func TestAnUpgradeSealsWhatTheNotesHold(t *testing.T) {
 			t.Errorf("after %q, the upgrade has made the wrong seal or another secret", meanwhile)
 		}
 	}
-	f.exec(earlier, replaceLedger)
+	f.exec(earlier, replaceLedger, replaceItem, replaceEvent)
 	_, err := f.db.Installation.Install(f.ctx)
 	f.wantError(err, seal.ErrBroken)
 	f.wantResumed(Resumption{}, false)

@@ -136,6 +136,9 @@ type slotClaim struct {
 
 // epoch returns the last epoch if it can go on, and otherwise mints one.
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
+	if _, err := c.conn.Exec(ctx, "set local synchronous_commit = local; "+BeginRunSQL); err != nil {
+		return nil, explainMissing(err)
+	}
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
 	justPromoted := err == nil && e.timeline != e.nowTimeline
@@ -152,7 +155,7 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 		err = checkMayMint(ctx, c.conn)
 	}
 	if err == nil && strings.Contains(reason, reasonForked) { // a machine that is restored with its memory keeps its history
-		_, err = c.conn.Exec(ctx, seal.TurnSQL)
+		_, err = c.conn.Exec(ctx, seal.TurnSQL+"; "+cutInRunSQL)
 	}
 	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || strings.Contains(reason, reasonForked)) {
 		err = failover.AskAgain(ctx, c.conn)

@@ -234,7 +234,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	}
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.heartbeats
 	w := &protocol.Welcome{
-		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound,
+		Client: c.client, Epoch: node.epochName(), History: node.historyName(), Rewound: node.rewound, Line: node.history.Line,
 		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
 		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former, Presence: cfg.Rooms != nil,
 	}
@@ -242,6 +242,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 		w.Schema = nil
 	}
 	c.announced = w.SchemaID
+	c.socket.line.Store(new(w.Line))
 	c.socket.Send(w)
 	return node, nil
 }

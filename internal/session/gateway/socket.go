@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/net/egress"
@@ -18,7 +19,8 @@ type socket struct {
 	session *session
 	ctx     context.Context // ends when the socket closes
 	cancel  context.CancelFunc
-	confirm func() // if set, closes the socket of a client that the ledger seems to be behind
+	confirm func()                 // if set, closes the socket of a client that the ledger seems to be behind
+	line    atomic.Pointer[string] // that the client was last told
 
 	mu     sync.Mutex // orders a close against parking, and against a new deadline
 	parked func()     // what to run at input or a close; nil while the session runs
@@ -38,6 +40,15 @@ func (s *socket) Send(m protocol.Message) {
 	} else {
 		s.Socket.Send(m)
 	}
+}
+
+// SendPatch first tells the client if Postgres has begun another run, which a socket can outlast.
+func (s *socket) SendPatch(frame []byte, burst bool) {
+	if told, line := s.line.Load(), s.session.server.cfg.History().Line; told != nil && *told != line {
+		s.line.Store(new(line))
+		s.Socket.Send(&protocol.Line{Line: line})
+	}
+	s.Socket.SendPatch(frame, burst)
 }
 
 // judgeSession leaves it to Postgres why the engine has found no session.

@@ -31,6 +31,7 @@ type Ticket struct {
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Session     []byte // the argument of levada.has_session, or nil
+	Doubts      []byte // the arguments of levada.watch_suspects with a space between them, or nil
 
 	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
 	Run, RunBefore string
@@ -89,12 +90,7 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	if t.FirstIDs != nil || t.Session != nil {
-		text += "~" + hex.EncodeToString(t.FirstIDs)
-	}
-	if t.Session != nil {
-		text += "~" + hex.EncodeToString(t.Session)
-	}
+	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x", t.FirstIDs, t.Session, t.Doubts), "~")
 	if t.History == 0 {
 		return text
 	}

@@ -1,5 +1,6 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
--- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session.
+-- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session,
+-- and after a third the numbers that may be ids of lost rows.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -66,6 +67,10 @@ BEGIN
   unused := levada.limit_time()::text;
   IF split_part(ticket, '~', 3) <> '' THEN
     PERFORM levada.expect_session(convert_from(decode(split_part(ticket, '~', 3), 'hex'), 'UTF8')::text[]);
+  END IF;
+  IF split_part(ticket, '~', 4) <> '' THEN
+    PERFORM levada.watch_suspects(split_part(doubts, ' ', 1)::bigint[], split_part(doubts, ' ', 2)::bigint[])
+    FROM convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8') doubts;
   END IF;
   RETURN true;
 END $$;

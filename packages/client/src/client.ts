@@ -127,7 +127,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     });
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
-  body = { ...body, uses: usesOf(group, body), name: group.nextName() };
+  body = { ...body, uses: usesOf(group, body), name: group.nextName(), basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));

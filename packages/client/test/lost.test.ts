@@ -1,6 +1,8 @@
 /** A restored sequence gives out the ids of lost rows again. */
+import { execFileSync } from "node:child_process";
 import { DatabaseSync } from "@photostructure/sqlite";
 import { expect, test } from "vitest";
+import { binary } from "../../testing/dev.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { startWorld } from "./world.ts";
 
@@ -130,4 +132,34 @@ test("after a restore, a write may refer to a new row that was given a lost row'
   await connect().catchUp();
   client.setOffline(false);
   expect(await child.outcome).toEqual({ status: "saved", id: 2 });
+});
+
+test("after a restore, no queued write reaches a new row by the id of a lost row that another had made", async () => {
+  const table = "CREATE TABLE memo (id serial PRIMARY KEY, name text); INSERT INTO memo (name) VALUES ('kept')";
+  const { rig, connect, q } = await startWorld(table, ["memo"]);
+  const db = new DatabaseSync(":memory:");
+  const load = () => connect({ storage: sqliteStorage((text, params) => db.prepare(text).all(...params)) });
+  const first = load();
+  await rig.sql("INSERT INTO memo (name) VALUES ('lost'), ('lost too')");
+  await first.catchUp();
+  await first.fetch(q.memo);
+  first.setOffline(true);
+  first.delete("memo", { id: 2 });
+  first.update("memo", { id: 1, name: "kept, and changed" });
+  await first.update("memo", { id: first.insert("memo", {}).id, name: "its own" }).queued;
+  await first.close();
+
+  const second = load();
+  second.setOffline(true);
+  await second.update("memo", { id: 2, name: "before storage was read, so with no basis" }).queued;
+  await second.close();
+
+  await rig.sql(`DROP TABLE memo; ${table}`);
+  await rig.sql("INSERT INTO memo (name) VALUES ('new')");
+  execFileSync(binary, ["resume", "--upstream", rig.upstream, "--config", `${rig.files}/levada.json`]);
+  const [third, failed] = [load(), [] as string[]];
+  third.onFailedWrite(({ code }: any) => failed.push(code));
+  await third.catchUp();
+  expect(await rig.saved("SELECT name FROM memo ORDER BY id")).toEqual(["kept, and changed", "new", "its own"]);
+  expect(failed).toEqual(["missing_id", "missing_id"]);
 });

@@ -109,5 +109,5 @@ test("the client and the React bindings, with every export, are under 53 KB gzip
   });
   const { length } = gzipSync(outputFiles[0]!.contents);
   await annotate(`${length} bytes gzipped, ${outputFiles[0]!.contents.length} minified`);
-  expect(length).toBeLessThan(52_400);
+  expect(length).toBeLessThan(52_700);
 });

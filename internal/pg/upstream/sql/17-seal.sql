@@ -95,6 +95,41 @@ begin
     and (writable or exists (select from levada.written w where w.name = s.name));
 end $$;
 
+-- Every partition that a sealed table has had since the last levada resume.
+create table if not exists levada.sealed_part (name text, place text, relation oid not null, primary key (name, place));
+
+-- A table's partitions. The place of each is its name and its bounds. One that was made by PARTITION OF has all its
+-- columns from that one command, and ATTACH PARTITION writes them again.
+create or replace function levada.parts(root oid) returns table (place text, relation oid, attached boolean)
+language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+begin
+  return query with recursive below(id) as (
+    select root union all select unnest(array(select inhrelid from pg_inherits where inhparent = id)) from below)
+  select encode(sha256(convert_to(concat_ws(' ', (select nspname from pg_namespace n where n.oid = relnamespace), relname,
+      regexp_replace(relpartbound::text, ':location -?[0-9]+', '', 'g')), getdatabaseencoding())), 'hex'), c.oid,
+    (select count(distinct concat(a.xmin, ' ', a.cmin)) > 1 from pg_attribute a where attrelid = c.oid and attnum in (-1, 1))
+  from pg_class c where c.oid = any (array(table below)) and relispartition;
+end $$;
+
+-- Seals a table's partitions, unless a dropped one has been attached again as another object, which is how a dump brings it back.
+create or replace function levada.seal_parts(sealed levada.sealed) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if (select relkind from pg_class where oid = sealed.relation) <> 'p' then
+    return true;
+  elsif exists (
+      select from levada.parts(sealed.relation) now join levada.sealed_part was on (was.name, was.place) = (sealed.name, now.place)
+      where attached and now.relation <> was.relation and not levada.is_table(was.relation))
+    and (sealed.writable or exists (select from levada.written where name = sealed.name))
+  then
+    return false;
+  end if;
+  insert into levada.sealed_part
+  select sealed.name, place, relation from levada.parts(sealed.relation) except select * from levada.sealed_part where name = sealed.name
+  on conflict (name, place) do update set relation = excluded.relation;
+  return true;
+end $$;
+
 -- Keeps levada.sealed in step with a table's next note, and says whether the table is closed until the operator's word.
 --
 -- A table that clients do not write follows those that they do: while one of those is gone it is awaited, and once one has
@@ -109,12 +144,14 @@ declare
 begin
   if of_name = 'levada.ledger' or wanted->>'name' is null then
     delete from levada.sealed where name = of_name;
+    delete from levada.sealed_part where name = of_name;
     return false;
   end if;
   becomes := levada.seal_of(wanted, present);
   select * into was from levada.sealed where name = of_name;
   if not found then
     insert into levada.sealed select becomes.* where not gone;
+    perform levada.seal_parts(becomes) where not gone;
     return false;
   elsif present is distinct from was.relation or was.doubted then
     select count(*) > 0, coalesce(bool_or(replaced or gone), false) into becomes.doubted, held from levada.unsealed()
@@ -125,6 +162,9 @@ begin
       becomes.relation := was.relation;
       becomes.doubted := was.doubted;
     end if;
+  end if;
+  if not held and not gone and not levada.seal_parts(becomes) then
+    select true, true into held, becomes.replaced;
   end if;
   if becomes <> was then
     update levada.sealed set (relation, writable, replaced, doubted) =
@@ -140,6 +180,15 @@ begin
     'a synced table or the database was dropped or replaced, so writes wait; levada status says what to run';
 end $$;
 
+-- A restore in place drops every key, and only then the defaults, the partitions and the tables. It makes the keys last.
+create or replace function levada.expect_key(relation regclass) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if not exists (select from pg_index where indrelid = relation and indisunique) and levada.is_table(relation) then
+    raise lock_not_available using message = format('the synced table %s has no key, as during a restore, so the write waits', relation);
+  end if;
+end $$;
+
 -- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
 create or replace function levada.expect_seal() returns void language plpgsql as $$
 begin
@@ -153,6 +202,7 @@ end $$;
 create or replace function levada.is_sealed(locked regclass) returns boolean
 language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
 begin
+  perform levada.expect_key(locked);
   return exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked);
 end $$;
 
@@ -169,11 +219,44 @@ begin
   perform levada.wait_for_operator() from levada.unsealed() where replaced or not may_be_gone;
 end $$;
 
--- A mutator does that at its commit, when it has all its locks.
+-- For a write that the app has refused. It fails unless every table that is there is whole, and names those that are gone.
+create or replace function levada.gone_tables() returns text language plpgsql as $$
+begin
+  perform levada.expect_key(relation) from levada.sealed
+  where not exists (select from pg_index where indrelid = relation and indisunique);
+  return (select coalesce(string_agg(name, ', ' order by name), '') from levada.unsealed());
+end $$;
+
+-- A row here fires levada.check_mutator as the ledger's does, and is deleted at once.
+create unlogged table if not exists levada.committing (probe boolean not null);
+
+create or replace function levada.fire_check(probe boolean) returns void language plpgsql set enable_seqscan = off as $$
+declare
+  place tid;
+begin
+  insert into levada.committing values (probe) returning ctid into place;
+  delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
+end $$;
+
+-- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
+-- does a probe fire it at once too, and the check is put off again.
 create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_tables(may_be_gone => true);
+  if tg_table_name = 'committing' then
+    if new.probe then
+      perform set_config('levada.early', 'on', true);
+      return null;
+    end if;
+  end if;
+  perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
+  if current_setting('levada.early')::boolean then
+    set constraints levada.sealed deferred;
+    perform levada.fire_check(probe => false);
+  else
+    perform levada.expect_tables(may_be_gone => true),
+      levada.expect_suspects_unused(nullif(current_setting('levada.watch', true), '')::jsonb);
+  end if;
   return null;
 end $$;
 revoke all on function levada.check_mutator from public;
@@ -184,6 +267,11 @@ begin
     create constraint trigger sealed after insert or update of last on levada.ledger initially deferred
       for each row when (current_setting('levada.mutating', true) = 'on') execute function levada.check_mutator();
     alter table levada.ledger enable always trigger sealed;
+  end if;
+  if not exists (select from pg_trigger where (tgrelid, tgname) = ('levada.committing'::regclass, 'sealed')) then
+    create constraint trigger sealed after insert on levada.committing initially deferred
+      for each row execute function levada.check_mutator();
+    alter table levada.committing enable always trigger sealed;
   end if;
   if not exists (select from pg_trigger where (tgrelid, tgname) = ('levada.seal'::regclass, 'emptied')) then
     create trigger emptied after delete or truncate on levada.seal execute function levada.mark_emptied();
@@ -203,4 +291,6 @@ begin
     where s.name <> 'levada.ledger' and s.relation is not null on conflict do nothing;
   end if;
 end $$;
+
+select levada.seal_parts(s) from levada.sealed s;
 

@@ -1,3 +1,43 @@
+-- The sequences that no column owns or has in its default. A trigger or a function may draw ids from any of them.
+create or replace function levada.loose_sequences() returns setof regclass
+language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+  select oid from pg_sequence join pg_class on oid = seqrelid
+  where seqincrement > 0 and relpersistence <> 't' and relnamespace <> 'levada'::regnamespace
+    and not exists (select from pg_depend where (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass))
+    and not exists (select from pg_depend where (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid))
+$$;
+
+-- The columns of synced tables that take their values from a sequence. That is null for a key which the app's code may fill
+-- from a loose one. "way" is -1 if it counts down, and such ids are negated wherever they are called higher or highest.
+create or replace function levada.numbered() returns table (
+  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
+language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+  select name, relation, attnum, attname::text collate "default", seqrelid, coalesce(sign(seqincrement), 1)::int, seqcycle is true,
+    typcategory = 'N' and exists (select from pg_index where indrelid = relation and indisunique and attnum = any (indkey))
+  from levada.sealed join pg_attribute on attrelid = relation and attnum > 0 join pg_type t on t.oid = atttypid
+  left join lateral (
+    select * from pg_sequence where seqrelid = any (array(
+      select objid from pg_depend
+      where (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)
+      union all select refobjid from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
+      where atthasdef and (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass))) offset 0) used on true
+  where case when seqrelid is not null then true
+    when typinput in ('int2in'::regproc, 'int4in'::regproc, 'int8in'::regproc) and exists (select from levada.loose_sequences())
+    then exists (select from pg_index where indrelid = relation and indisprimary and indnkeyatts = 1 and indkey[0] = attnum)
+      and not exists (select from pg_constraint where (conrelid, contype) = (relation, 'f') and attnum = any (conkey))
+      and (atthasdef or exists (select from pg_trigger where tgrelid = relation and tgtype & 7 = 7)) end -- before each inserted row
+$$;
+
+-- The highest value that a sequence may have given out, or for null any loose one.
+create or replace function levada.drawn(sequence regclass) returns numeric
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  select max(sign(seqincrement)::int * case
+    when not has_sequence_privilege(seqrelid, 'select, usage') then case when seqincrement > 0 then seqmax else seqmin end
+    else coalesce(pg_sequence_last_value(seqrelid), least(greatest(
+      seqstart::numeric - sign(seqincrement)::int, -9223372036854775807), 9223372036854775807)) end)
+  from pg_sequence where seqrelid = any (case when sequence is null then array(select levada.loose_sequences()) else array[sequence] end::oid[])
+$$;
+
 -- Moves a sequence past a value, and returns false if this role may not. The app may be drawing from the
 -- sequence meanwhile, and setval could then put it back. So a short way is drawn, and only a long one is jumped.
 create or replace function levada.move_past(sequence regclass, furthest bigint) returns boolean

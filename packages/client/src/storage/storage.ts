@@ -57,6 +57,18 @@ export interface GroupState {
   inserts?: readonly Insert[];
   /** Set after a restore, until the writes that were made on the old rows are settled. */
   lost?: LostRows;
+  /** That of the last patch, if its node named one. */
+  line?: string | undefined;
+  /**
+   * The last write and the rows from before the line changed. Those stand in for a write's `basis` if it was made before the
+   * stored rows were read, or by an earlier release.
+   */
+  earlier?: readonly [last: number, seen: string];
+}
+
+/** A write's `basis` in the protocol. */
+export function basisOf({ line, position }: GroupState): string | undefined {
+  return position.history && `${line ?? position.history}:${position.version}`;
 }
 
 export const firstState: Readonly<GroupState> = {

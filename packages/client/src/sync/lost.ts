@@ -1,7 +1,7 @@
 /**
  * Rows that a restore of Postgres has lost. A restored sequence gives out their ids again, so a write that was made on
- * the old rows would reach other ones. Only the client's own inserts are known to be lost: a row with a higher id may be
- * an older one.
+ * the old rows would reach other ones. A node judges that by the write's basis, unless it was resumed from a snapshot together
+ * with Postgres, and so knows of no loss. The ledger shows even then that the client's own inserts are lost.
  */
 import { own } from "../query/ast.ts";
 import type { Op } from "../write/op.ts";

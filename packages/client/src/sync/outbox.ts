@@ -19,7 +19,7 @@ import {
 } from "../write/ids.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
-import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
+import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 import { authorOf, runOfName } from "./runs.ts";
@@ -40,6 +40,8 @@ const missingId: Problem = {
 const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
 
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
+
+const ifFits = (message?: string | false) => !!message && fromText(message).length <= MAX_MESSAGE_BYTES && message;
 
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
@@ -196,6 +198,13 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       return stored.client === state.client ? Math.max(stored.settled - stored.offset, 0) : 0;
     },
 
+    /** A patch of this line is about to move the state's position. */
+    follow(line: string | undefined): void {
+      const basis = line !== state.line && writes.last() > state.settled && basisOf(state);
+      if (basis && (state.earlier?.[0] ?? 0) <= state.settled) state.earlier = [writes.last(), basis];
+      state.line = line;
+    },
+
     /** A socket has had its first patch. */
     restart(): void {
       sentHere = 0;
@@ -210,7 +219,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const {
           json = standIn(DAMAGED),
-          body: { uses = [], ops = [], block, name } = {},
+          body: { uses = [], ops = [], block, name, basis } = {},
           sentAs,
         } = writeAt(number) ?? {};
         const numbers = idsIn(json).map(Number);
@@ -224,13 +233,17 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const waited = sentAs !== stored.client && writes.onDevice;
         const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
-        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}`;
+        const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
+        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}`;
         const tail = (body || standIn(LACKS_ID)).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
         const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
         const asking =
           !body && !rowLost && `${head}"lacks":[${lacks}],"unresolved":${withRealIds(json, ids, true)},${tail}`;
-        messages.push(asking && fromText(asking).length <= MAX_MESSAGE_BYTES ? asking : head + tail);
+        const message = ifFits(asking) || head + tail;
+        // After a restore, the node must tell the ids that the app gave from those that have come into the write since.
+        const doubted = body && body !== json && (earlier || (basis && !basis.startsWith(`${state.line}:`)));
+        messages.push(ifFits(doubted && `${head}"original":${json},${tail}`) || message);
         sentHere = number;
       }
       return messages;

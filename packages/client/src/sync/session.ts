@@ -58,6 +58,7 @@ interface Welcome {
   readonly history: string;
   /** Postgres has lost the version that the hello named, so the first patch may go back. */
   readonly rewound?: boolean;
+  readonly line?: string;
   readonly schema_id: string;
   readonly schema?: object;
   readonly beat_ms: number;
@@ -77,6 +78,7 @@ interface NodeError extends Problem {
 type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
+  | { type: "line"; line: string }
   | { type: "need_content" }
   | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
@@ -252,6 +254,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "schema":
         welcome &&= { ...welcome, schema_id: message.schema_id, schema: message.schema };
         return;
+      case "line":
+        welcome &&= { ...welcome, line: message.line };
+        return;
       case "need_content":
         return send({ type: "have", content: held?.content(link.brief(true)) });
       case "verify":
@@ -323,6 +328,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function receivePatch(patch: Patch): void {
     const change = applyRows(patch);
+    outbox.follow(welcome!.line);
     state.position = {
       epoch: welcome!.epoch,
       history: welcome!.history,

@@ -14,7 +14,14 @@ import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
 import { floors, newFloor } from "./floor.ts";
-import { firstState, type Failure, type GroupState, type Preview, type Settlement } from "../storage/storage.ts";
+import {
+  firstState,
+  basisOf,
+  type Failure,
+  type GroupState,
+  type Preview,
+  type Settlement,
+} from "../storage/storage.ts";
 
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
@@ -53,6 +60,8 @@ export class Screen {
   /** The replica holds just the rows of `state`. Otherwise it holds none, or those of an earlier state. */
   sound = false;
   state: GroupState = firstState;
+  /** Names the stored rows that the replica holds. */
+  basis: string | undefined;
   /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
   ended = false;
@@ -141,7 +150,10 @@ export class Screen {
         replica = this.replica;
       }
     }
-    if (this.sound && this.replica.digest === state.digest) return true;
+    if (this.sound && this.replica.digest === state.digest) {
+      this.basis = basisOf(state);
+      return true;
+    }
     undo();
     this.replica = replica;
     return (this.sound = false);

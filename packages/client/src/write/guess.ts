@@ -32,6 +32,8 @@ export interface WriteBody {
   readonly uses?: readonly number[];
   /** Its `origin` in the protocol, should it need one. */
   readonly name?: string;
+  /** Names the rows that the tab showed when the write was made. */
+  readonly basis?: string | undefined;
 }
 
 /** A write as the app is shown it. */

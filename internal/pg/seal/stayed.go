@@ -1,0 +1,32 @@
+package seal
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Stayed returns the OIDs of the app's tables that a restore has left as they were. It works on the installation of any
+// release, and must come before that is upgraded.
+//
+// The seal speaks for the tables that it has. If the ledger is a backup's, then so is the seal, which lacks the later
+// tables. A dump makes the functions before the tables, so a table that is older than levada.claim has not come from it.
+// A restore of only rows gives new files to the tables that it empties.
+func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []uint32, _ error) {
+	var hasSeal bool
+	if err := conn.QueryRow(ctx, "select to_regclass('levada.sealed') is not null").Scan(&hasSeal); err != nil || !s.Installed {
+		return []uint32{}, err
+	}
+	replaced, emptied := "false", "false"
+	if hasSeal && !s.Moved {
+		replaced = `exists (select from levada.sealed where to_regclass(qualified) = coalesce(pg_partition_root(c.oid), c.oid)
+			and (replaced or relation <> to_regclass(qualified)))`
+		emptied = "exists (select from levada.seal where ledger = 'levada.ledger'::regclass)"
+	}
+	err := conn.QueryRow(ctx, `select array(select oid from pg_class c
+		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384 and relnamespace <> 'levada'::regnamespace
+			and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))
+			and not `+replaced+` and case when not $1 then true when `+emptied+` then relfilenode = oid
+				else oid < least('levada.ledger'::regclass::oid, to_regprocedure('levada.claim(text)')::oid) end)`, s.NewLedger).Scan(&stayed)
+	return stayed, err
+}

@@ -1,0 +1,35 @@
+package upstream
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// BeginRunSQL records this run of Postgres in levada.cut, and where the last one ended. It must come before the run's
+// first mark and its first write.
+const BeginRunSQL = "select levada.begin_run(" + HistorySQL + ")"
+
+// cutInRunSQL records that commits were lost though Postgres has run on. If no tailer has marked this run, the loss came before it.
+const cutInRunSQL = `select levada.add_cut(null, levada.last_witness(null))
+	where exists (select from levada.mark where history = ` + HistorySQL + `)`
+
+// Line names the commits that a node delivers, so that Postgres can later tell whether it has them. See sql/76-cuts.sql.
+type Line struct {
+	History uint64 // as HistorySQL
+	Cut     uint64 // the latest when the node began to follow
+}
+
+func (l Line) String() string {
+	return fmt.Sprintf("%s.%s", strconv.FormatUint(l.History, 36), strconv.FormatUint(l.Cut, 36))
+}
+
+// ParseLine takes any text. A device that was never told a line gives only its history, which is a time as a cut is.
+func ParseLine(text string) (l Line) {
+	history, cut, told := strings.Cut(text, ".")
+	l.History, _ = strconv.ParseUint(history, 36, 63)
+	if l.Cut, _ = strconv.ParseUint(cut, 36, 63); !told {
+		l.Cut = l.History
+	}
+	return l
+}

@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"cmp"
+	"encoding/json"
+	"strconv"
+	"strings"
+)
+
+// Line takes the place of the welcome's line, from the next patch on.
+type Line struct {
+	Line string `json:"line"`
+}
+
+func (*Line) messageType() string { return "line" }
+
+// Original is a write's body as the app made it, before real ids took the place of temporary ones.
+type Original struct {
+	Ops  []Op            `json:"ops,omitempty"`
+	Args json.RawMessage `json:"args,omitempty"`
+}
+
+// Basis returns Write.Basis for a replica, given the line of its last patch if that had one.
+func Basis(line string, at Position) string {
+	if line = cmp.Or(line, at.History); line == "" {
+		return ""
+	}
+	return line + ":" + strconv.FormatUint(at.Version, 10)
+}
+
+// SplitBasis undoes Basis.
+func SplitBasis(basis string) (line string, version uint64, ok bool) {
+	line, digits, _ := strings.Cut(basis, ":")
+	if digits == "" {
+		return "", 0, false
+	}
+	version, err := strconv.ParseUint(digits, 10, 64)
+	return line, version, err == nil
+}
+
+// AsMade returns the body whose ids are all from the rows that Basis names.
+func (w *Write) AsMade() *Original { return cmp.Or(w.Original, &Original{w.Ops, w.Args}) }
