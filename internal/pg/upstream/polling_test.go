@@ -102,3 +102,16 @@ func TestWithoutTheTriggersADroppedKeyStopsUpdatesUntilATailerLooks(t *testing.T
 		f.await("the update works", func() bool { f.catchUp(); return update() == nil })
 	})
 }
+
+func TestASwapOfSchemasIsNotedBeforeItsCommitIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, `create schema live; create table live.t (id int primary key); insert into live.t values (1);
+		create schema next; create table next.t (id int primary key); insert into next.t values (2)`, tables("live.t"))
+	f.tail.Close() // whose reconciler would find it too, a moment later
+	poller, late := &ddlPoller{conn: pgtest.Connect(t, f.url)}, []lateNote{}
+	f.must(poller.vouch(f.ctx, &segment{position: f.heartbeat()}, &late))
+	f.exec("alter schema live rename to old; alter schema next rename to live")
+	if f.must(poller.vouch(f.ctx, &segment{position: f.heartbeat()}, &late)); len(late) != 1 {
+		t.Fatalf("there are %d late notes", len(late))
+	}
+}

@@ -1,4 +1,4 @@
--- Changes whenever a note does, or one of those rows, or their ghosts, or any enum.
+-- Changes whenever a note does, or one of those rows, or their schemas or ghosts, or any enum.
 create or replace function levada.stamp(watched oid[]) returns bigint
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
   set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
@@ -6,6 +6,7 @@ begin
   return (select sum(made::text::bigint) + hashtext(levada.ghosts(watched)::text) from (
     select xmin from levada.synced
     union all select made from levada.catalog_rows(watched)
+    union all select xmin from pg_namespace where oid = any (array(select relnamespace from pg_class c where c.oid = any (watched)))
     union all select xmin from pg_enum) catalog(made));
 end $$;
 
