@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -53,6 +54,32 @@ func (c *committer) commit(ctx context.Context, prefix string, after ...*pgx.Que
 		return 0, err
 	}
 	return safe, nil
+}
+
+// flusher makes a snapshot safe to read. A snapshot shows asynchronous commits, which a backend's crash can take back with no
+// sign in the history. Any goroutine may flush.
+type flusher struct {
+	mu   sync.Mutex
+	conn *pgx.Conn // nil until it is needed
+}
+
+// flush returns once every commit before the call is on Postgres's disk.
+func (f *flusher) flush(ctx context.Context, k *connector) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.conn == nil {
+		if f.conn, err = k.connect(ctx, "copy", settings{"synchronous_commit": "local"}); err != nil {
+			return err
+		}
+	}
+	_, err = f.conn.Exec(ctx, "select pg_logical_emit_message(true, $1, '')", barrierPrefix)
+	return err
+}
+
+func (f *flusher) close() {
+	if f.conn != nil {
+		hangUp(f.conn)
+	}
 }
 
 // askForStandbys finds whether commits wait for synchronous standbys, and fails if a tailer could count as one.

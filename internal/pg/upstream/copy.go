@@ -111,6 +111,7 @@ type copier struct {
 	options CopyOptions
 	workers []*copyWorker
 	adrift  atomic.Bool // each further part gets a snapshot of its own
+	flusher flusher
 
 	mu       sync.Mutex
 	parts    []part // still to do
@@ -121,6 +122,7 @@ func (c *copier) close() {
 	for _, w := range c.workers {
 		hangUp(w.conn)
 	}
+	c.flusher.close()
 }
 
 // takeSnapshot uses a temporary slot, the one way to tie a snapshot to a position. The slot goes with its connection,

@@ -47,12 +47,12 @@ func (w *copyWorker) lockers(ctx context.Context, relation uint32) (clause strin
 	return clause
 }
 
-// leaveSnapshot has each later statement take a snapshot of its own, and so only once it has its lock.
+// leaveSnapshot has the next part take a snapshot of its own, which it does once it has its lock.
 func (w *copyWorker) leaveSnapshot(ctx context.Context) error {
 	w.mu.Lock()
 	w.inSnapshot, w.options.Draft.Mixed = false, true
 	w.mu.Unlock()
-	_, err := w.conn.Exec(ctx, "rollback; begin read only; savepoint part")
+	_, err := w.conn.Exec(ctx, "rollback; begin isolation level repeatable read read only; savepoint part")
 	return err
 }
 
@@ -62,13 +62,18 @@ func (w *copyWorker) read(ctx context.Context, p part) error {
 		w.report(Progress{Bytes: p.bytes})
 		return nil
 	}
-	if w.inSnapshot && w.adrift.Load() {
+	if w.adrift.Load() {
 		if err := w.leaveSnapshot(ctx); err != nil {
 			return err
 		}
 	}
 	var rows int64
 	sameFile, err := w.lock(ctx, p)
+	if err == nil && !w.inSnapshot {
+		if err := w.flusher.flush(ctx, w.db.connector); err != nil {
+			return err
+		}
+	}
 	switch {
 	case errors.Is(err, errLeafGone) && w.options.Vanished != nil, err == nil && !sameFile && !p.anew:
 		return w.giveUpFile(ctx, p)
