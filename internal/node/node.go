@@ -283,7 +283,7 @@ func (n *Node) openGateway() error {
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Keeper.Admit, AdmitEvery: n.writer.Keeper.AdmitEvery(),
-		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts, Rooms: n.rooms,
+		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts, Rooms: n.rooms, IssueTime: n.writer.IssueTime,
 		Retire: func(ctx context.Context, w gateway.Writer, settled uint64) *protocol.Error {
 			return n.writer.Retire(ctx, write.Socket(w), settled)
 		},

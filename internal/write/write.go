@@ -85,6 +85,7 @@ type Writer struct {
 	interrupted interruptedWrites
 	ownFailures atomic.Int64 // of all writes
 
+	issues    issueClock
 	history   historyGuard
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
@@ -104,6 +105,7 @@ func New(config Config) (*Writer, error) {
 func newWriter(config Config, pool *pool) *Writer {
 	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
 	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
+	w.issues.tried, w.issues.doubted = make(chan struct{}), make(chan struct{}, 1)
 	w.logQuotas = logQuotas{pool: pool, paced: &w.paced}
 	if config.History != nil {
 		pool.history = config.History
@@ -122,6 +124,7 @@ func (w *Writer) Run(ctx context.Context) {
 	defer watching.Wait()
 	watching.Go(func() { w.pool.watchdog.run(ctx) })
 	watching.Go(func() { w.history.watch(ctx) })
+	w.issues.doubt() // Install may just have made the horizon
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
 	collectEvery := w.Keeper.CollectEvery()
@@ -137,6 +140,7 @@ func (w *Writer) Run(ctx context.Context) {
 			if err := w.Keeper.Collect(ctx); err != nil && ctx.Err() == nil {
 				w.log.Warn("could not collect old ledger rows; will try again later", "error", err)
 			}
+			w.issues.doubt()
 			collect.Reset(collectEvery)
 		}
 	}
@@ -202,6 +206,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 		if o.ledger == verdictStale {
 			o = outcome{retry: errStale}
+		}
+		if o.ledger == string(protocol.ClientExpired) {
+			w.issues.doubt()
 		}
 		if o.retry == nil {
 			return t.Refusal(o.ledger)

@@ -39,6 +39,8 @@ type Config struct {
 	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.
 	ConfirmEpoch func(ctx context.Context, id string) (walEnd uint64, err error)
 
+	// IssueTime, if set, dates new client ids in place of the clock.
+	IssueTime func(context.Context) time.Time
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
 	// AdmitEvery, if set, is how often Admit is asked again about each client that stays connected.

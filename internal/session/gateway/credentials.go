@@ -148,7 +148,7 @@ func (c *credentials) identify(ctx context.Context, client string) (err error) {
 		return errNotReady
 	}
 	if c.client = client; c.client == "" {
-		c.client = auth.IssueClient(secret, c.who.User, time.Now())
+		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx))
 	}
 	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
 	case errors.Is(err, auth.ErrForeignClient):
@@ -157,6 +157,13 @@ func (c *credentials) identify(ctx context.Context, client string) (err error) {
 		return protocol.Errorf(protocol.WrongUser, "%v", err)
 	}
 	return nil
+}
+
+func (s *Server) issueTime(ctx context.Context) time.Time {
+	if s.cfg.IssueTime == nil {
+		return time.Now()
+	}
+	return s.cfg.IssueTime(ctx)
 }
 
 // answerForeign answers an id that the node's secret has not signed.

@@ -92,10 +92,25 @@ func (k Keeper) CollectEvery() time.Duration {
 	return min(k.retention()/collectsInRetention, 24*time.Hour)
 }
 
-// Collect deletes the rows that have outlived the retention. The horizon is committed first.
+// Horizon returns a time after which no client id counts as forgotten.
+func (k Keeper) Horizon(ctx context.Context) (time.Time, error) {
+	text, err := k.Tidy(ctx, Statement{
+		SQL: "SELECT floor(extract(epoch FROM greatest(at, (SELECT max(at) FROM levada.user_horizon)))) FROM levada.horizon",
+	})
+	if err != nil {
+		return time.Time{}, err
+	}
+	seconds, err := strconv.ParseInt(text, 10, 64)
+	return time.Unix(seconds+1, 0), err
+}
+
+// Collect deletes the rows that have outlived the retention, by both Postgres's clock and the node's. The horizon is committed first.
 func (k Keeper) Collect(ctx context.Context) error {
 	for _, s := range []Statement{
-		{SQL: "UPDATE levada.horizon SET at = greatest(at, now() - $1::interval)", Args: [][]byte{interval(k.retention())}},
+		{
+			SQL:  "UPDATE levada.horizon SET at = greatest(at, least(now(), $2) - $1::interval)",
+			Args: [][]byte{interval(k.retention()), time.Now().UTC().AppendFormat(nil, time.RFC3339Nano)},
+		},
 		{SQL: "DELETE FROM levada.user_horizon WHERE at < (SELECT at FROM levada.horizon)"},
 	} {
 		if _, err := k.Tidy(ctx, s); err != nil {
