@@ -226,8 +226,8 @@ func (t Tx) Apply(op Op) error {
 	return t.tx.Apply(op.op)
 }
 
-// InsertNew shows a row whose id Postgres will make. The id that it returns is the same each time that the Mutator runs.
-// The nth row that a Mutator inserts into a table stands for the nth that the backend reports for that table.
+// InsertNew shows a row whose id Postgres will make. The id that it returns stays with that row each time that the Mutator
+// is shown. It stands for the backend's row with the same values, as docs/writes.md says.
 func (t Tx) InsertNew(table, column string, row Values) (TemporaryID, error) {
 	id := TemporaryID(t.tx.NewID(table))
 	return id, t.Apply(insertAs(id, table, column, row))

@@ -103,6 +103,8 @@ type Write struct {
 	Args    json.RawMessage `json:"args,omitempty"`
 	// Hints say, for each table, what the device knows of the fields in Args. A node passes them on to the backend.
 	Hints map[string]Hint `json:"hints,omitempty"`
+	// Guessed lists, as GuessedRows, what the mutator has shown under temporary ids. A node passes it on to the backend.
+	Guessed json.RawMessage `json:"guessed,omitempty"`
 	// Bigints says that a long integer in Args is meant digit for digit. A JavaScript client's is a double that it has printed.
 	Bigints bool `json:"bigints,omitempty"`
 	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -71,31 +70,6 @@ func (ss spans) with(id string) spans {
 	return append(ss[max(len(ss)+1-maxSpans, 0):], span{n, n})
 }
 
-// Guess is a Mutator's transaction.
-type Guess struct {
-	*replica.Tx
-	writes *writes
-	write  *pendingWrite
-	taken  map[string]int // how many ids this run has asked for, by table
-}
-
-// NewID returns the temporary id of the next row that the mutator inserts into a table. It is the same in each run, and
-// stands for the row that the backend inserts into that table at the same count.
-func (g *Guess) NewID(table string) int64 {
-	w := g.write
-	if g.taken[table] == len(w.Temporary[table]) {
-		if g.writes.lastID == 0 {
-			g.writes.lastID = FirstTemporaryID(g.writes.driver.random.Uint64())
-		}
-		g.writes.lastID++
-		w.introduce(table, strconv.FormatInt(g.writes.lastID, 10))
-		g.writes.driver.out.Save = true
-	}
-	id, _ := strconv.ParseInt(w.Temporary[table][g.taken[table]], 10, 64) // introduce was given a number
-	g.taken[table]++
-	return id
-}
-
 func (w *pendingWrite) introduce(table, id string) {
 	if w.Temporary == nil {
 		w.Temporary = map[string][]string{}
@@ -120,7 +94,7 @@ func (w *pendingWrite) introduceOps() error {
 
 // rewrite passes each number of the write that may be a temporary id through replace.
 func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
-	w.Args = protocol.ReplaceIDs(w.Args, replace)
+	w.Args, w.Guessed = protocol.ReplaceIDs(w.Args, replace), protocol.ReplaceIDs(w.Guessed, replace)
 	for _, op := range w.Ops {
 		for column, value := range op.Row {
 			if column == op.Serial {
@@ -181,23 +155,26 @@ func (ws *writes) waits(place int) (waits bool) {
 
 // learn remembers what became of the last settled write's temporary ids, and returns the real ones by the temporary.
 func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]int64) {
-	made := map[string][]int64{}
+	made, guessed := map[string][]string{}, map[string]int{}
+	for _, row := range protocol.GuessedRows(w.Guessed) {
+		guessed[row.Table]++
+	}
 	for _, pair := range result.IDs {
-		id, err := strconv.ParseInt(pair[1], 10, 64)
-		if err != nil {
-			break
+		if w.Guessed == nil || len(made[pair[0]]) < guessed[pair[0]] {
+			made[pair[0]] = append(made[pair[0]], pair[1])
 		}
-		made[pair[0]] = append(made[pair[0]], id)
 	}
 	for _, table := range slices.Sorted(maps.Keys(w.Temporary)) {
+		real := make([]string, len(w.Temporary[table]))
+		copy(real, made[table])
 		for i, temporary := range w.Temporary[table] {
 			entry := madeID{Temporary: temporary, Table: table, Write: ws.settled}
-			if i < len(made[table]) {
+			if id, err := strconv.ParseInt(real[i], 10, 64); err == nil {
 				if ids == nil {
 					ids = map[int64]int64{}
 				}
 				key, _ := strconv.ParseInt(temporary, 10, 64) // introduce was given a number
-				ids[key], entry.Real = made[table][i], strconv.FormatInt(made[table][i], 10)
+				ids[key], entry.Real = id, strconv.FormatInt(id, 10)
 			}
 			ws.remember(entry)
 		}

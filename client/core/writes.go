@@ -81,6 +81,10 @@ type pendingWrite struct {
 
 	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
 	Temporary map[string][]string `json:"temporary,omitempty"`
+	// Guessed is as in protocol.Write. A mutator's temporary ids beyond those rows stand for none.
+	Guessed json.RawMessage `json:"guessed,omitempty"`
+	// places has, by table, which guessed row each insert of the last run was, or -1. It is nil while the order is the first run's.
+	places map[string][]int
 	// Doomed says that it uses the id of a row that was not saved, or was lost. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
 	// Recalled says that it was doomed after it may have been sent under the present id, so it may be saved all the same.
@@ -162,10 +166,11 @@ func (ws *writes) show(w *pendingWrite) {
 	if ws.held.replica == nil || w.Doomed {
 		return
 	}
+	if mutator := ws.mutators[w.Mutator]; mutator != nil {
+		ws.guess(w, mutator)
+		return
+	}
 	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
-		if guess := ws.mutators[w.Mutator]; guess != nil {
-			return guess(&Guess{tx, ws, w, map[string]int{}}, w.Args)
-		}
 		for _, op := range w.Ops {
 			if err := tx.Apply(op); err != nil {
 				return err
@@ -197,6 +202,9 @@ func (ws *writes) send() {
 		if w := &ws.pending[ws.sentHere]; w.Ref > ws.takenRef {
 			w.prompt = true
 		}
+		if w := &ws.pending[ws.sentHere]; w.Guessed == nil && ws.mutators[w.Mutator] != nil && w.Temporary == nil {
+			w.Guessed = noRows // the backend will not hear of rows that a later run shows
+		}
 		w := ws.pending[ws.sentHere]
 		if w.prompt {
 			w.Origin = ""
@@ -208,8 +216,8 @@ func (ws *writes) send() {
 		}
 		ws.driver.send(&protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
-			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 			Basis: w.Basis, Original: ws.originalToSend(w),
+			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {

@@ -30,6 +30,12 @@ func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
 	return write(&Tx{r, claims})
 }
 
+// HoldsText reports whether the replica has such a column, of a type of text.
+func (tx *Tx) HoldsText(table, column string) bool {
+	t := tx.replica.whole.Table(table)
+	return t != nil && slices.ContainsFunc(t.Columns, func(c row.Column) bool { return c.Name == column && c.Type.Kind == row.Text })
+}
+
 // Query answers a query from the rows shown, this write's own changes included.
 func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	q, err := tx.replica.Compile(text, params, tx.claims)

@@ -3,7 +3,9 @@ package write
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -94,6 +96,13 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 	if kept := p.answer; kept != nil && kept.to.SamePlace(t) {
 		answer = kept.Answer
 	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted), patient); err != nil {
+		if status, _ := errors.AsType[mutator.StatusError](err); status.Status == http.StatusRequestEntityTooLarge {
+			shorter := *p.write
+			if shorter.Guessed = protocol.WithoutValues(shorter.Guessed); len(shorter.Guessed) < len(p.write.Guessed) {
+				p.write = &shorter
+				return b.run(ctx, t, p, hinted, patient)
+			}
+		}
 		return outcome{retry: err}
 	}
 	switch {

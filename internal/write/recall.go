@@ -18,8 +18,21 @@ const (
 	forgetIDsEvery   = 256    // writes
 )
 
+// firstIDs returns what levada.keep_result needs to know of a mutator's temporary ids.
 func firstIDs(write *protocol.Write) []byte {
-	first := write.FirstIDs()
+	first := map[string]any{}
+	for table, id := range write.FirstIDs() {
+		first[table] = id
+	}
+	if write.Guessed != nil {
+		counts, afterRead := map[string]int{}, map[string]bool{}
+		for _, row := range protocol.GuessedRows(write.Guessed) {
+			if counts[row.Table]++; row.Firm != nil {
+				afterRead[row.Table] = true
+			}
+		}
+		first[""] = map[string]any{"rows": counts, "read": afterRead}
+	}
 	if len(first) == 0 {
 		return nil
 	}
@@ -31,6 +44,7 @@ func firstIDs(write *protocol.Write) []byte {
 func withBody(write protocol.Write, u *protocol.Unresolved) *protocol.Write {
 	write.Ops, write.Mutator, write.Args, write.Hints = u.Ops, u.Mutator, u.Args, u.Hints
 	write.Block, write.Tables, write.Unresolved, write.Lacks = u.Block, u.Tables, nil, nil
+	write.Guessed = u.Guessed
 	return &write
 }
 

@@ -28,7 +28,8 @@ type Request struct {
 	Ticket  string          `json:"ticket,omitempty"`
 	Exact   string          `json:"exact,omitempty"`
 
-	Hints map[string]protocol.Hint `json:"hints,omitempty"`
+	Guessed json.RawMessage          `json:"guessed,omitempty"`
+	Hints   map[string]protocol.Hint `json:"hints,omitempty"`
 	Tables
 
 	// More has the requests for the client's next writes, each as a JSON text. A backend may go on to those.
@@ -46,7 +47,7 @@ type Request struct {
 func NewRequest(write *protocol.Write, claims query.Values, client, ticket string, tables Tables) Request {
 	return Request{
 		Mutator: write.Mutator, Args: write.Args, Claims: claims, Client: client, ID: write.ID, Ticket: ticket,
-		Exact: exact(write, claims), Hints: write.Hints, Tables: tables, More: []string{},
+		Exact: exact(write, claims), Guessed: write.Guessed, Hints: write.Hints, Tables: tables, More: []string{},
 	}
 }
 

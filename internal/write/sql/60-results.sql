@@ -18,8 +18,9 @@ DECLARE
 BEGIN
   FOR i IN 0..CASE WHEN jsonb_typeof(pairs) = 'array' THEN jsonb_array_length(pairs) ELSE 0 END - 1 LOOP
     temporary := next_ids->>(pairs->i->>0);
-    CONTINUE WHEN temporary IS NULL;
+    CONTINUE WHEN temporary IS NULL OR pairs->i->2 = 'false';
     next_ids := next_ids || jsonb_build_object(pairs->i->>0, temporary + 1);
+    CONTINUE WHEN pairs->i->>1 IS NULL;
     ids := ids || ARRAY[temporary::text, pairs->i->>1];
     block := least(block, temporary / {{ids_per_block}});
   END LOOP;
@@ -81,19 +82,49 @@ BEGIN
   END IF;
 END $$;
 
+-- undisguised gives back the escapes that keep_result has disguised.
+CREATE OR REPLACE FUNCTION levada.undisguised(part json) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN replace(replace(part::text, E'\\/u', E'\\u'), E'\\//', E'\\/');
+
+-- vet_ids takes the result of a backend that has not matched its rows to the device's. Their order is believed only for a table
+-- of which both made as many rows: one, or several that followed from the arguments alone. The other ids are marked as unmatched.
+CREATE OR REPLACE FUNCTION levada.vet_ids(result json, guessed jsonb) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  pairs   CONSTANT jsonb := levada.undisguised(result->'ids');
+  doubted text[];
+BEGIN
+  IF guessed IS NULL OR result->>'matched' = 'true' OR jsonb_typeof(pairs) IS DISTINCT FROM 'array' THEN
+    RETURN result;
+  END IF;
+  doubted := ARRAY(SELECT pair->>0 FROM jsonb_array_elements(pairs) pair GROUP BY 1
+    HAVING to_jsonb(count(*)) IS DISTINCT FROM guessed->'rows'->(pair->>0) OR count(*) > 1 AND guessed->'read' ? (pair->>0));
+  RETURN CASE WHEN doubted = '{}' THEN result ELSE concat('{"ids":', (
+    SELECT jsonb_agg(pair ORDER BY place) FROM (
+      SELECT jsonb_build_array(name, NULL), 0 FROM unnest(doubted) name, generate_series(1, (guessed->'rows'->name)::int)
+      UNION ALL SELECT CASE WHEN pair->>0 = ANY(doubted) THEN jsonb_build_array(pair->0, pair->1, false) ELSE pair END, place
+      FROM jsonb_array_elements(pairs) WITH ORDINALITY made (pair, place)) vetted (pair, place)),
+    ',"value":' || (result->'value')::text, '}')::json END;
+END $$;
+
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
 -- a string, so that jsonb neither expands its numbers nor refuses its escapes. It gains the write's origin, by which a
 -- device that could not store that it had sent the write knows the result for its own.
--- Given the temporary id of the first row of each table, it also remembers the result's ids.
+-- Given the temporary id of the first row of each table, it also remembers the result's ids. Under "" is the argument of vet_ids.
 DROP FUNCTION IF EXISTS levada.keep_result(text, bigint, text);
 CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text, first_ids jsonb = NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin CONSTANT text := current_setting('levada.origin', true);
   whose  text;
+  vetted json;
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
+  END IF;
+  -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
+  IF first_ids IS NOT NULL THEN
+    vetted := levada.vet_ids(replace(replace(result, E'\\/', E'\\//'), E'\\u', E'\\/u')::json, first_ids->'');
+    result := levada.undisguised(vetted);
   END IF;
   IF origin <> '' THEN
     result := regexp_replace(result, '^[[:space:]]*[{](?=[[:space:]]*")', '{"origin":' || to_json(origin) || ',');
@@ -107,7 +138,5 @@ BEGIN
   ELSIF first_ids IS NULL THEN
     RETURN;
   END IF;
-  -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
-  PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids,
-    replace((replace(result, E'\\u', E'\\/u')::json->'ids')::text, E'\\/u', E'\\u')::jsonb)], ARRAY[whose]);
+  PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids - '', levada.undisguised(vetted->'ids')::jsonb)], ARRAY[whose]);
 END $$;

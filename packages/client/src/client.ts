@@ -149,7 +149,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
       };
     }),
   };
-  group.screen.add({ json, body: copy, seenAt: new Date(), promises, guessed, objection });
+  group.screen.add({ json, body: copy, seenAt: new Date(), promises, guessed, objection, open: !!body.guessed });
   group.wake();
   return write;
 }
@@ -209,7 +209,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       const guess = new Promise((resolve) => (guessed = resolve));
       const args = encodeArgs(given);
       const hints = hintsFor(schema, group.screen.replica, args);
-      const body = { mutator, args, hints, ...(tables.length > 0 && { block: newBlock(), tables }) };
+      const body = { mutator, args, hints, ...(tables.length > 0 && { block: newBlock(), tables, guessed: [] }) };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };
       return { ...submit(group, schema, { body, saved, guessed }), guess };

@@ -9,3 +9,4 @@ export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/
 export { claimLiterals, exactClaims, writtenLiteral } from "./replica/literal.ts";
 export * as words from "./view/words.ts";
 export { average } from "./view/aggregate.ts";
+export { brief, matchRows, type GuessedRow, type MadeRow } from "./write/match.ts";

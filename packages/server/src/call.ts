@@ -1,10 +1,12 @@
 /** Reads a node's request, without rounding its long numbers. */
 import type { Claims, Json } from "@levada/client";
-import { exactClaims, longNumber, parseJson, type Hints } from "@levada/client/internal";
+import { exactClaims, longNumber, parseJson, type GuessedRow, type Hints } from "@levada/client/internal";
 
 export interface Call {
   readonly mutator: string;
   readonly args?: Json;
+  /** The rows that the device has shown under temporary ids. */
+  readonly guessed?: readonly GuessedRow[];
   /** What the device says of the fields in `args`. */
   readonly hints?: Hints;
   /** For the tables in `hints`, the columns that are synced, as far as the node can tell. */

@@ -5,6 +5,7 @@ import type { Conduct } from "./conduct.ts";
 import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import type { Locks } from "./locks.ts";
+import { reportIds } from "./made.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
 import { catalogueReads, type Snapshot } from "./rewrites.ts";
@@ -114,8 +115,10 @@ export async function runMutator<S extends Schema>(
   const args = decodeArgs(call.args);
   conceal(args, concealed);
   const start = () => options.mutators[call.mutator]!(tx as never, args as never);
-  const result = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options), conduct);
+  const { made, value } = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options), conduct);
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
+  const result =
+    value === undefined && made.length === 0 ? undefined : JSON.stringify({ ...reportIds(call.guessed, made), value });
   return { result, leftRunning: tx.leftRunning };
 }
 

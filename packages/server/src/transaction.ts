@@ -1,11 +1,12 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
-import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
-import { MAX_IDS, readId, serialColumn, writtenFields } from "@levada/client/internal";
+import { encodeArgs, type AnyQuery, type Claims, type Json, type Schema, type Transaction } from "@levada/client";
+import { MAX_IDS, readId, serialColumn, writtenFields, type MadeRow } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
 import { Precedence, type Locks } from "./locks.ts";
+import { describeRow } from "./made.ts";
 import { Operation } from "./operation.ts";
 import type { PassedRows } from "./passed.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
@@ -19,6 +20,8 @@ import { afterMicrotasks, nextTurn, Trace } from "./trace.ts";
 /** From the weakest to the strongest. */
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
 export type Isolation = (typeof isolationLevels)[number];
+
+type Ran = { readonly made: MadeRow[]; readonly value: Json | undefined };
 
 const leftOut = (row: object, column: string) => (row as Record<string, unknown>)[column] === undefined;
 
@@ -75,8 +78,8 @@ export class PostgresTransaction implements Transaction<Schema> {
    * throws instead, the handler needs Postgres's error and locks as they are, to explain the failure and to look for a migration.
    */
   #rolledBack: string | undefined;
-  /** A table and an id, for each row whose id Postgres has made. */
-  readonly #ids: [string, string][] = [];
+  /** The rows whose ids Postgres has made. */
+  readonly #ids: MadeRow[] = [];
   #mutator: object | undefined;
   /** When its time is up. */
   #end = 0;
@@ -149,15 +152,15 @@ export class PostgresTransaction implements Transaction<Schema> {
     return rows.map((row) => row.before);
   }
 
-  readonly insert = (table: string, row: object): Promise<never> =>
-    this.#change("insert", table, row, (id) => {
-      const serial = serialColumn(this.#schema, table);
-      if (serial === undefined) return undefined as never;
-      if (leftOut(row, serial) && this.#ids.length < MAX_IDS) {
-        this.#ids.push([this.#schema[table]!.sqlName ?? table, id!]);
-      }
+  readonly insert = (table: string, row: object): Promise<never> => {
+    const serial = serialColumn(this.#schema, table);
+    // The mutator may have changed the object by the time that it is inserted.
+    const made = serial !== undefined && leftOut(row, serial) && describeRow(this.#schema, table, row);
+    return this.#change("insert", table, row, (id) => {
+      if (made && this.#ids.length < MAX_IDS) this.#ids.push({ ...made, id: id! });
       return readId(this.#schema, table, id) as never;
     });
+  };
   readonly update = this.#operation("update");
   readonly upsert = this.#operation("upsert");
   readonly delete = this.#operation("delete");
@@ -325,14 +328,13 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /**
-   * Runs a mutator, and then waits for any operations and helpers that it did not wait for. Returns the result for
-   * `levada.report`, if any.
+   * Runs a mutator, and then waits for any operations and helpers that it did not wait for.
    *
    * Work that leaves `tx` alone for a tenth of the timeout is taken to be forgotten on purpose, as a call to a service for
    * statistics is. The write must not fail, or keep its locks for long, because such a service is down. Once that has
    * proved wrong for a mutator, its helpers get half of the time that is left, and its write is saved only if they end.
    */
-  run(mutator: object, start: () => unknown, timeoutMs: number, conduct?: Conduct): Promise<string | undefined> {
+  run(mutator: object, start: () => unknown, timeoutMs: number, conduct?: Conduct): Promise<Ran> {
     this.#mutator = mutator;
     this.#trace.conduct = conduct;
     return this.#trace.run(() => {
@@ -357,7 +359,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (conduct) afterMicrotasks(() => this.#returned || this.#running.size > 0 || conduct.stray());
   }
 
-  async #finish(returning: Promise<unknown>, end: number, timeoutMs: number): Promise<string | undefined> {
+  async #finish(returning: Promise<unknown>, end: number, timeoutMs: number): Promise<Ran> {
     const { helpers, conduct } = this.#trace;
     const untilTheEnd = () => new Promise((resolve) => setTimeout(resolve, end - now()).unref?.());
     try {
@@ -391,8 +393,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       this.#finished = true;
       await this.#finishRollback();
       await this.#settings.enter(this.#bare);
-      if (value === undefined && this.#ids.length === 0) return undefined;
-      return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
+      return { made: this.#ids, value: value === undefined ? undefined : encodeArgs(value) };
     } catch (error) {
       this.#finished = true;
       await this.#queue; // or what is left of it would run after the handler's ROLLBACK, and commit by itself

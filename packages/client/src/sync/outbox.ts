@@ -54,7 +54,12 @@ function readResult(text: string, body: WriteBody = {}, note: (table: string, id
   try {
     const { ids: made = [], value } = JSON.parse(text);
     const next = idsOf(body);
-    for (const [table, id] of made) note(table, (ids[next(table)] = String(BigInt(id))));
+    for (const [table, id, guessed = true] of made) {
+      const temporary = guessed && next(table);
+      if (id === null) continue;
+      note(table, String(BigInt(id)));
+      if (temporary) ids[temporary] = String(BigInt(id));
+    }
     return { status: "saved", ids, value };
   } catch {
     return { status: "saved", ids };

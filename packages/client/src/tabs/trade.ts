@@ -98,6 +98,7 @@ export function newTrader(
       fresh.map(({ body, waits, objection }) => (blocked && !body.barrier && !waits ? overtakes : objection)),
     );
     await reject(fresh, reasons);
+    if (fresh.some(({ open }) => open)) await screen.idle(() => fresh.forEach((write) => (write.open = false)));
     const admitted = fresh.filter((_, i) => !reasons[i]);
     if (!blocked || admitted.every(({ body }) => body.barrier)) return admitted;
     retryLater();

@@ -9,6 +9,10 @@ import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
+import { fromText } from "../replica/bytes.ts";
+import { MAX_BODY_BYTES } from "../sync/limits.ts";
+import { idsIn } from "../write/ids.ts";
+import type { GuessedRow } from "../write/match.ts";
 import { Replica } from "../replica/replica.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
@@ -26,6 +30,8 @@ import {
 export interface PendingWrite extends Guessable {
   /** The body as JSON; unset if its stored form is damaged. */
   json: string | undefined;
+  /** Its mutator's guess may yet be added to it, since it has not been offered to storage. */
+  open?: boolean;
   /** Storage has refused it, and it waits in this tab for its turn. */
   waits?: boolean;
   /** Unset until it is stored. */
@@ -42,6 +48,16 @@ export interface PendingWrite extends Guessable {
   readonly inherited?: boolean;
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
+}
+
+/** A write that an earlier release has stored has no `guessed`, and gets it in memory. Values that do not fit are left out. */
+function addGuessed(write: PendingWrite, rows: GuessedRow[]): void {
+  if (!write.open && write.body.guessed) return;
+  for (const guessed of [rows, rows.map(({ table }) => ({ table, values: {}, distinct: true }))]) {
+    const json = JSON.stringify({ ...write.body, guessed });
+    if (fromText(json).length + 4 * idsIn(json).length <= MAX_BODY_BYTES)
+      return void Object.assign(write, { json, body: JSON.parse(json) });
+  }
 }
 
 /** With a `replica`, that has the rows already. */
@@ -214,12 +230,12 @@ export class Screen {
     while (!this.#replay && replica.laid < this.pending.length) {
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
-      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids }, this.pending[replica.laid++]!)?.then(
-        () => {
-          this.#replay = undefined;
-          this.show();
-        },
-      );
+      const write = this.pending[replica.laid++]!;
+      const keepGuessed = (rows: GuessedRow[]) => addGuessed(write, rows);
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids, keepGuessed }, write)?.then(() => {
+        this.#replay = undefined;
+        this.show();
+      });
     }
     if (this.#replay) return;
     const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});

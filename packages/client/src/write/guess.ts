@@ -2,13 +2,15 @@
 import type { WriteContents } from "../api.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
 import type { Hints } from "./hints.ts";
+import { followInserts, type Places } from "./inserts.ts";
+import type { GuessedRow } from "./match.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { Plan } from "../view/plan.ts";
 import { omitted } from "./omitted.ts";
 import type { Op, Verb } from "./op.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
-import { idsOf, needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
+import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
@@ -28,6 +30,8 @@ export interface WriteBody {
   readonly block?: number;
   /** The tables in which its mutator can make ids, as Postgres names them. */
   readonly tables?: readonly string[];
+  /** The rows with temporary ids that its mutator first showed. */
+  readonly guessed?: readonly GuessedRow[];
   /** The names of the blocks of other writes whose ids it uses. It does not run unless their real ids are known. */
   readonly uses?: readonly number[];
   /** Its `origin` in the protocol, should it need one. */
@@ -55,6 +59,8 @@ export interface Guessable {
   stuck?: boolean;
   /** Its mutator has been run, so any further run is a replay. */
   ran?: boolean;
+  /** Set if its last run inserted other rows than its first, or in another order. */
+  places?: Places;
   /** Is told what its mutator returned, after each run. */
   readonly guessed?: (value: unknown) => void;
 }
@@ -66,6 +72,8 @@ export interface Scene {
   readonly mutators: Mutators<Schema>;
   readonly ids?: SettledIds | undefined;
   readonly report: Report;
+  /** Is told of the rows that a mutator has inserted, if its write has none as `guessed`. */
+  readonly keepGuessed?: (rows: GuessedRow[]) => void;
 }
 
 /** The type of a column that is newer than the app's schema. Its rows have it all the same, and `{...row}` writes it. */
@@ -194,7 +202,7 @@ function copyOf(value: unknown): unknown {
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
-export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
+export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> | undefined {
   const { replica, claims } = scene;
   const mark = replica.mark;
   // A write that uses the id of a row that was not saved is going to be rejected, and shows nothing.
@@ -215,15 +223,22 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     if (over) throw new Error("a mutator may wait for nothing but its transaction");
     return action();
   };
+  const inserts = followInserts(scene.schema, body, write.places);
+  let hasRead = false;
   const apply = (op: Op) => {
+    inserts.note(op, hasRead);
     applyOp(scene, op, write.seenAt);
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, replica, idsOf(body), (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, replica, inserts.newId, (op) => during(() => apply(op()))),
     location: "client",
     claims: copyOf(claims) as Claims,
-    read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims).forGuess()).answer) as never),
+    read: (query) =>
+      during(() => {
+        hasRead = true;
+        return copyOf(new View(new Plan(replica, query.ast, claims).forGuess()).answer) as never;
+      }),
   };
   // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
   const reports = write.guessed && !write.ran;
@@ -237,7 +252,15 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
         replica.rewind(mark);
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
-      }
+      } else if (body.guessed?.[0]) {
+        const places = tries < 2 && inserts.misplaced();
+        if (places) {
+          // If the order changes from run to run, no row gets the id of a guessed one.
+          write.places = tries ? new Map() : places;
+          replica.rewind(mark);
+          return resolve(guess(scene, write, tries + 1));
+        }
+      } else if (inserts.rows[0]) scene.keepGuessed?.(inserts.rows);
       resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);
     };

@@ -3,8 +3,8 @@
  * values or arguments. Such a write is sent only once the real id is known, and has taken the temporary one's place.
  *
  * Each write that may insert such rows owns a block of a million numbers, and a row's id follows from the block, its table
- * and how many rows of that table came before it. So every tab, in every replay of a mutator, comes to the same ids
- * without storing them. The ids have 16 digits: they fit in a double, and sort last, as the real ones will.
+ * and its place among that table's rows. For a mutator, that is the place in its first guess (inserts.ts).
+ * The ids have 16 digits: they fit in a double, and sort last, as the real ones will.
  */
 import { own } from "../query/ast.ts";
 import { fromText, hash } from "../replica/bytes.ts";
@@ -136,8 +136,8 @@ export const needsOf = (write: { body: { block?: number; uses?: readonly number[
     ...idsIn(JSON.stringify(write.body)).map(blockOf),
   ].filter((block) => block !== write.body.block));
 
-/** Returns a write's next temporary id, for a table as Postgres names it. */
-export type NewId = (table: string) => number;
+/** Returns a write's next temporary id, or the one at a place, for a table as Postgres names it. */
+export type NewId = (table: string, place?: number) => number;
 
 /**
  * Each table has a slot of its own in the block: the first free one from its hash. `tables` take theirs first, so those
@@ -146,7 +146,7 @@ export type NewId = (table: string) => number;
 export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: readonly string[] }): NewId {
   const slots = new Map<string, number>();
   const counts = new Map<number, number>();
-  return (table) => {
+  return (table, place) => {
     for (const name of slots.size > 0 ? [table] : [...tables, table]) {
       if (slots.has(name) || slots.size === SLOTS) continue;
       let slot = (hash(0, fromText(name)) >>> 0) % SLOTS;
@@ -155,8 +155,8 @@ export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: rea
       counts.set(slot, 0);
     }
     const slot = slots.get(table)!;
-    const count = counts.get(slot) ?? MAX_IDS;
-    if (count === MAX_IDS) throw new RangeError(`a write may have Postgres make ${MAX_IDS} ids`);
+    const count = counts.has(slot) ? (place ?? counts.get(slot)!) : MAX_IDS;
+    if (count >= MAX_IDS) throw new RangeError(`a write may have Postgres make ${MAX_IDS} ids`);
     counts.set(slot, count + 1);
     return give(block + slot * MAX_IDS + count);
   };
