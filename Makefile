@@ -152,10 +152,10 @@ SEED ?= 1
 check: node_modules
 	node lab/blackbox/all.mjs $(SEED)
 
-# Upgrades a real cluster and its devices from an older commit, by default the last release. See lab/upgrade/README.md.
-FROM ?= ee4c080f
+# Upgrades a real cluster and its devices from older commits, by default the last two releases. See lab/upgrade/README.md.
+FROM ?= ba107268 ee4c080f
 upgrade: prepare
-	$(IN_SCRATCH) lab/upgrade/run.sh $(FROM)
+	for from in $(FROM); do $(IN_SCRATCH) lab/upgrade/run.sh $$from || exit; done
 
 # Measures the client in Chromium: see lab/browser/README.md.
 browser: prepare

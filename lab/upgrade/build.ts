@@ -30,6 +30,8 @@ export class Build {
   readonly root: string;
   /** The earliest builds have no SQLite storage, declared queries or lists of columns. Only the Go app runs on those. */
   readonly early: boolean;
+  /** Those that have `levada setup` need it before their first start. */
+  readonly hasSetup: boolean;
   /** Set by `configure`, unless the build is early. */
   schema!: Schema;
 
@@ -37,6 +39,7 @@ export class Build {
     this.name = name;
     this.root = root;
     this.early = !existsSync(this.clientFile("sqlite.js"));
+    this.hasSetup = existsSync(`${root}/cmd/levada/setup.go`);
   }
 
   clientFile(name: string): string {

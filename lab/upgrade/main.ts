@@ -3,6 +3,7 @@ import { readFileSync, rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import type { App, Look, Made, Told } from "./app.ts";
+import { checkRecorded, dump, restoreAfresh, restoreInPlace, uninstall } from "./backup.ts";
 import { Build, LOGS, NODES } from "./build.ts";
 import { checkViews, checkWrites, problems, wantSame } from "./check.ts";
 import { closeBrowser, startApp, type Kind } from "./devices.ts";
@@ -18,7 +19,7 @@ const writes: Made[] = [];
 const told: Told[] = [];
 
 const each = <T, R>(list: T[], work: (item: T) => Promise<R>) => Promise.all(list.map(work));
-const setup = () => NEW.run("setup", { upstream: urlOf("postgres") });
+const setup = (build = NEW) => build.run("setup", { upstream: urlOf("postgres") });
 const tick = async () => (await sql<{ n: number }>("update tick set n = n + 1 returning n"))[0]!.n;
 
 /** Repeats some work until the returned function is called. */
@@ -131,10 +132,11 @@ async function renew(device: Device): Promise<Device> {
 }
 
 async function startOldCluster(): Promise<void> {
+  if (OLD.hasSetup) await setup(OLD);
   await OLD.configure();
   await each(LOGS, (i) => OLD.startLog(i));
   await each(NODES, (i) => OLD.startNode(i));
-  if (process.env.UPGRADE_TRIGGERS) {
+  if (process.env.UPGRADE_TRIGGERS && !OLD.hasSetup) {
     await pools.postgres.query(/as a superuser: ([^"]*)/.exec(readFileSync(`${dir}/node0.log`, "utf8"))![1]!);
   }
   if (OLD.early) return;
@@ -157,8 +159,24 @@ async function upgradeRolling(awake: Device[]): Promise<void> {
   await stop("backend");
 }
 
+const stopNodes = () => each(NODES, (i) => stop(`node${i}`, "SIGINT"));
+
+async function resumeAndWrite(start?: () => Promise<unknown>): Promise<void> {
+  await NEW.run("resume", { ...NEW.database, wait: "0" });
+  await setup();
+  await start?.();
+  const device = await open(NEW, { kind: "go", user: ++users });
+  await catchUp(device);
+  const [{ tag }] = (await device.app.batch(false)) as [Made];
+  await catchUp(device);
+  await checkViews(device.name, device.user, await device.app.look());
+  await device.app.close();
+  wantSame("a write after the restore is missing", (await sql("select from applied where tag = $1", tag)).length, 1);
+  say("the old build's dump is in use");
+}
+
 async function upgradeStopped(): Promise<void> {
-  await each(["backend", ...NODES.map((i) => `node${i}`)], (name) => stop(name, "SIGINT"));
+  await Promise.all([stop("backend", "SIGINT"), stopNodes()]);
   await each(LOGS, (i) => stop(`log${i}`));
   await each(LOGS, (i) => NEW.startLog(i));
   await NEW.run("apply", NEW.database);
@@ -183,6 +201,9 @@ const awake = OLD.early ? [] : await newDevices();
 const sleepers = await each(await newDevices(), closeWithQueue);
 const laggards = await each(await newDevices(), closeWithQueue); // these come back with the old app
 for (const device of await newDevices()) sleepers.push(await closeUnheard(device));
+
+await checkRecorded();
+await dump();
 
 const load = [repeat(50, tick), repeat(1000, () => each(awake, write))];
 await NEW.configure();
@@ -209,6 +230,17 @@ await each(devices, async (device) => {
 await checkWrites(writes, told);
 const after = await readInstallation();
 wantSame("the installation has another identity", after.identity, before.identity);
+
+// The old build's dump is restored in place beside the running cluster, and later into an empty database.
+await restoreInPlace();
+await resumeAndWrite();
+await stopNodes();
+await uninstall(NEW);
+for (const resumed of [false, true]) {
+  await restoreAfresh();
+  if (resumed) await resumeAndWrite(() => each(NODES, (i) => NEW.startNode(i))).then(stopNodes);
+  await uninstall(NEW);
+}
 
 await closeBrowser();
 await stopAll();

@@ -29,5 +29,7 @@ node_modules/.bin/esbuild lab/upgrade/{main,app,backend}.ts --outdir=bin/upgrade
 
 PG_BIN=$(scripts/postgres.sh)
 CHROMIUM=$(scripts/program.sh chromium)
-export PG_BIN CHROMIUM
+PG_TOOLS=$PG_BIN
+[ -x "$PG_TOOLS/pg_dump" ] || PG_TOOLS=$(scripts/postgres.sh 17)
+export PG_BIN PG_TOOLS CHROMIUM
 exec node --enable-source-maps bin/upgrade/main.js "$old"

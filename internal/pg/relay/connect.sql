@@ -10,6 +10,7 @@ declare
 begin
   if to_regclass('levada.detaching') is not null then
     if not exists (select from pg_trigger where tgrelid = to_regclass('levada.detaching') and tgfoid = on_detach) then
+      set constraints all immediate; -- the event trigger takes the installing script for a detach, and so writes this table
       drop trigger if exists at_commit on levada.detaching;
       execute format('create constraint trigger at_commit after insert on levada.detaching initially deferred '
         'for each row execute function %s', on_detach);

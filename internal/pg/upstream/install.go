@@ -288,6 +288,9 @@ func runInstallSQL(ctx context.Context, conn *pgx.Conn) error {
 	var present []string
 	err := conn.QueryRow(ctx, `select array(select format('levada.%s %s', relname, attname)
 		from pg_class c join pg_attribute on attrelid = c.oid where relnamespace = to_regnamespace('levada'))`).Scan(&present)
+	if err == nil {
+		err = dropTwins(ctx, conn)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,12 +38,12 @@ func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
-	for _, name := range []string{
-		"before_insert(regclass)", "family(text[])",
-		"before_update(regclass)", "trigger_sets(regclass, boolean, text[])",
-	} {
-		f.exec("create function levada." + name + " returns int return 1")
+	for line := range strings.Lines(released) {
+		if name, ok := strings.CutPrefix(line, "function "); ok {
+			f.exec("do $$ begin create function " + name + " returns int return 1; exception when others then null; end $$")
+		}
 	}
+	f.exec("select levada.before_update('t')")
 	ledger := ledgerSQL(t)
 	f.awaitSQL(`not exists (select from pg_stat_activity
 		where datname = current_database() and application_name like 'levada-%')`)

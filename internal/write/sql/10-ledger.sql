@@ -10,10 +10,12 @@ INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days'
 -- The same for each user who has had more clients than the ledger keeps for one.
 CREATE TABLE IF NOT EXISTS levada.user_horizon (owner text PRIMARY KEY, at timestamptz NOT NULL);
 
--- forgotten says whether a client id that has no row may once have had one.
-CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS boolean LANGUAGE sql STABLE
-RETURN to_timestamp(issued) < (SELECT at FROM levada.horizon)
-    OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at);
+-- forgotten says whether a client id that has no row may once have had one. A bound body would keep the restore of an
+-- earlier release's dump from dropping levada.horizon.
+CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT to_timestamp(issued) < (SELECT at FROM levada.horizon)
+    OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at)
+$$;
 
 -- What the temporary ids of a client's latest writes stand for, since a device may have no room to store that. A row is
 -- committed with its write, so it counts while the same ledger has that write.

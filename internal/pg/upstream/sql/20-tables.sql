@@ -10,19 +10,8 @@ end $$;
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
-drop function if exists levada.shape, levada.storage, levada.indexes, levada.note,
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note,
   levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen;
--- Releases give these different arguments, and a restore in place leaves the later one's beside the dump's.
-do $$
-declare
-  held regprocedure;
-begin
-  for held in select oid from pg_proc where pronamespace = 'levada'::regnamespace
-    and proname in ('fill_next', 'strayed')
-  loop
-    execute format('drop function %s', held);
-  end loop;
-end $$;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),

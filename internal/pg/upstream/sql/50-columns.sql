@@ -13,7 +13,7 @@ create table if not exists levada.shelved (
   note jsonb not null
 );
 
-drop function if exists levada.unlisted, levada.dropped, levada.renamed, levada.cleared, levada.withheld;
+drop function if exists levada.strayed, levada.unlisted, levada.dropped, levada.renamed, levada.cleared, levada.withheld;
 
 -- An object with these names as both its keys and its values.
 create or replace function levada.name_map(names jsonb) returns jsonb

@@ -18,3 +18,7 @@ create or replace function levada.drift(e levada.epoch) returns text
 language sql stable set search_path = pg_catalog, pg_temp
 return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
 
+-- An early release's dump, if restored in place, replaces levada.meta and cannot drop the notes.
+update levada.meta set applied = note->>'applied' from levada.synced
+where name = 'levada.ledger' and applied <> note->>'applied';
+
