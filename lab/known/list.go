@@ -24,12 +24,12 @@ type bug struct {
 }
 
 var (
-	listLine = regexp.MustCompile(`^([A-Z]\d+) +([^\s:]+)(?::(\S+))?(?: +cores=(\d+))?(?: +gib=(\d+))? +(\S.*)$`)
-	pageLine = regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\b`)
+	listLine = regexp.MustCompile(`^([A-Z]+\d+) +([^\s:]+)(?::(\S+))?(?: +cores=(\d+))?(?: +gib=(\d+))? +(\S.*)$`)
+	pageLine = regexp.MustCompile(`(?m)^- \*\*([A-Z]+\d+)\b`)
 )
 
-// isNamed reports whether name is the bug's ID, or the letter of its area.
-func (b bug) isNamed(name string) bool { return name == b.id || name == b.id[:1] }
+// isNamed reports whether name is the bug's ID, or the letters of its area.
+func (b bug) isNamed(name string) bool { return name == b.id || name == strings.TrimRight(b.id, "0123456789") }
 
 // readList reads the list from a checkout, and checks it against the tests' files and the page of known issues.
 func readList(root fs.FS) ([]bug, error) {
