@@ -12,6 +12,7 @@ import {
   reference,
   takesElements,
   totalOrder,
+  trimScale,
   words,
 } from "@levada/client/internal";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
@@ -57,7 +58,7 @@ function readAggregate(schema: Schema, { from, aggregate, group }: QueryAst, ans
   const valueOf = ([value, count]: Json[]) => {
     if (value === null || name === "count") return value;
     if (name === "avg") return average(columns[column!]!, value as string, Number(count));
-    if (name === "sum") return columns[column!]!.kind === "int" ? BigInt(value as string) : value;
+    if (name === "sum") return columns[column!]!.kind === "int" ? BigInt(value as string) : trimScale(value as string);
     return fromJson(columns[column!]!, value!);
   };
   if (!group) return valueOf(answer[0]!);
@@ -120,7 +121,7 @@ class Compiler {
       ? ["to_json(count(*))"]
       : name === "min" || name === "max"
         ? [first(column, name === "min" ? "ASC" : "DESC")]
-        : [`to_json(trim_scale(sum(${rows.column(column)})::numeric)::text)`, `to_json(count(${rows.column(column)}))`];
+        : [`to_json(sum(${rows.column(column)})::text)`, `to_json(count(${rows.column(column)}))`];
     const cells = [...(query.group ?? []).map((of) => first(of)), ...value];
     // A nondeterministic collation alone would merge groups that nodes keep apart.
     const by = query.group?.flatMap((of) => [...new Set([rows.ordered(of), rows.exact(of)])]).join(", ");

@@ -1,13 +1,14 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
 import type { ColumnType, Json } from "@levada/client";
-import { literalText, parseJson, spelledArray, type Stored } from "@levada/client/internal";
+import { literalText, notValid, parseJson, spelledArray, type Stored } from "@levada/client/internal";
 import { misfit } from "./failure.ts";
+import { momentText, readMoment } from "./moments.ts";
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {
   if (literal === null) return null;
   const text = type.kind === "json" ? literalText(literal) : plainText(type, literal);
-  if (text === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
+  if (text === undefined) throw notValid(type, literal);
   return text;
 }
 
@@ -46,41 +47,6 @@ export function arrayText(element: ColumnType, literals: readonly Json[], dimens
     return text === null ? "NULL" : `"${text.replace(/["\\]/g, "\\$&")}"`;
   });
   return `{${texts.join(",")}}`;
-}
-
-const isInfinite = (text: string) => text === "infinity" || text === "-infinity";
-const pad = (digits: number | string, width: number) => String(digits).padStart(width, "0");
-
-/** RFC 3339, and what Postgres's JSON adds to it: seconds in an offset, and an era. */
-const moment =
-  /^([+-]?\d{4,7})(-\d\d-\d\d)(?:[Tt ](\d\d:\d\d:\d\d)(?:\.(\d{1,6}))?(?:[Zz]|([+-])([\d:]{5,8}))?)?( BC)?$/;
-
-/** Returns the year, counted as ISO 8601 does, and all that follows it in UTC. */
-function inUTC(type: ColumnType, text: string): [year: number, rest: string] | undefined {
-  const [, digits, day, clock = "00:00:00", fraction = "", sign, offset = "00:00", era] = moment.exec(text) ?? [];
-  if (day === undefined) return undefined;
-  const year = era ? 1 - Number(digits) : Number(digits);
-  if (type.kind === "date") return [year, day];
-
-  // The calendar repeats every 400 years, and a Date does not reach as far as Postgres.
-  const standIn = 2000 + (year % 400);
-  const local = new Date(`${standIn}${day}T${clock}Z`);
-  if (local.toJSON()?.slice(4, 10) !== day) return undefined;
-  // Postgres ignores the zone for a column that has none, and so do nodes and clients.
-  const [hours = 0, minutes = 0, seconds = 0] = type.name === "timestamp" ? [] : offset.split(":").map(Number);
-  const utc = new Date(local.getTime() - (sign === "-" ? -1000 : 1000) * (hours * 3600 + minutes * 60 + seconds));
-  return [year + utc.getUTCFullYear() - standIn, `${utc.toISOString().slice(4, 19)}.${fraction.padEnd(6, "0")}Z`];
-}
-
-/** A migration may have given a column a time or a zone that the backend's schema lacks. Its values then keep both. */
-const instant: ColumnType = { kind: "timestamp", name: "timestamptz" };
-
-/** Postgres has no year 0. It cuts the time off by itself if the column is a date. */
-function momentText(type: ColumnType, literal: string): string | undefined {
-  if (isInfinite(literal)) return literal;
-  const [year, rest] = inUTC(literal.endsWith("Z") ? instant : type, literal) ?? inUTC(type, literal) ?? [];
-  if (year === undefined) return undefined;
-  return year > 0 ? pad(year, 4) + rest : `${pad(1 - year, 4)}${rest} BC`;
 }
 
 /** The cast that keeps a value whole through `to_json`. */
@@ -132,11 +98,8 @@ export function fromJson(type: ColumnType, json: Json): unknown {
     case "time":
       return `${text.slice(0, 8)}.${text.slice(9).padEnd(6, "0")}`;
     case "date":
-    case "timestamp": {
-      if (isInfinite(text)) return text;
-      const [year, rest] = inUTC(text.includes("T") ? instant : type, text)!;
-      return (year >= 0 && year <= 9999 ? pad(year, 4) : (year < 0 ? "-" : "+") + pad(Math.abs(year), 6)) + rest;
-    }
+    case "timestamp":
+      return readMoment(type, text);
     default:
       return json;
   }
