@@ -17,7 +17,7 @@ type issueClock struct {
 
 type horizon struct{ at, read time.Time }
 
-// IssueTime returns the time of a new client id. WatchHorizon must have been started.
+// IssueTime returns the time of a new client id. Run must have been started.
 func (w *Writer) IssueTime(ctx context.Context) time.Time {
 	select {
 	case <-w.issues.tried:
@@ -38,8 +38,7 @@ func (c *issueClock) doubt() {
 	}
 }
 
-// WatchHorizon keeps IssueTime right until the context ends. It may begin before Install, as a node serves its copy meanwhile.
-func (w *Writer) WatchHorizon(ctx context.Context) {
+func (w *Writer) watchHorizon(ctx context.Context) {
 	c := &w.issues
 	tried := sync.OnceFunc(func() { close(c.tried) })
 	for ctx.Err() == nil {

@@ -17,7 +17,7 @@ func TestANewClientWritesThoughAClockHasPutTheHorizonInTheFuture(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { w.WatchHorizon(ctx) })
+	running.Go(func() { w.Run(ctx) })
 	if code := f.settle(w, "new", w.IssueTime(ctx), event(1)); code != "" {
 		t.Errorf("a new client was answered %q", code)
 	}

@@ -124,7 +124,7 @@ func (w *Writer) Run(ctx context.Context) {
 	defer watching.Wait()
 	watching.Go(func() { w.pool.watchdog.run(ctx) })
 	watching.Go(func() { w.history.watch(ctx) })
-	w.issues.doubt() // Install may just have made the horizon
+	watching.Go(func() { w.watchHorizon(ctx) })
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
 	collectEvery := w.Keeper.CollectEvery()

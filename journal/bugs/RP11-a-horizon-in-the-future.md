@@ -13,3 +13,4 @@
 **Cost.** The first new client of a node waits for one query. If both clocks jump ahead, live rows are still collected, and writes that were under way end as `unknown`.
 
 **What failed.** We turned down moving the horizon back: a client whose row had been collected could then have its first write applied twice.
+We first read the horizon before the installation. A lone node that had to upgrade then took its own connection for another node's, and refused to start.
