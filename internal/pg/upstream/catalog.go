@@ -22,6 +22,7 @@ type tableShape struct {
 	Defaults  map[string]string // by column, a hash of its default; nil in a note from before version 27
 	Triggered bool              // an insert fires a trigger or a rule
 	Leaves    []leafShape
+	Leaving   []uint32 `json:",omitempty"` // former partitions, whose rows may yet come in the stream
 	Ghosts    []string `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
 }
 
@@ -83,6 +84,7 @@ type leafShape struct {
 	Barred   bool     // its replica identity has a generated column, so Postgres 18 refuses its updates while it is published
 	Emitted  *emitted // nil unless the trigger for generated columns is on it, and fires always
 	File     uint32
+	Toast    uint32               `json:",omitempty"` // the OID of its TOAST table, if it has one
 	Cells    map[string]cellShape // by column
 
 	// Of a partition, which the stream leaves out while it is detached or unlogged.

@@ -145,7 +145,16 @@ func (d *decoder) anticipate(position uint64) {
 				d.awaited, d.sure = map[string]uint64{}, d.state
 			}
 			d.awaited[l.Name] = l.Note.Number
-			d.drafted().take(l.Name, l.Note)
+			d.drafted().take(l.Name, d.emptied.expect(d.drafted(), l))
+		} else if l.Note.Wrong > 0 {
+			d.wrong[l.Name] = l.Note.Wrong
+		}
+	}
+	for name, number := range d.wrong {
+		if e := cmp.Or(d.draft, d.state).Entries[name]; d.lastNote(name) > number {
+			delete(d.wrong, name)
+		} else if e != nil && len(e.tables()) > 0 {
+			d.drafted().doubt(name, e.Note.Shape.Key)
 		}
 	}
 }
@@ -166,6 +175,9 @@ func (d *decoder) takeNote(name string, n note) {
 		delete(d.awaited, name)
 		if e := d.drafted().edit(name); e.Shadow != nil && e.Shadow.Birth > d.sure.Serial {
 			e.Shadow = nil
+		}
+		if !d.emptied.settle(name) {
+			d.draft.refill(name)
 		}
 		if len(d.awaited) == 0 {
 			d.sure = nil

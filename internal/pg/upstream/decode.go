@@ -30,6 +30,9 @@ type decoder struct {
 	late    []lateNote        // that have yet to be looked at, in order
 	awaited map[string]uint64 // the numbers of notes that were taken before their place in the stream, by table
 	sure    *state            // the state before the first of them; nil if there are none
+	emptied emptiedLeaves
+	// wrong has, by table, the number of a note that lacks a migration and could not be replaced; see levada.note.
+	wrong map[string]uint64
 
 	// Of the open transaction.
 	xid                 uint32
@@ -74,6 +77,7 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 	return &decoder{
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
 		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
+		emptied: emptiedLeaves{}, wrong: map[string]uint64{},
 	}
 }
 
@@ -158,6 +162,7 @@ func (d *decoder) change(kind byte, w *stream.Reader) error {
 	if r.Own != "" {
 		return d.ownChange(r.Own, kind)
 	}
+	d.emptied.changed(oid, false)
 	return d.addOps(oid, r, func(t *target) error { return d.makeOp(t, kind, hasOld) })
 }
 

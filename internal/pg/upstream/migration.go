@@ -78,12 +78,18 @@ func sameRows(was, next *note) bool {
 	gone := func(l leafShape) bool {
 		now := b.leaf(l.OID)
 		return now == nil || now.Trace != l.Trace ||
-			now.Unwatched && now.File != l.File && !slices.Contains(next.Rewritten, l.File)
+			now.Unwatched && next.mayHaveRewritten(&l, now) && !slices.Contains(next.Rewritten, l.File)
 	}
 	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
 	passed := func(ghost string) bool { return !slices.Contains(a.Ghosts, ghost) }
 	return a.OID == b.OID && a.Published == b.Published && sameKey && !slices.ContainsFunc(b.Ghosts, passed) &&
 		!slices.ContainsFunc(a.Leaves, gone) && !slices.ContainsFunc(b.Leaves, brought)
+}
+
+// mayHaveRewritten reports whether an ALTER TABLE may have given a leaf the file that it has in a note. TRUNCATE, VACUUM FULL
+// and CLUSTER give it a new file too, but only they leave it its TOAST table.
+func (n *note) mayHaveRewritten(was, now *leafShape) bool {
+	return was.File != now.File && (now.Toast == 0 || now.Toast != was.Toast) && !slices.Contains(n.Unaltered, was.File)
 }
 
 func (s *state) migrate(e *entry, next note, sameRows bool) {
@@ -177,7 +183,7 @@ func (m *migration) survives(c columnShape) bool {
 		before, now := was.Cells[old.Name], l.Cells[c.Name]
 		// Between two looks, a generated column's trigger may have been off, or have sent another column under its name.
 		unsent := c.Generated && !m.next.Exact && (before.Trace != now.Trace || !reflect.DeepEqual(was.Emitted, l.Emitted))
-		return unsent || was.File != l.File && m.altered(before, now)
+		return unsent || m.next.mayHaveRewritten(was, &l) && m.altered(before, now)
 	})
 }
 

@@ -57,8 +57,9 @@ func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 						prunes++
 					}
 				}
-				// Where a session can avoid the triggers, a partition's new file may also mean that it was unlogged.
-				backfilled := c.backfilled || strings.HasPrefix(ddl, "truncate") && ask[bool](f, "select levada.avoidable()")
+				// Where a session can avoid the triggers, a new file with new rows may also have been loaded while it was unlogged.
+				backfilled := c.backfilled || strings.HasPrefix(ddl, "truncate a;") &&
+					ask[bool](f, "select levada.avoidable() and reltoastrelid = 0 from pg_class where relname = 'a'")
 				if f.verify(); (f.schema.Table("m").Birth != birth) != backfilled || (prunes == 0) != backfilled {
 					t.Fatalf("after %q, there were %d prunes, and the table's birth went from %d to %d", ddl, prunes, birth, f.schema.Table("m").Birth)
 				}

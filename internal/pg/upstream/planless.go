@@ -107,7 +107,7 @@ const fillEndedSQL = `insert into levada.fill (epoch, birth, name, ended) values
 // sendWhole runs in a transaction. The table stays locked until the commit, so the stream has its rows as they are at
 // exactly that version. The timeouts free the lock of a process that has frozen.
 func (r *reconciler) sendWhole(f *backfill, e *entry) error {
-	_, err := r.conn.Exec(r.running, fmt.Sprintf(`select set_config(name, '%s', true) from unnest(array[
+	_, err := r.conn.Exec(r.running, outwaitSQL(e.Note.Shape.OID, false)+fmt.Sprintf(`select set_config(name, '%s', true) from unnest(array[
 			'lock_timeout', 'idle_in_transaction_session_timeout', 'tcp_user_timeout']) name;
 		lock table %s in share mode; select set_config('statement_timeout', '%[1]s', true)`, tablePatience, e.Note.Wanted.quoted()))
 	if err != nil {

@@ -45,10 +45,17 @@ func setIdentities(ctx context.Context, conn *pgx.Conn, notes []note) error {
 	return nil
 }
 
+// tableChange is SQL that takes a strong lock, and the SQL that must come before it; see levada.outwait.
+type tableChange struct{ Outwait, SQL string }
+
+func outwaitSQL(table uint32, readers bool) string {
+	return fmt.Sprintf("select levada.outwait(%d, %t); ", table, readers)
+}
+
 // triggerChanges returns the statements that give the trigger for generated columns to the tables that need it, each naming
 // the right columns. If the notes are all that there are, it is also taken from any other table.
-func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note, all bool) ([]string, error) {
-	var changes []string
+func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note, all bool) ([]tableChange, error) {
+	var changes []tableChange
 	needed := []uint32{}
 	for _, n := range notes {
 		columns := n.triggerColumns()
@@ -60,36 +67,49 @@ func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note, all bool)
 			for i, name := range columns {
 				columns[i] = pgx.Identifier{name}.Sanitize() // a trigger's arguments may be written as names
 			}
-			changes = append(changes, fmt.Sprintf(`create or replace trigger levada_generated after insert or update on %s
+			sql := fmt.Sprintf(`create or replace trigger levada_generated after insert or update on %s
 				for each row execute function levada.emit_generated(%s);
-				alter table %[1]s enable always trigger levada_generated`, n.Wanted.quoted(), strings.Join(columns, ", ")))
+				alter table %[1]s enable always trigger levada_generated`, n.Wanted.quoted(), strings.Join(columns, ", "))
+			changes = append(changes, tableChange{outwaitSQL(n.Shape.OID, false), sql})
 		}
 	}
 	// Postgres copies the trigger to a new partition only for a role that may run its function.
-	rows, _ := conn.Query(ctx, `select format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
+	rows, _ := conn.Query(ctx, `select format('select levada.outwait(%s, true); ', tgrelid),
+			format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
 		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1) and $2
-		union select format('grant execute on function levada.emit_generated to %s', relowner::regrole) from pg_class
+		union select '', format('grant execute on function levada.emit_generated to %s', relowner::regrole) from pg_class
 		where oid = any ($1) and not has_function_privilege(relowner, 'levada.emit_generated'::regproc, 'execute')`, needed, all)
-	first, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	first, err := pgx.CollectRows(rows, pgx.RowToStructByPos[tableChange])
 	return append(first, changes...), err
 }
 
 // prepare makes both kinds of change, in a transaction of a mint. A table whose trigger this role may not
-// create is left to the reconciler, which tells the operator.
+// create is left to the reconciler, which tells the operator. It waits for all the tables before it locks any, since it keeps
+// each lock until the commit.
 func prepare(ctx context.Context, conn *pgx.Conn, notes []note, all bool) error {
-	if err := setIdentities(ctx, conn, notes); err != nil {
-		return err
-	}
 	var allowed []note
+	var outwait, sql string
 	for _, n := range notes {
-		if n.triggerColumns() != nil && n.prepared().check(ctx, conn) == nil {
-			allowed = append(allowed, n)
+		keyless := slices.ContainsFunc(n.Shape.Leaves, func(l leafShape) bool { return l.lacksIdentity() })
+		if !keyless && n.triggerColumns() == nil || n.prepared().check(ctx, conn) != nil {
+			continue
+		}
+		if allowed = append(allowed, n); keyless {
+			outwait += outwaitSQL(n.Shape.OID, true)
 		}
 	}
 	changes, err := triggerChanges(ctx, conn, allowed, all)
-	if err == nil && len(changes) > 0 {
-		_, err = conn.Exec(ctx, fmt.Sprintf("set local lock_timeout = '%s'; %s; set local lock_timeout = 0",
-			tablePatience, strings.Join(changes, "; ")))
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		outwait, sql = outwait+change.Outwait, sql+change.SQL+"; "
+	}
+	if _, err = conn.Exec(ctx, outwait); err == nil {
+		err = setIdentities(ctx, conn, allowed)
+	}
+	if err == nil && sql != "" {
+		_, err = conn.Exec(ctx, fmt.Sprintf("set local lock_timeout = '%s'; %s set local lock_timeout = 0", tablePatience, sql))
 	}
 	return err
 }

@@ -182,8 +182,8 @@ func (r *reconciler) publish(s *state) error {
 		err = errors.Join(err, r.alterPublication(r.running, "alter publication levada drop table only "+name))
 	}
 	changes, failure := triggerChanges(r.running, r.conn, notes, true)
-	for _, sql := range changes {
-		err = errors.Join(err, r.alterPublication(r.running, sql))
+	for _, change := range changes {
+		err = errors.Join(err, r.alterPublication(r.running, change.Outwait+change.SQL))
 	}
 	err = errors.Join(err, failure)
 	for _, n := range notes {
@@ -223,7 +223,7 @@ func (r *reconciler) add(n *note) error {
 	if err := n.check(r.running, r.conn); err != nil {
 		return err
 	}
-	return r.alterPublication(r.running, fmt.Sprintf(
+	return r.alterPublication(r.running, outwaitSQL(n.Shape.OID, false)+fmt.Sprintf(
 		"lock table %s in share row exclusive mode; alter publication levada add table %[1]s", n.Wanted.quoted()))
 }
 

@@ -210,6 +210,7 @@ func (d *decoder) truncate(w *stream.Reader) error {
 			return ended("levada.synced was truncated")
 		}
 		truncated[oid] = true
+		d.emptied.changed(oid, true)
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.state.Entries)) {
 		e := d.state.Entries[name]

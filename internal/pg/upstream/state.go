@@ -32,7 +32,11 @@ type note struct {
 	Hurried    bool     // the table was locked, so Predicates are those of the note before
 	Empty      []uint32 // those of its new leaves that have no rows
 	Rewritten  []uint32 `json:",omitempty"` // the last note's files that an event trigger saw being rewritten
+	Unaltered  []uint32 `json:",omitempty"` // those that have been replaced, and not by ALTER TABLE; see levada.fate
+	Emptied    []uint32 `json:",omitempty"` // those that have been replaced by empty ones
 	Filled     uint32   // the birth of a hidden table that has all its rows
+	// Wrong is all that some rows of levada.late have. It is the number of a note under which the table must be hidden.
+	Wrong uint64 `json:",omitempty"`
 	// Spoiled changes for a column, by its number, when a first copy cannot read it.
 	Spoiled map[int]uint64 `json:",omitempty"`
 	admission
@@ -188,7 +192,7 @@ func (s *state) namesOf(oid uint32) []string {
 	if s.byLeaf == nil {
 		s.byLeaf = make(map[uint32][]string, len(s.Entries))
 		for name, e := range s.Entries {
-			for _, leaf := range append(e.Note.Shape.leafOIDs(), e.Left...) {
+			for _, leaf := range slices.Concat(e.Note.Shape.leafOIDs(), e.Note.Shape.Leaving, e.Left) {
 				if !slices.Contains(s.byLeaf[leaf], name) {
 					s.byLeaf[leaf] = append(s.byLeaf[leaf], name)
 				}

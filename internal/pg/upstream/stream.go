@@ -28,7 +28,9 @@ const decodingSQL = `select exists (select from pg_stat_activity where pid = $1 
 // openStream takes the slot, or for a second Tail a copy of it.
 func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.Conn, error) {
 	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.db.silence << min(t.db.past.silences.Load(), mostDoublings)}
-	options.AtWork = func(pid uint32) bool { return t.db.connector.says(context.WithoutCancel(ctx), decodingSQL, pid, t.epoch.history) }
+	options.AtWork = func(pid uint32) bool {
+		return t.db.connector.says(context.WithoutCancel(ctx), decodingSQL, pid, t.epoch.history)
+	}
 	if t.second {
 		options.Pause = secondPause
 	}

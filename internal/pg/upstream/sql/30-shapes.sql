@@ -148,6 +148,7 @@ end $$;
 create or replace function levada.set_identity(leaf oid, key text[]) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '1500ms' as $$
 begin
+  perform levada.outwait(leaf, true);
   execute format('alter table %s replica identity %s', leaf::regclass, case
     when exists (select from levada.keys(leaf) where indisprimary) then 'default'
     when levada.full_will_do(leaf) then 'full'

@@ -30,9 +30,10 @@ begin
       'name', format('%I.%I', n.nspname, c.relname),
       'logged', c.relkind = 'r' and c.relpersistence = 'p',
       'file', c.relfilenode::bigint,
+      'toast', c.reltoastrelid::bigint,
       'trace', links,
       'bounds', bounds,
-      'unwatched', links is not null and (levada.avoidable() or not levada.triggered()),
+      'unwatched', links is not null and (select levada.avoidable() or not levada.triggered()),
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
       'default', c.relreplident = 'd' or c.relreplident = 'i' and not exists (
@@ -63,6 +64,17 @@ begin
     select jsonb_agg(oid::bigint order by oid) from (
       select oid from tree
       union all select indexrelid from pg_index where indrelid = any (array(select oid from tree)) and indisvalid) r);
+end $$;
+
+-- The partitions that are being detached concurrently, with their own. They are no longer the table's, but a writer that was
+-- open may still bring their rows into the stream.
+create or replace function levada.leaving(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    with recursive tree(oid, pending) as (
+      select root, false union select inhrelid, pending or inhdetachpending from pg_inherits join tree on inhparent = tree.oid)
+    select jsonb_agg(oid::bigint order by oid) from tree where pending);
 end $$;
 
 -- The only trace of a partition that has come and gone is a dead row in pg_inherits, which the slot keeps until a tailer
@@ -214,6 +226,7 @@ begin
       'relations', levada.relations(c.oid),
       'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
         select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,
+      'leaving', case when c.relkind = 'p' then levada.leaving(c.oid) end,
       'leaves', levada.leaves(c.oid))
     from pg_namespace n join pg_class c on c.relnamespace = n.oid
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');

@@ -1,8 +1,8 @@
 -- A shape without its indexes and defaults, and without one field of each leaf. A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return shape - array['catalog', 'ghosts', 'indexes', 'relations', 'defaults', 'triggered'] || jsonb_build_object('leaves', (
-  select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end order by place)
+return shape - array['catalog', 'ghosts', 'indexes', 'relations', 'defaults', 'triggered', 'leaving'] || jsonb_build_object('leaves', (
+  select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end - 'toast' order by place)
   from jsonb_array_elements(shape->'leaves') with ordinality l(leaf, place)));
 
 -- Whether a change of shape may have changed the table's rows, so that it matters at which commit that was. A new file
@@ -16,6 +16,36 @@ return coalesce(not was->'ghosts' @> (now->'ghosts'), false)
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.missing') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.missing'));
 
+-- Follows a new row in levada.late, which is of no use unless it is known how far commits have been delivered.
+create or replace function levada.check_vouched() returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  insert into levada.ended (reason)
+  select 'Postgres crashed or failed over around a migration that no event trigger had noted' where levada.lock_vouched() = 0;
+end $$;
+
+-- What has become of a leaf that has had a new file since a snapshot with this xmin: 'emptied', 'unaltered' or null.
+-- ALTER TABLE writes every row anew, while VACUUM FULL and CLUSTER keep each row's xmin. So one older row proves that no
+-- ALTER TABLE has changed the values, or made the leaf unlogged for a while.
+create or replace function levada.fate(leaf oid, horizon xid8) returns text
+language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '20ms' set row_security = off
+  set enable_seqscan = off set enable_tidscan = on set jit = off as $$
+declare
+  fate text;
+begin
+  if pg_relation_size(leaf) = 0 then
+    fate := 'emptied';
+  elsif current_setting('transaction_isolation') = 'read committed'
+    and pg_snapshot_xmax(pg_current_snapshot())::text::bigint - horizon::text::bigint between 0 and 1 << 30
+  then
+    execute format($sql$select 'unaltered' from only %s where ctid < '(16,0)' and age(xmin) > age($1) limit 1$sql$, leaf::regclass)
+    into fate using horizon::xid;
+  end if;
+  raise sqlstate 'LV003'; -- which lets go of the leaf's locks
+exception when others then
+  return fate;
+end $$;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -28,6 +58,11 @@ declare
   known jsonb; -- the last shape that had columns, since the table may have had another name for a while
   late boolean;
   stamped numeric;
+  horizon xid8;
+  had oid[]; -- the last note's leaves
+  fates jsonb;
+  watched_before oid[];
+  watched_now oid[];
 begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
@@ -37,15 +72,25 @@ begin
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   with seen as (delete from levada.unnoted where name = of_name)
   select now, late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted')),
-    levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(now)))
-  into shape, late, stamped from levada.table_shape(was->'wanted') now;
+    levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(now))), pg_snapshot_xmin(pg_current_snapshot())
+  into shape, late, stamped, horizon from levada.table_shape(was->'wanted') now;
+  had := array(select jsonb_path_query(last, '$.shape.leaves[*].oid')::text::oid);
+  with replaced as materialized (
+    select old.file, levada.fate(oid, (last->>'horizon')::xid8)
+    from jsonb_to_recordset(last->'shape'->'leaves') old(oid oid, file bigint)
+    join jsonb_to_recordset(shape->'leaves') new(oid oid, file bigint, toast oid) using (oid)
+    where case when old.file <> new.file and toast = 0 then oid <> all (array( -- a TOAST table tells as much by itself
+      select relation from pg_locks where (locktype, mode) = ('relation', 'AccessExclusiveLock') and pid is distinct from pg_backend_pid()
+        and database = (select d.oid from pg_database d where datname = current_database()))) end)
+  select jsonb_build_object('horizon', horizon::text, 'unaltered', jsonb_agg(file) filter (where fate = 'unaltered'),
+    'emptied', jsonb_agg(file) filter (where fate = 'emptied')) into fates from replaced;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
   predicates := levada.predicates_at_once((shape->>'oid')::oid);
   known := coalesce(nullif(last->'shape', '{}'), last->'known');
   if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
     insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  update levada.synced set stamp = stamped, note = was || levada.admit(last, was->'wanted', shape) || jsonb_build_object(
+  update levada.synced set stamp = stamped, note = was || levada.admit(last, was->'wanted', shape) || fates || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'writer', pg_current_xact_id()::text::bigint, 'held', levada.hold(of_name, was->'wanted', (shape->>'oid')::oid),
     'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
@@ -56,17 +101,30 @@ begin
       where exact and file::text = any (string_to_array(current_setting('levada.rewritten', true), ' '))),
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
-      where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
+      where case when exact and (leaf->>'oid')::oid <> all (had)
             then pg_relation_size((leaf->>'oid')::oid) = 0 end))
   where name = of_name;
-  if levada.depended_on(last->'shape') <> levada.depended_on(shape) then
-    delete from levada.watched where relation = any (levada.depended_on(last->'shape')) and name = of_name;
-    insert into levada.watched select unnest(levada.depended_on(shape)), of_name;
+  select levada.depended_on(last->'shape'), levada.depended_on(shape) into watched_before, watched_now;
+  if watched_before <> watched_now then
+    delete from levada.watched where relation = any (array(select unnest(watched_before) except select unnest(watched_now)))
+      and name = of_name;
+    insert into levada.watched select relation, of_name from unnest(watched_now) relation
+    except select relation, name from levada.watched where relation = any (watched_now);
   end if;
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
-  insert into levada.ended (reason)
-  select 'Postgres crashed or failed over around a migration that no event trigger had noted' where late and since = 0;
+  perform levada.check_vouched() where late;
+end $$;
+
+-- Has the tailers hide a table whose note lacks a migration, from the last commit vouched for until its next note. An open
+-- migration holds the note's row, and every delivery would wait with whoever waited for that.
+create or replace function levada.condemn_note(of_name text, number jsonb) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  insert into levada.late
+  select pg_current_wal_insert_lsn() - '0/0', levada.lock_vouched(), of_name, jsonb_build_object('wrong', number)
+  from levada.epoch e where levada.polled(e) and not exists (select from levada.late where name = of_name and note->'wrong' = number);
+  perform levada.check_vouched() where found;
 end $$;
 
 -- Notes every table whose catalog has changed, in whatever transaction. A new stamp with the same shape, as after a
@@ -76,10 +134,12 @@ language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   alike constant jsonb := coalesce(nullif(current_setting('levada.alike', true), ''), '{}');
   still_alike text[] := '{}';
+  polled boolean;
   t record;
 begin
   for t in
-    select name, seen, now <> note->'shape' changed, now <> note->'shape' and levada.migrated(note->'shape', now) and not exists (
+    select name, seen, note->'number' number, now <> note->'shape' changed,
+      now <> note->'shape' and levada.migrated(note->'shape', now) and not exists (
       select from levada.unnoted u where u.name = s.name and not levada.migrated(u.shape, now) and u.shape is not null) urgent
     from levada.restamped() join levada.synced s using (name), lateral (
       select case when (alike->>name = seen) is not true then levada.table_shape(note->'wanted') end offset 0) shape(now)
@@ -89,11 +149,16 @@ begin
       still_alike := array_append(array_append(still_alike, t.name), t.seen);
       continue;
     end if;
-    -- Every delivery would wait with us for an open migration, so we wait only if the table is served with rows that
-    -- may be wrong: not for a lesser change, nor for a migration that has hidden its table from its own commit.
+    -- An open migration may have the note's row. Only an urgent change cannot wait for its end: the table is served with
+    -- rows that may be wrong. That is not so after a lesser change, or a migration that has hidden its table by itself.
     perform levada.lock_vouched() from levada.epoch e where levada.polled(e);
+    polled := found;
     perform from levada.synced where name = t.name for no key update skip locked;
-    perform levada.renote(t.name, '{}', false) where found or t.urgent;
+    if found or t.urgent and not polled then
+      perform levada.renote(t.name, '{}', false);
+    elsif t.urgent then
+      perform levada.condemn_note(t.name, t.number);
+    end if;
   end loop;
   perform set_config('levada.alike', jsonb_object(still_alike)::text, false);
 end $$;

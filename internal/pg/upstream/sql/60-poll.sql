@@ -5,6 +5,7 @@ language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
 begin
   return (select sum(made::text::bigint) + hashtext(levada.ghosts(watched)::text) from (
     select xmin from levada.synced
+    union all select xmin from levada.late
     union all select made from levada.catalog_rows(watched)
     union all select xmin from pg_namespace where oid = any (array(select relnamespace from pg_class c where c.oid = any (watched)))
     union all select xmin from pg_enum) catalog(made));

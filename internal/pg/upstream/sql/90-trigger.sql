@@ -2,6 +2,10 @@
 -- find out from the command which tables it can have changed, and look at those alone.
 -- What they miss, levada.vouch finds before the next delivery; before Postgres 17, the tailer does within seconds.
 
+create or replace function levada.keyless(shape jsonb) returns boolean
+language sql immutable set search_path = pg_catalog, pg_temp
+return shape->'leaves' @> '[{"full": false, "identity": null}]' or shape->'leaves' @> '[{"barred": true}]';
+
 -- Takes a published table out of the publication if it has lost its replica identity, or has one that Postgres bars.
 -- Postgres would refuse every update of it, also those that the migration needs in order to make the next key. The tailer
 -- publishes the table again once it has a key.
@@ -12,7 +16,7 @@ declare
 begin
   select (shape->>'oid')::oid into root from levada.synced, levada.table_shape(note->'wanted') shape
   where name = of_name and name <> 'levada.ledger' and shape->'published' <> 'null'
-    and (shape->'leaves' @> '[{"full": false, "identity": null}]' or shape->'leaves' @> '[{"barred": true}]');
+    and levada.keyless(shape);
   if found then
     execute format('alter publication levada drop table only %s', root);
     perform levada.note_tables(array[of_name]);
@@ -27,11 +31,15 @@ end $$;
 create or replace function levada.identify_partitions(of_name text) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
+  if not exists (select from levada.identified where relation = any (array(
+    select unnest(levada.depended_on(note->'shape')) from levada.synced where name = of_name)))
+  then
+    return;
+  end if;
   perform levada.set_identity((leaf->>'oid')::oid, array(select jsonb_array_elements_text(note->'shape'->'key')))
   from levada.synced, jsonb_array_elements(levada.leaves((note->'shape'->>'oid')::oid)) leaf
   where name = of_name and leaf @> '{"default": true, "identity": null, "logged": true}'
     and ((leaf->>'oid')::oid <> all (levada.depended_on(note->'shape')) or levada.outdone((leaf->>'oid')::oid))
-    and exists (select from levada.identified where relation = any (levada.depended_on(note->'shape')))
   limit 1;
 exception when others then
   null; -- the tailer will do it, or say why it cannot
@@ -52,8 +60,10 @@ end $$;
 create or replace function levada.may_cover_up(of_name text, relations oid[], writers oid[]) returns boolean
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
-  return (select levada.migrated(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name)
-    is not false or exists (
+  return (select case
+      when s.stamp = levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(note->'shape'))) then false
+      else levada.migrated(note->'shape', levada.table_shape(note->'wanted')) end
+    from levada.synced s where name = of_name) is not false or exists (
       with before as (select made::text::oid, replaced::text::oid from levada.catalog_rows(relations))
       select from cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next,
         (select unnest(writers) except select made from before union select replaced from before where replaced <> 0) x(xid)
@@ -156,7 +166,7 @@ begin
         select present, true into writers, covers;
         raise lock_not_available; -- which takes the note back
       end if;
-      perform levada.unpublish_keyless(of_name);
+      perform levada.unpublish_keyless(name) from levada.synced where name = of_name and levada.keyless(note->'shape');
       return;
     exception when serialization_failure or deadlock_detected or lock_not_available then
       exit when sqlstate <> '55P03' or clock_timestamp() > deadline;
@@ -179,7 +189,9 @@ create or replace function levada.tables_changed(names text[]) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
   return array(
-    select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
+    select name from levada.synced where name = any (names) and case
+      when levada.relations((note->'shape'->>'oid')::oid) <> note->'shape'->'relations' then true -- which is far quicker to see
+      else levada.table_shape(note->'wanted') <> note->'shape' end
     order by name);
 end $$;
 

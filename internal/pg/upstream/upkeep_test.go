@@ -1,0 +1,162 @@
+package upstream
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+// eachWayOfNoting runs a test with the event triggers, with polling, and with both.
+func eachWayOfNoting(t *testing.T, ddl string, synced []Table, test func(*fixture)) {
+	t.Parallel()
+	for name, start := range map[string]func(*testing.T) *fixture{
+		"triggers": func(t *testing.T) *fixture { return followOwnServer(t, true, ddl, synced) },
+		"polling":  func(t *testing.T) *fixture { return followOwnServer(t, false, ddl, synced) },
+		"both":     func(t *testing.T) *fixture { return follow(t, onPostgres(t, "17", ddl), synced) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(start(t))
+		})
+	}
+}
+
+// wantUndisturbed fails if any of a table is backfilled because of a step.
+func (f *fixture) wantUndisturbed(table, what string, step func()) {
+	f.Helper()
+	birth := f.schema.Table(table).Birth
+	step()
+	f.exec("select levada.note()")
+	if f.verify(); f.schema.Table(table).Birth != birth {
+		f.Errorf("%s was backfilled after %s", table, what)
+	}
+}
+
+func TestAWriterOfAPartitionThatIsBeingDetachedDisturbsNoOtherTable(t *testing.T) {
+	const ddl = `create table %[1]s (id int primary key) partition by range (id);
+		create table %[1]s0 partition of %[1]s for values from (0) to (10);
+		create table %[1]s1 partition of %[1]s for values from (10) to (20); insert into %[1]s values (1), (11);`
+	eachWayOfNoting(t, fmt.Sprintf(ddl, "a")+fmt.Sprintf(ddl, "b"), tables("a", "b"), func(f *fixture) {
+		f.wantUndisturbed("b", "a partition left a", func() {
+			writer := f.open("insert into a values (2)")
+			finish := f.meanwhile(pgtest.Connect(f, f.url), "alter table a detach partition a0 concurrently")
+			f.awaitSQL("exists (select from pg_inherits where inhdetachpending)")
+			f.catchUp()
+			f.goOn(writer, "commit")
+			finish()
+		})
+	})
+}
+
+// Only the partitions of wide have TOAST tables.
+const upkept = `create table narrow (id int primary key) partition by range (id);
+	create table wide (id int primary key, v text) partition by range (id);
+	do $$ declare t text; begin foreach t in array '{narrow,wide}'::text[] loop execute format('
+		create table %1$s0 partition of %1$s for values from (0) to (10);
+		create table %1$s1 partition of %1$s for values from (10) to (20); insert into %1$s values (1), (11);
+		alter table %1$s add n int default 7; alter table %1$s alter n drop default', t); end loop; end $$`
+
+func TestUpkeepThatGivesATableANewFileHidesNothing(t *testing.T) {
+	eachWayOfNoting(t, upkept, tables("narrow", "wide"), func(f *fixture) {
+		for _, table := range []string{"narrow", "wide"} {
+			for _, upkeep := range []string{"vacuum full %s0", "cluster %s1 using %[1]s1_pkey", "truncate %s0"} {
+				sql := fmt.Sprintf(upkeep, table)
+				f.wantUndisturbed(table, sql, func() {
+					f.tail.Close() // or it may look in the instant between the commit and the release of its lock
+					f.exec(sql)
+					f.retail(TailOptions{})
+				})
+			}
+		}
+		f.wantUndisturbed("wide", "a reload", func() { f.exec("truncate wide1; insert into wide values (12)") })
+	})
+}
+
+func TestARewriteIsNotTakenForUpkeep(t *testing.T) {
+	eachWayOfNoting(t, upkept, tables("narrow", "wide"), func(f *fixture) {
+		unseen := ""
+		if f.tail.epoch.triggered && f.tail.epoch.polled {
+			unseen = "set local event_triggers = off; "
+		}
+		for _, table := range []string{"narrow", "wide"} {
+			for _, migration := range []string{
+				"alter table %s alter n type int using n + 1",
+				"alter table %s0 set unlogged; insert into %[1]s values (2); alter table %[1]s0 set logged",
+				"alter table %s0 set unlogged; truncate %[1]s0; alter table %[1]s0 set logged",
+				"truncate %s0; insert into %[1]s values (3); alter table %[1]s0 set unlogged; truncate %[1]s0; alter table %[1]s0 set logged",
+				"truncate %s0; alter table %[1]s0 set unlogged; insert into %[1]s values (4); alter table %[1]s0 set logged",
+			} {
+				f.tail.Close()
+				f.exec(unseen+fmt.Sprintf(migration, table), "vacuum full "+table)
+				f.retail(TailOptions{})
+				f.verify()
+			}
+		}
+	})
+}
+
+func TestAHiddenMigrationBesideAnOpenOneHoldsUpNoOtherTable(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"commit", "rollback"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, onPostgres(t, "17", migrated), migratedTables)
+			second, open := f.second(), f.open("create index on m (n, v)")
+			f.exec("set local event_triggers = off; " + relabel("sad", "blue"))
+			for _, reader := range []*fixture{f, second} {
+				if reader.catchUp(); reader.schema.Table("m") != nil || reader.schema.Table("t") == nil {
+					t.Fatalf("the schema is %s", reader.schema.Text())
+				}
+			}
+			f.retail(TailOptions{})
+			f.exec("update t set v = 'later'")
+			f.catchUp()
+			f.goOn(open, ending)
+			f.verify()
+			if second.catchUp(); f.schema.Table("m") == nil || string(second.schema.Text()) != string(f.schema.Text()) {
+				t.Fatalf("the tailers have come to %s and %s", f.schema.Text(), second.schema.Text())
+			}
+		})
+	}
+}
+
+// Had Levada queued for its lock, the error would be a timeout of Postgres's.
+func TestLevadaDoesNotQueueForATableThatALongTransactionUses(t *testing.T) {
+	t.Parallel()
+	const ddl = `create table plain (id int primary key); create table keyless (id int not null unique);
+		create table computed (id int primary key, twice int generated always as (2 * id) stored)`
+	wantOutwaited := func(f *fixture, err error) {
+		if f.Helper(); sqlState(err) != lockNotAvailable || !strings.Contains(err.Error(), "a long transaction") {
+			f.Fatalf("got %v", err)
+		}
+	}
+	for table, use := range map[string]string{"keyless": "select from keyless", "computed": "insert into computed values (1)"} {
+		t.Run(table, func(t *testing.T) {
+			t.Parallel()
+			f := followOwnServer(t, true, ddl, tables("plain"))
+			f.tail.Close()
+			f.db.Wanted.sources = append(f.db.Wanted.sources, newWantedTable(tables(table)[0]))
+			f.must(WithConn(f.ctx, f.db, func(conn *pgx.Conn) error {
+				_, err := storeTables(f.ctx, conn, f.db.Wanted.sources)
+				return err
+			}))
+			long, conn := f.open(use), pgtest.Connect(t, f.url)
+			notes, err := readNotes(f.ctx, conn)
+			f.must(err)
+			wantOutwaited(f, prepare(f.ctx, conn, notes, true))
+			if table == "keyless" {
+				wantOutwaited(f, setIdentities(f.ctx, conn, notes))
+			} else {
+				wantOutwaited(f, (&reconciler{Tail: &Tail{running: f.ctx}, conn: conn}).add(&notes[1]))
+			}
+			f.goOn(long, "commit")
+			f.retail(TailOptions{})
+			f.await("the table is served", func() bool { f.catchUp(); return f.schema.Table(table) != nil })
+			f.verify()
+		})
+	}
+}
