@@ -21,12 +21,10 @@ type coalescer struct {
 	schema     *row.Schema
 	before     *reader
 	prefetcher prefetcher
-	under      *doom // in a stage, the copy's rows, which lie under those of before; otherwise nil
 
 	edits     []Change       // Old and New share a sort key, though perhaps not their key's bytes; both may be no row
 	places    map[string]int // a table's id and a sort key, to a place in edits
 	truncated []*row.Table
-	inherited []int // the places of the edits whose old rows came from under
 	key       []byte
 	read      int // bytes of the old rows in edits
 }
@@ -40,14 +38,10 @@ func (c *coalescer) coalesce(before *reader, version uint64, all []row.Transacti
 	}
 	clear(c.places)
 	clear(c.edits)
-	c.before, c.edits, c.truncated, c.inherited, c.read = before, c.edits[:0], nil, c.inherited[:0], 0
+	c.before, c.edits, c.truncated, c.read = before, c.edits[:0], nil, 0
 
 	if len(all) == 0 {
 		return Tick{}, nil, errors.New("a tick needs a transaction")
-	}
-	mostly := before.snapshot // has the old rows
-	if c.under != nil {
-		mostly = c.under.base
 	}
 	prefetched, transactions, rest := 0, all, []row.Transaction(nil)
 taking:
@@ -64,7 +58,7 @@ taking:
 			}
 			prefetched--
 			if prefetched <= 0 {
-				prefetched = c.prefetcher.prefetch(before.turn, mostly, all[number:], i)
+				prefetched = c.prefetcher.prefetch(before.turn, before.snapshot, all[number:], i)
 			}
 			if err := c.add(&t.Ops[i], stamp); err != nil {
 				return Tick{}, nil, fmt.Errorf("at version %d: %w", t.Version, err)
@@ -75,14 +69,10 @@ taking:
 		}
 	}
 	last := transactions[len(transactions)-1]
-	tick := Tick{
+	return Tick{
 		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
 		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden), Rest: rest,
-	}
-	for _, place := range c.inherited { // they are doomed, and not in the layers that the edits are made in
-		c.edits[place].Old = Stored{}
-	}
-	return tick, transactions, nil
+	}, transactions, nil
 }
 
 func (c *coalescer) add(op *row.Op, version uint64) error {
@@ -158,9 +148,6 @@ func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
 		var old Stored
 		if !slices.Contains(c.truncated, t) {
 			old, _ = c.before.Get(t, c.key[idSize:])
-			if old.Row == nil && c.under != nil {
-				old, c.inherited = c.under.take(t, c.key[idSize:]), append(c.inherited, len(c.edits))
-			}
 			old.Row, c.read = bytes.Clone(old.Row), c.read+len(old.Row)
 		}
 		place = len(c.edits)

@@ -37,8 +37,6 @@ type tuning struct {
 	largestRun       int64         // no merge makes a larger run, so none takes time or room in proportion to its table
 	manifestMarks    int           // how many bytes of a run's death marks the manifest may have
 	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
-	mostListed       int           // how many changes of a stage its tick may list,
-	mostListedBytes  int           // and how many bytes of rows
 	leastIndexBudget int64         // a smaller copy has the same budget for local indexes as one of this size
 }
 
@@ -46,17 +44,13 @@ var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
-	mostListed: 128 << 10, mostListedBytes: 64 << 20, leastIndexBudget: 64 << 20, manifestMarks: 8 << 10,
+	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10,
 }
-
-// Each stage that commits brings an arena or two, and every read looks into all. With many a flush starts, and with the
-// most, ticks wait for it.
-const manyFrozen, mostFrozen = 4, 12
 
 var errClosed = errors.New("the copy was closed")
 
 // engine is an open copy: the present layout of its layers, and the things that change that layout, which are a
-// tick, a flush, the installing of a new run and the commit of a stage. Its parts decide what else to do in the background, and keep the files.
+// tick, a flush and the installing of a new run. Its parts decide what else to do in the background, and keep the files.
 // The Store replaces the engine whenever the copy is loaded, restored or rolled back.
 type engine struct {
 	tuning
@@ -83,7 +77,6 @@ type engine struct {
 
 	midTransaction bool // the present state has a part of a transaction, and must not be saved
 	moreToCome     bool // the last tick ended so. Otherwise that lasts only from a prune or migration to its tick's end.
-	committing     bool // a stage is taking the present local indexes into its commit, so they must not change
 	building       bool // some index of the schema waits for a rewrite
 
 	// arenaReaders is the snapshots that may still be reading the active memtables, oldest first. A dead row is unlinked
@@ -105,7 +98,7 @@ type engine struct {
 
 // start runs the engine on the runs of a manifest.
 func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[indexRequest]) error {
-	l, err := e.emptyLayout(schema, nil)
+	l, err := e.emptyLayout(schema)
 	if err != nil {
 		return err
 	}
@@ -121,13 +114,9 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 	return nil
 }
 
-func (e *engine) emptyLayout(schema *row.Schema, locals []localIndex) (*layout, error) {
+func (e *engine) emptyLayout(schema *row.Schema) (*layout, error) {
 	e.changed.L, e.flusher.engine, e.beingCopied = &e.mu, e, map[layer]*[]uint64{}
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
-	for _, local := range locals {
-		t := &l.tables[local.Index.Table.ID]
-		t.locals = append(t.locals, local)
-	}
 	return l, e.renewArena(l, 0)
 }
 
@@ -139,10 +128,8 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flusher.loop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
-	if !e.folder.staged {
-		e.workers.Go(func() { (&warmer{engine: e}).loop(ctx) })
-		e.workers.Go(func() { reviewBudget(ctx, e.pager) })
-	}
+	e.workers.Go(func() { (&warmer{engine: e}).loop(ctx) })
+	e.workers.Go(func() { reviewBudget(ctx, e.pager) })
 	e.compactor.start(ctx, &e.workers)
 }
 
@@ -301,9 +288,9 @@ func (e *engine) makeRoom(more bool) error {
 	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
 		l, need := e.current.layout, e.roomNeeded()
-		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit && len(l.frozen) < mostFrozen
+		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit
 		switch {
-		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes || len(l.frozen) >= manyFrozen):
+		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes):
 			return e.flusher.start(need)
 		case fits:
 			return nil

@@ -191,7 +191,7 @@ func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) 
 		delete(fl.engine.beingCopied, r.sources[0])
 	}
 	l := fl.engine.current.layout.clone()
-	l.frozen = slices.Clone(l.frozen[len(f.at.layout.frozen):]) // a stage may have brought others meanwhile
+	l.frozen = nil
 	fl.engine.publish(l, fl.engine.current.tick)
 	return kept, nil
 }

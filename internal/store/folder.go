@@ -23,14 +23,12 @@ type folder struct {
 	origin  Origin
 	durable bool // files are synced to the disk
 	pager   *pager.Pager
-	staged  bool // it is a stage's share of the files
 	// flushRoom is the most that flushes may need of the disk while a merge is running.
 	flushRoom     int64
 	manifestMarks int // as in tuning
 
 	mu     sync.Mutex     // held while the manifest is replaced, and while runs are deleted or opened for a checkpoint
 	named  map[runID]bool // the runs that the manifest names
-	made   []runID        // for a stage, which has no manifest: every run that was begun
 	closed bool           // the path may now hold another copy
 }
 
@@ -48,11 +46,6 @@ func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
 // newRun names the file of a new run.
 func (f *folder) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
 	id := newRunID()
-	if f.staged {
-		f.mu.Lock()
-		f.made = append(f.made, id)
-		f.mu.Unlock()
-	}
 	return run.Spec{Path: id.path(f.path), Table: t, Durable: f.durable, Pager: f.pager, Pace: pace}, id
 }
 
@@ -83,11 +76,6 @@ func (f *folder) save(as *flush, runs []*runFile) error {
 	for _, r := range runs {
 		if err := f.saveMarks(r, as.at.tick); err != nil {
 			return err
-		}
-		if f.durable && r.unsynced.Swap(false) {
-			if err := syncPath(r.id.path(f.path)); err != nil {
-				return err
-			}
 		}
 	}
 	content := appendManifest(nil, as.version, as.time, as.at.layout.schema, runs, as.at.tick)

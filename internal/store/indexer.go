@@ -306,7 +306,7 @@ func (e *engine) adoptLocals(schema *row.Schema, chosen []localIndex) error {
 		if slices.EqualFunc(l.tables, byTable, func(t layers, locals []localIndex) bool { return sameSet(t.locals, locals) }) {
 			return nil
 		}
-		if e.flusher.underWay == nil && !e.committing {
+		if e.flusher.underWay == nil {
 			l = l.clone()
 			for id, locals := range byTable {
 				l.tables[id].locals = locals

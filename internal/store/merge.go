@@ -35,9 +35,8 @@ func (c *compactor) nextMerge(large bool) *compaction {
 // geometrically, and a table has few runs besides those that are full. No merge has more than largestRun bytes alive.
 func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	e := c.engine
-	spare := e.growing(runs) < 2*manyRuns // a stage would have to find its doomed rows again, perhaps just as it commits
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool {
-		return e.beingCopied[r.Run] != nil || spare && r.HasDoomed() || e.isFull(r) && !isWasteful(r)
+		return e.beingCopied[r.Run] != nil || e.isFull(r) && !isWasteful(r)
 	})
 	var picked []*runFile
 	var smaller int64

@@ -49,10 +49,9 @@ func newRunID() runID { return runID(max(rand.Uint64(), 1)) }
 type runFile struct {
 	*run.Run
 	holders
-	id       runID
-	marks    savedMarks // belongs to the flush
-	sides    atomic.Pointer[[]*sideFile]
-	unsynced atomic.Bool // its floor was set after it was written, and may not be on the disk
+	id    runID
+	marks savedMarks // belongs to the flush
+	sides atomic.Pointer[[]*sideFile]
 }
 
 func newRunFile(id runID, r *run.Run) *runFile {
@@ -122,13 +121,6 @@ func (l *layout) clone() *layout {
 		c.tables[i].runs = slices.Clone(c.tables[i].runs)
 	}
 	return c
-}
-
-func (l *layout) locals() (all []localIndex) {
-	for i := range l.tables {
-		all = append(all, l.tables[i].locals...)
-	}
-	return all
 }
 
 // memtableBytes returns what the memtables take, frozen or not.

@@ -17,9 +17,6 @@
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
 //   - The warmer reads the runs into memory, as far as the budget has room (memory.go). Package pager keeps that budget.
 //
-// A large transaction is made ready while it is still open, in layers that no snapshot has (stage.go). Its commit adds
-// those layers to the copy, and marks the rows that they replace (doom.go).
-//
 // The package promises that a snapshot never changes, that no read returns bytes which fail their checksum, and that
 // after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
 // has no write-ahead log, since the change log can replay whatever was lost.

@@ -161,7 +161,6 @@ type Table struct {
 	arena *Arena
 	table *row.Table
 	rows  atomic.Int64 // ever inserted
-	floor uint64       // is added to each row's version
 
 	orders   []*row.Index // the table's own indexes, and then the ordered local ones
 	lists    []list       // one for each of those
@@ -233,11 +232,8 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 // Row returns a row and its version.
 func (t *Table) Row(at uint64) (row.Row, uint64) {
 	r := t.arena.record(place(at))
-	return t.arena.from(place(at) + recordWords + place(len(t.lists)))[:r.length:r.length], t.floor + r.version
+	return t.arena.from(place(at) + recordWords + place(len(t.lists)))[:r.length:r.length], r.version
 }
-
-// SetFloor raises every row's version by so much. Nobody may be reading the table.
-func (t *Table) SetFloor(floor uint64) { t.floor = floor }
 
 // Find returns the row with a primary sort key, if it is alive at a tick.
 func (t *Table) Find(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
@@ -263,16 +259,8 @@ func (t *Table) FilterSpan(number int, hash filter.Hash) mapped.Span {
 func (t *Table) MarkDead(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
 	at, ok := t.Find(key, hash, tick)
 	if ok {
-		t.Kill(at, tick)
+		atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
+		t.arena.deadRows = append(t.arena.deadRows, deadRow{t, place(at)})
 	}
 	return at, ok
-}
-
-// Alive reports whether a row has not been marked dead.
-func (t *Table) Alive(at uint64) bool { return t.arena.aliveAt(place(at), math.MaxUint64-1) }
-
-// Kill marks a live row dead from a tick onwards.
-func (t *Table) Kill(at, tick uint64) {
-	atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
-	t.arena.deadRows = append(t.arena.deadRows, deadRow{t, place(at)})
 }

@@ -32,15 +32,13 @@ type search struct {
 	start, end int // in keys
 	at         int // the node, and then the leaf
 	row        Ref
-	number     int     // of the index
-	doomed     *Doomed // gets the entry, if it is not to die yet
 }
 
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
-func (s *searches) add(r *Run, number, start int, row Ref, doomed *Doomed) bool {
+func (s *searches) add(r *Run, number, start int, row Ref) bool {
 	x := &r.indexes[number]
 	at := x.nodeOf(s.Turn, s.keys[start:])
-	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row, number, doomed}), append(s.spans, x.nodeSpan(at))
+	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.spans, x.nodeSpan(at))
 	return len(s.all) >= BatchSize(s.Turn)
 }
 
@@ -87,7 +85,7 @@ func (s *Prefetcher) Add(r *Run, key []byte, hash filter.Hash) bool {
 		return false
 	}
 	s.keys = append(s.keys, key...)
-	s.add(r, 0, start, 0, nil)
+	s.add(r, 0, start, 0)
 	return true
 }
 
@@ -128,20 +126,12 @@ func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64
 		return 0, false
 	}
 	r.dead, p.tick = r.dead+1, tick
-	p.seekEntries(r, at, nil)
+	p.seekEntries(r, at)
 	return at, true
 }
 
-// Doom adds a row that Locate has found to a set, unless the set has it. Finish must follow before the set is used.
-func (p *DeleteBatch) Doom(d *Doomed, position int, at Ref) (added bool) {
-	if added = d.add(0, position); added {
-		p.seekEntries(d.run, at, d)
-	}
-	return added
-}
-
 // seekEntries starts the searches for a row in its other indexes.
-func (p *DeleteBatch) seekEntries(r *Run, at Ref, doomed *Doomed) {
+func (p *DeleteBatch) seekEntries(r *Run, at Ref) {
 	if len(r.indexes) == 1 {
 		return
 	}
@@ -149,7 +139,7 @@ func (p *DeleteBatch) seekEntries(r *Run, at Ref, doomed *Doomed) {
 	for _, order := range r.Table.Indexes[1:] {
 		if start := len(p.keys); order.Has(cells) {
 			p.keys = order.AppendEntryKey(p.keys, cells)
-			if p.add(r, order.Number, start, at, doomed) {
+			if p.add(r, order.Number, start, at) {
 				p.Finish()
 			}
 		}
@@ -162,12 +152,7 @@ func (p *DeleteBatch) Finish() {
 	p.findLeaves()
 	for _, s := range p.all {
 		position, row, ok := s.x.find(p.Turn, s.at, p.keys[s.start:s.end])
-		if ok = ok && row == s.row; ok && s.doomed != nil {
-			ok = s.doomed.add(s.number, position)
-		} else if ok {
-			ok = s.x.marks.markDead(position, p.tick)
-		}
-		if !ok {
+		if !ok || row != s.row || !s.x.marks.markDead(position, p.tick) {
 			panic(fmt.Sprintf("an index of table %s lacks a row", s.x.run.Table.Name))
 		}
 	}

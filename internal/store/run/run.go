@@ -22,9 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -70,7 +68,6 @@ type Run struct {
 	rowLines  int          // cache lines that a typical row touches
 	wholeKeys bool         // its filters cannot be asked for the start of a key
 	dead      int
-	doomed    atomic.Int32 // how many sets of its rows are open
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -139,23 +136,6 @@ func (r *Run) Index(number int) *Index { return &r.indexes[number] }
 
 // Floor returns a version that no row's is below.
 func (r *Run) Floor() uint64 { return r.floor }
-
-// SetFloor moves every row's version with the floor, in the run's file too, which it does not sync. It changes the Seal.
-// Nobody may be reading the run.
-func (r *Run) SetFloor(path string, floor uint64) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	var was, now [floorSize]byte
-	le.PutUint64(was[:], r.floor)
-	le.PutUint64(now[:], floor)
-	_, err = file.WriteAt(now[:], r.Seal.Size-floorSize)
-	// A CRC is linear, so the change in the file's follows from the change in its last bytes alone.
-	r.floor, r.Seal.Sum = floor, r.Seal.Sum^Checksum(0, was[:])^Checksum(0, now[:])
-	r.sum = r.Seal.Sum
-	return errors.Join(err, file.Close())
-}
 
 // Leaves returns how many its indexes have.
 func (r *Run) Leaves() (n int) {
