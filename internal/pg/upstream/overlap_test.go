@@ -231,18 +231,19 @@ func TestAnUnnotedMigrationDoesNotCoverUpAHiddenOne(t *testing.T) {
 	}
 }
 
-// The tailer needs the note that the open migration holds, so it cannot make the look that the trigger would wait for.
+// A tailer's reconciler needs the note that the open migration holds, so nobody can make the look that the trigger would wait for.
 func TestATriggerDoesNotWaitForATailerThatWaitsForIt(t *testing.T) {
 	t.Parallel()
 	f := followMigrated(t, "17")
 	open := f.open("create index on m (n, v)")
 	f.exec("set local event_triggers = off; " + relabel("sad", "blue"))
-	f.awaitSQL("exists (select from pg_stat_activity where wait_event_type = 'Lock' and query like '%levada.vouch(%')")
+	finish := f.meanwhile(f.open("select levada.lock_vouched()"), "select levada.renote('m', '{}', false); commit")
 	const deadlockDetected = "40P01"
 	if _, err := open.Exec(f.ctx, "select levada.stays_unseen(now() + '30 s')"); sqlState(err) != deadlockDetected {
 		t.Fatalf("it waited until its deadline: %v", err)
 	}
 	f.goOn(open, "rollback")
+	finish()
 	f.verify()
 }
 
