@@ -1,13 +1,13 @@
-# T33. A migration that no trigger noted stalls all deliveries while another is open
+# T33. A migration that no trigger noted stalled all deliveries while another was open
 
-This bug is open.
+**Found by.** The developer who fixed [O22](O22-two-migrations-stopped-all-sync.md) and [O60](O60-a-trigger-and-a-tailer-waited-for-each-other.md).
 
-**How it shows.** On Postgres 17, one transaction makes an index of a table and stays open. Another renames a label of that table's enum under `event_triggers = off`. No commit of any table is delivered until the first ends, which breaks promise 7.
+**How it showed.** On Postgres 17, one transaction made an index of a table and stayed open. Another renamed a label of that table's enum under `event_triggers = off`. No commit of any table was delivered until the first ended.
 
-**Found by.** The developer who fixed [O22](O22-two-migrations-stopped-all-sync.md) and [O60](O60-a-trigger-and-a-tailer-waited-for-each-other.md), of which this is the rest.
+**Cause.** The table's rows on the nodes may be wrong, so the tailer had to note the migration before it delivered more. The open migration held the row of that note.
 
-**Cause.** The table's rows on the nodes may now be wrong, so the tailer must note the migration before it delivers more. The open migration holds the row of that note.
+**Fix.** The tailer records in `levada.late` that the present note is wrong from the last commit vouched for. Every tailer hides the table from that commit until its next note, and delivers the other tables meanwhile.
 
-**Why it is open.** No further fix was built. To deliver without the note would serve wrong rows. The tailer needs a way to hide a table without that row, on which all tailers agree, and that changes what is installed in Postgres.
+**Tests.** `TestAHiddenMigrationBesideAnOpenOneHoldsUpNoOtherTable`, with two tailers and a restart.
 
-**Test.** `TestAHiddenMigrationBesideAnOpenOneHoldsUpNoOtherTable`, which is expected to fail.
+**Cost.** The whole table is backfilled afterwards, and not only the column that changed.
