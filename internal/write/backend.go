@@ -32,6 +32,7 @@ type backend struct {
 	answered latestStart  // of the writes that got an outcome; probes do not count
 	timeouts atomic.Int64 // of requests
 	hanging  *places      // a place for each write that is tried again after it hung outside Postgres
+	spare    *places      // for those of them that are offered to the backend out of turn
 	*places
 	plain sync.Map // has the name of each mutator that the backend has last called so
 }
@@ -65,7 +66,7 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 
 func newBackend(url, secret string) *backend {
 	b := &backend{
-		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests),
+		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests), spare: newPlaces(backendRequests),
 		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
 	b.groups = backendGroups
@@ -173,13 +174,15 @@ func (b *backend) send(
 	ctx context.Context, p pending, body mutator.Request, patient bool,
 ) (answer mutator.Answer, took time.Duration, err error) {
 	if p.earlier.hung {
-		leave, err := b.hanging.take(ctx, p.user(), false)
-		if err != nil {
-			return answer, 0, err
-		}
-		defer leave()
+		return b.sendHung(ctx, p, body)
 	}
-	leave, err := b.places.take(ctx, p.user(), patient)
+	return b.sendAmong(ctx, b.places, p, body, patient)
+}
+
+func (b *backend) sendAmong(
+	ctx context.Context, among *places, p pending, body mutator.Request, patient bool,
+) (answer mutator.Answer, took time.Duration, err error) {
+	leave, err := among.take(ctx, p.user(), patient)
 	if err != nil {
 		return answer, 0, err
 	}

@@ -35,6 +35,10 @@ func (w *Writer) sessionCall(ctx context.Context, p pending, doubt bool) ([]byte
 	r := w.pool.run(ctx, attempt{user: p.user(), patient: doubt, statements: []statement{
 		w.history.expectLedger(),
 		{sql: "SELECT levada.keep_session_test($1, $2, $3)", args: [][]byte{[]byte(test.Name), []byte(test.Text), test.Tables}},
+		{
+			sql:  "SELECT levada.keep_session_test($1 || '.again', $2, $3), levada.keep_session_test($1 || '.tables', $4, NULL) WHERE $2 <> ''",
+			args: [][]byte{[]byte(test.Name), []byte(test.Again), test.Tables, []byte(test.Read)},
+		},
 		{sql: "SELECT levada.has_session($1)", args: [][]byte{test.Call}},
 	}})
 	if r.err != nil {

@@ -233,7 +233,8 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 func (w *Writer) renew(t ticket, write *protocol.Write, schema *row.Schema) ticket {
 	if t.Ledger = w.history.ledger(); write.Mutator != "" {
 		t.History, t.FirstIDs = w.pool.history(), firstIDs(write)
-	} else if schema != nil {
+	}
+	if schema != nil {
 		t.Applied = []byte(schema.Applied)
 	}
 	return t

@@ -26,7 +26,7 @@ type Ticket struct {
 	Issued      time.Time
 	ID, Settled uint64
 	Origin      string // empty, or as protocol.Write has it
-	Applied     []byte // names the configuration by which the write is judged; nil for a mutator
+	Applied     []byte // names the configuration by which the write is judged
 	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
@@ -94,8 +94,11 @@ func (t Ticket) String() string {
 	if t.History == 0 {
 		return text
 	}
-	return fmt.Sprintf("%d.%d@%s", t.History, t.Ledger, text)
+	return t.place() + text
 }
+
+// place begins a ticket with where it may be claimed, and under which configuration.
+func (t Ticket) place() string { return fmt.Sprintf("%d.%d.%x@", t.History, t.Ledger, t.Applied) }
 
 func decimal[N uint64 | uint32 | int](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
 
@@ -164,7 +167,7 @@ func Together(tickets []Ticket, sessions, guarded []string) string {
 		advance = append(advance, string(arg))
 	}
 	text, _ := json.Marshal(map[string][]string{"advance": advance, "sessions": sessions, "guarded": guarded}) // cannot fail
-	return fmt.Sprintf("%d.%d@%s", tickets[0].History, tickets[0].Ledger, text)
+	return tickets[0].place() + string(text)
 }
 
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.

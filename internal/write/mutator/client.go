@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/sys/redact"
@@ -43,7 +44,12 @@ type Client struct {
 	url, secret string
 	pooled      *http.Client
 	fresh       *http.Client // opens a new connection for each request
+
+	heedsOptional atomic.Bool
 }
+
+// HeedsOptional reports whether the backend has said that it heeds Request.Optional.
+func (c *Client) HeedsOptional() bool { return c.heedsOptional.Load() }
 
 // NewClient returns a client that keeps up to so many connections open.
 func NewClient(url, secret string, connections int) *Client {
@@ -121,6 +127,9 @@ func (c *Client) post(ctx context.Context, client *http.Client, body Request) (a
 		return answer, err
 	}
 	defer response.Body.Close()
+	if heeds := response.Header.Get("Levada-Heeds") == "optional"; heeds || response.StatusCode == http.StatusOK {
+		c.heedsOptional.Store(heeds) // any other answer may be a proxy's
+	}
 	if text, err = io.ReadAll(io.LimitReader(response.Body, MaxAnswerBytes)); err != nil {
 		return answer, err
 	}

@@ -32,6 +32,9 @@ type Request struct {
 	Hints   map[string]protocol.Hint `json:"hints,omitempty"`
 	Tables
 
+	// Optional asks the backend to answer 429 unless it has connections to spare, since the write has hung before.
+	Optional bool `json:"optional,omitempty"`
+
 	// More has the requests for the client's next writes, each as a JSON text. A backend may go on to those.
 	More []string `json:"more"`
 

@@ -30,10 +30,49 @@ BEGIN
   RETURN holds IS TRUE;
 END $$;
 
+-- still_has_session is the same test without its locks.
+CREATE OR REPLACE FUNCTION levada.still_has_session(call text[]) RETURNS boolean LANGUAGE sql SET lock_timeout = '2s'
+RETURN levada.has_session(array_prepend(call[1] || '.again', call[2:]));
+
 -- Backends take this error for a passing one. The node then asks has_session itself.
+CREATE OR REPLACE FUNCTION levada.wait_for_session() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE lock_not_available USING MESSAGE = 'the session of this write''s user has ended, so the write waits on its device';
+END $$;
+
+-- No lock holds off a ban that is a new row, so such a rule is tested again before the commit. The ledger's trigger does that
+-- at READ COMMITTED. A snapshot hides the new row, so at other levels the backend claims the ticket in the setting
+-- levada.second_look on another connection. That has the rule's tables too.
 CREATE OR REPLACE FUNCTION levada.expect_session(call text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
 BEGIN
   IF NOT levada.has_session(call) THEN
-    RAISE lock_not_available USING MESSAGE = 'the session of this write''s user has ended, so the write waits on its device';
+    PERFORM levada.wait_for_session();
+  END IF;
+  PERFORM set_config('levada.second_look', jsonb_build_object('ticket', '?' || call::text, 'tables', test::jsonb)::text, true)
+  FROM levada.session_test WHERE name = call[1] || '.tables';
+END $$;
+
+-- A mutator that has written the rule's tables may have ended its own session, as one that signs out does.
+CREATE OR REPLACE FUNCTION levada.retest_session() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  look CONSTANT jsonb := nullif(current_setting('levada.second_look', true), '');
+BEGIN
+  IF look IS NULL OR levada.still_has_session(substr(look->>'ticket', 2)::text[]) THEN
+    RETURN NULL;
+  END IF;
+  PERFORM levada.wait_for_session() WHERE NOT EXISTS (
+    SELECT FROM pg_locks, jsonb_array_elements_text(look->'tables') name
+    WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(name));
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = ('levada.ledger'::regclass, 'session')) THEN
+    CREATE CONSTRAINT TRIGGER session AFTER INSERT OR UPDATE OF last ON levada.ledger INITIALLY DEFERRED FOR EACH ROW
+      WHEN (current_setting('levada.mutating', true) = 'on' AND current_setting('transaction_isolation') = 'read committed')
+      EXECUTE FUNCTION levada.retest_session();
+    ALTER TABLE levada.ledger ENABLE ALWAYS TRIGGER session;
   END IF;
 END $$;

@@ -41,12 +41,18 @@ DECLARE
   place CONSTANT text := CASE WHEN strpos(ticket, '@') > 0 THEN split_part(ticket, '@', 1) END;
   unused text;
 BEGIN
+  IF starts_with(ticket, '?') THEN -- see expect_session
+    RETURN levada.still_has_session(substr(ticket, 2)::text[]);
+  END IF;
   -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
   -- Or the backend reaches another server than the node. False would have it answer "done", and the node reject the write.
   IF split_part(place, '.', 1)::bigint <> {{history}} OR nullif(split_part(place, '.', 2), '')::bigint NOT IN (0, {{ledger}})
   THEN
     RAISE EXCEPTION 'the ticket is for another server, or from before a restart or a restore: the write waits'
       USING ERRCODE = 'cannot_connect_now', HINT = 'If this lasts, connect the backend to the database that Levada follows.';
+  END IF;
+  IF nullif(split_part(place, '.', 3), '') <> (SELECT encode(convert_to(applied, 'UTF8'), 'hex') FROM levada.meta) THEN
+    RAISE lock_not_available USING MESSAGE = 'the node has yet to hear of the latest levada apply, so the write waits';
   END IF;
   -- @levada/server commits with this cursor. It outlives a COMMIT that fails late or is cancelled, and behind a pooler only
   -- the session's next transaction can close it.
@@ -90,5 +96,6 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
-  levada.keep_session_test, levada.has_session, levada.expect_session, levada.claim_together, levada.report_together,
+  levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
+  levada.claim_together, levada.report_together,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

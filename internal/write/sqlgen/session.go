@@ -2,6 +2,7 @@ package sqlgen
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,6 +67,9 @@ type SessionTest struct {
 	Text   string // a query, as a pattern for Postgres's format()
 	Tables []byte // as levada.enter takes them, or nil
 	Call   []byte // an array of the Name and the arguments
+
+	// If no lock holds off a ban, Again is the Text without its locks, and Read lists its tables in JSON.
+	Again, Read string
 }
 
 // SessionTest returns nil if a token needs no test, and fails if its writes must wait for a later schema.
@@ -76,14 +80,25 @@ func (p *Policy) SessionTest(claims query.Values) (*SessionTest, error) {
 	}
 	test := new(SessionTest)
 	b := sqlBuilder{grants: new(grants), checking: true, pattern: true, args: [][]byte{nil}}
-	if tables := appendTablesRead(nil, rule); len(tables) > 0 {
+	tables := appendTablesRead(nil, rule)
+	if len(tables) > 0 {
 		test.Tables = namesOf(tables)
 		b.add(probe(tables), " IS NULL AND ")
 	} else {
 		b.add("SELECT ")
 	}
+	start := string(b.text)
 	b.lockingCond(rule, subject{})
 	test.Text = patternEscapes.Replace(string(b.text))
+	if end := len(b.text); escapesLocks(rule) {
+		b.cond(rule, subject{})
+		var names []string
+		for _, t := range tables {
+			names = append(names, tableName(t))
+		}
+		read, _ := json.Marshal(names) // cannot fail
+		test.Again, test.Read = patternEscapes.Replace(start+string(b.text[end:])), string(read)
+	}
 	test.Name = fmt.Sprintf("%.12x", sha256.Sum256(b.text))
 	call := []row.Cell{row.Cell(test.Name)}
 	for _, arg := range b.args[1:] {

@@ -19,6 +19,8 @@ export interface Call {
   readonly client: string;
   readonly id: number;
   readonly ticket: string;
+  /** The write has hung before, and is to run only if a connection is spare. */
+  readonly optional?: boolean;
   /** The claims and the arguments again, as a text that a framework's parser has left alone. Only if they have a long number. */
   readonly exact?: string;
   /** Inside `exact`: the client is not one of JavaScript, so no long integer of its arguments is a double. */
@@ -36,7 +38,7 @@ export function readCall(text: string, shared = false): Call | undefined {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || (!shared && typeof call.ticket !== "string")) return undefined;
     const exact = call.exact ?? (shared ? "" : text);
-    if (!/\d[\d.]{15}(?![\d.]*@)|\d[eE][+-]?\d{3,}\s*[,\]}]/.test(exact)) return call; // a ticket's digits end in "@"
+    if (!/\d[\d.]{15}(?![\da-f.]*@)|\d[eE][+-]?\d{3,}\s*[,\]}]/.test(exact)) return call; // a ticket's digits end in "@"
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;

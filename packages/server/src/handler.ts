@@ -1,5 +1,6 @@
 /** The backend's half of the contract in docs/writes.md. */
 import type { Schema } from "@levada/client";
+import { lookAgain } from "./bans.ts";
 import { readCall, readTogether, type Call } from "./call.ts";
 import { Conduct, Reputations } from "./conduct.ts";
 import {
@@ -19,7 +20,7 @@ import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
 import { claim, defaultIsolation, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
 import type { Claimed, HandlerOptions, Identity, Plan } from "./run.ts";
-import type { Session } from "./session.ts";
+import { hasRoom, type Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
 import { literal } from "./statement.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
@@ -94,7 +95,7 @@ export function createMutatorHandler<S extends Schema>(
       const status = used?.claimed && (!used.blameless || isTimeout(error)) ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
       const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
-      return { status, headers, text: "try again" };
+      return { status, headers: { ...headers, ...heedsOptional }, text: "try again" };
     }
     if (verdict.outcome === "done") {
       if (verdict.leftRunning) report(new TypeError(leftRunningAdvice), write);
@@ -116,6 +117,7 @@ export function createMutatorHandler<S extends Schema>(
     const group = call ? undefined : readTogether(body);
     if (group) return json(await runTogether(options, reputations, group.tickets, group.calls));
     if (!call) return { status: 400, text: "post a write, as a Levada node does" };
+    if (call.optional && !hasRoom(options.pool)) return { status: 429, text: "no connection is spare" };
     const deadline = began + timeoutOf(options);
     const first = await serve(call, deadline);
     if ("status" in first) return first;
@@ -133,9 +135,11 @@ export function createMutatorHandler<S extends Schema>(
   return handlerOf(respond);
 }
 
+const heedsOptional = { "Levada-Heeds": "optional" };
+
 const json = (answer: object): Reply => ({
   status: 200,
-  headers: { "content-type": "application/json" },
+  headers: { "content-type": "application/json", ...heedsOptional },
   text: JSON.stringify(answer),
 });
 
@@ -287,6 +291,7 @@ async function attempt<S extends Schema>(
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
     const last = finish(claimed, call.ticket, stored);
     await rewrites.failAsCommitDid();
+    if (claimed.look) await lookAgain(options.pool, claimed.look, watchers.locks, lockTimeoutOf(options));
     committing = true;
     await rewrites.commit(claimed, last);
     return { outcome: "done", committed: true, leftRunning };

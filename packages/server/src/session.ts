@@ -31,6 +31,13 @@ export interface Pool {
   connect(): Promise<Connection>;
 }
 
+/** Whether a `pg.Pool` can give a connection to a write that may hang, and still has a quarter, and at least six, for the others. */
+export function hasRoom(pool: Pool): boolean {
+  type Counted = { options?: { max: number }; totalCount: number; idleCount: number; waitingCount: number };
+  const { options: { max = 0 } = {}, totalCount, idleCount, waitingCount } = pool as Pool & Counted;
+  return max - totalCount + idleCount - waitingCount > Math.max(6, max / 4);
+}
+
 /** A borrowed connection that breaks ends the process unless someone listens. Its statements fail all the same. */
 const ignore = () => {};
 

@@ -18,7 +18,7 @@ export async function startBackend(
   await pool.query(ddl);
   const handler = create({ schema: {}, mutators: { it }, pool, secret: "s", onError() {}, ...options });
   const [usual, issued] = [randomUUID(), Math.floor(Date.now() / 1000)];
-  async function post(client = usual): Promise<string | number> {
+  async function post(client: string = usual, fields = {}): Promise<string | number> {
     const body = JSON.stringify({
       mutator: "it",
       args: client,
@@ -26,6 +26,7 @@ export async function startBackend(
       id: 1,
       ticket: `1:0:${issued}:${client}`,
       claims: { sub: 1 },
+      ...fields,
     });
     const init = { method: "POST", headers: { authorization: "Bearer s" }, body };
     const response = await handler(new Request("http://backend/", init));

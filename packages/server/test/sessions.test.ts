@@ -2,7 +2,7 @@ import { queries } from "@levada/client";
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { tokenFor } from "../../client/test/rig.ts";
-import { prefetch } from "../src/index.ts";
+import { prefetch, sql } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 test("a mutator that ends its session is the last of its queue to be saved, and nothing is read until that is back", async () => {
@@ -56,4 +56,36 @@ test("no queued mutator starts after a ban that is a new row, and is saved", asy
   await banning;
   // One may have begun its transaction before the ban.
   expect(Number(await rig.saved("SELECT count(*) FROM entry WHERE at > (TABLE banned)"))).toBeLessThanOrEqual(1);
+});
+
+const banDdl = "CREATE TABLE ban (id int PRIMARY KEY); CREATE TABLE entry (id int PRIMARY KEY)";
+const banRules = { rules: { ban: { session: { unless: ["id", "=", { auth: "sub" }] } }, entry: { read: true } } };
+const withOneConnection = (pool: any) => ((pool.options.max = 1), pool);
+
+test("a ban that is a new row stops a mutator that is under way, but not one that makes it", async () => {
+  let meanwhile = async () => {};
+  const add = (tx: any, table: string) => meanwhile().then(() => tx.insert(table, { id: 1 }));
+  const { rig, connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { add }, banRules, withOneConnection);
+  meanwhile = async () => void (await rig.sql("INSERT INTO ban VALUES (2)"));
+  const banned = connect({ mutators: { add() {} }, user: 2, token: tokenFor(2) });
+  banned.mutate.add("entry");
+  await expect.poll(() => banned.status.current.error?.code).toBe("unauthorized");
+  meanwhile = async () => {};
+  connect({ mutators: { add() {} } }).mutate.add("ban"); // it gets the connection once the first has ended
+  await expect.poll(() => rig.sql("SELECT id FROM ban ORDER BY 1")).toEqual(["1", "2"]);
+  expect(await rig.sql("SELECT count(*) FROM entry")).toEqual(["0"]);
+});
+
+test("with no second connection to look for such a ban, a mutator holds it off", async () => {
+  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
+  const opaque = (pool: any) => ({ connect: () => withOneConnection(pool).connect() });
+  const { connect } = await startWorldWithBackend(
+    banDdl,
+    ["ban", "entry"],
+    { it: (tx) => sql(tx, locks) },
+    banRules,
+    opaque,
+  );
+  const outcome = await connect({ mutators: { it() {} } }).mutate.it().outcome;
+  expect(outcome).toEqual({ status: "saved", value: [{ mode: "ShareLock" }] });
 });

@@ -8,19 +8,21 @@ import { secret } from "../../client/test/rig.ts";
 import { startWorld } from "../../client/test/world.ts";
 import { freePort } from "../../testing/dev.ts";
 import { createMutatorHandler, toNodeHandler } from "../src/index.ts";
+import type { Pool } from "../src/session.ts";
 
 export async function startWorldWithBackend(
   sql: string,
   tables: string[],
   mutators: Record<string, (tx: any, args: any) => any>,
   config: object = {},
+  poolFor: (pool: pg.Pool) => Pool = (pool) => pool,
 ) {
   const port = await freePort();
   const world = await startWorld(sql, tables, { ...config, mutators: { url: `http://127.0.0.1:${port}`, secret } });
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
   const errors: unknown[] = [];
   const handlerFor = (schema: Schema) =>
-    createMutatorHandler({ schema, mutators, pool, secret, onError: (error) => errors.push(error) });
+    createMutatorHandler({ schema, mutators, pool: poolFor(pool), secret, onError: (error) => errors.push(error) });
   let handler = handlerFor(world.schema);
   const server = createServer(toNodeHandler((request) => handler(request)));
   /** Stands for the backend's next release, whose schema has other columns in one table. */
