@@ -26,10 +26,14 @@ const familyOf = (name: string) => (name.endsWith("[]") ? "array" : families.fin
 /** An enum of the app's may have the name of one of Postgres's types. */
 const nameOf = ({ kind, name, elem }: ColumnType) => (elem ? "[]" : kind === "enum" ? "" : (name ?? kind));
 
+/** The schema has a few arrays, such as one of boxes, as text. */
+const fits = (expected: ColumnType, present: string) =>
+  familyOf(present) === familyOf(nameOf(expected)) || (expected.kind === "other" && familyOf(present) === "array");
+
 /** The types of an expression and of its elements, each with the SQL that gives the present one, beneath any domain. */
-function typesOf(type: ColumnType, value: string): [expected: string, present: string][] {
+function typesOf(type: ColumnType, value: string): [expected: ColumnType, present: string][] {
   const base = `coalesce(${value}, NULL)`;
-  return [[nameOf(type), `pg_typeof(${base})::text`], ...(type.elem ? typesOf(type.elem, `(${base})[1]`) : [])];
+  return [[type, `pg_typeof(${base})::text`], ...(type.elem ? typesOf(type.elem, `(${base})[1]`) : [])];
 }
 
 /** The app's own statements that have worked, oldest first. If one of them no longer parses, a migration has broken it. */
@@ -75,7 +79,7 @@ export class Fit {
       if (!lacksPrivilege(error)) throw this.#session.fail(misfit(error.message, error));
     });
     const types: string[] = answer ? JSON.parse(answer.rows[0]!.types as string) : [];
-    const at = types.findIndex((type, i) => familyOf(type) !== familyOf(tests[i]![1]));
+    const at = types.findIndex((type, i) => !fits(tests[i]![1], type));
     if (at >= 0) throw this.#session.fail(misfit(`${tests[at]![0]} has the type ${types[at]} in Postgres`));
   }
 

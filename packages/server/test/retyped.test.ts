@@ -45,3 +45,18 @@ test("the app's own SQL waits for a column that a migration has dropped, and is 
   await rig.sql("ALTER TABLE book DROP legacy");
   expect(await run("SELECT legacy FROM book")).toBe(503);
 });
+
+test("no type that Postgres has is taken for a changed one", async () => {
+  const ddl = `CREATE TYPE pair AS (a int, b text); CREATE TYPE public.date AS ENUM ('a'); CREATE TYPE public.uuid AS (a int);
+    CREATE DOMAIN list AS int[]; CREATE DOMAIN public.json AS text; CREATE DOMAIN price AS numeric; CREATE TABLE t (id int PRIMARY KEY);
+    DO $$ DECLARE type regtype; BEGIN
+      FOR type IN SELECT oid FROM pg_type WHERE typname !~ '^_?(pg_|t$)' AND typnamespace::regnamespace::text IN ('pg_catalog', 'public') LOOP
+        BEGIN EXECUTE format('ALTER TABLE t ADD c%s %s', type::oid, type); EXCEPTION WHEN invalid_table_definition THEN NULL; END;
+      END LOOP;
+    END $$`;
+  const { schema, mutate } = await startHandler(ddl, ["t"]);
+  const waiting = [];
+  for (const [column, type] of Object.entries(schema.t.columns).slice(1))
+    if ((await mutate((tx) => tx.upsert("t", { id: 1, [column]: null }))).outcome === 503) waiting.push(type);
+  expect(waiting).toEqual([]);
+});
