@@ -37,7 +37,17 @@ func (r *tableReader) defaultOf(c columnShape) json.RawMessage {
 }
 
 // constantSQL matches how Postgres prints one. It puts anything computed in brackets, or after a function's name.
-var constantSQL = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::[^':]+)$`)
+var constantSQL = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::([^':]+))$`)
+
+// Postgres converts a constant to its column's type at each insert, as after the column's type was changed. From these types
+// that need not give what the constant's text reads as.
+var convertedTypes = map[string]string{
+	"timestamp without time zone": "timestamp", "timestamp with time zone": "timestamptz", "date": "date",
+	"time without time zone": "time", "time with time zone": "timetz", "interval": "interval",
+	"real": "float4", "double precision": "float8", "bpchar": "bpchar", "inet": "inet",
+}
+
+var precisionSQL = regexp.MustCompile(`\(\d+\)`)
 
 // inexactJSON matches what JavaScript would not give back as it is: a null that is not SQL's, 19.90, or a long number.
 var inexactJSON = regexp.MustCompile(`^\s*null\s*$|\d\.\d*0\b|[\d.]{16}`)
@@ -46,6 +56,9 @@ var inexactJSON = regexp.MustCompile(`^\s*null\s*$|\d\.\d*0\b|[\d.]{16}`)
 func Constant(t *row.Type, sql string) (literal string, ok bool) {
 	match := constantSQL.FindStringSubmatch(sql)
 	if match == nil {
+		return "", false
+	}
+	if name, ok := convertedTypes[precisionSQL.ReplaceAllString(match[3], "")]; ok && name != t.Name {
 		return "", false
 	}
 	text := []byte(match[1] + strings.ReplaceAll(match[2], "''", "'"))
