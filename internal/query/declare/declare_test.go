@@ -46,6 +46,10 @@ var cases = []struct {
 	name, declaration string
 	allowed, refused  []string
 }{{
+	"a param of through takes NULL", `'order': [['a', 'asc']], 'through': {'a': $x, 'id': '1'}`,
+	[]string{`'order': [['a', 'asc']], 'through': {'a': null, 'id': '1'}`},
+	[]string{`'order': [['a', 'asc']], 'through': {'a': null, 'id': '2'}`, `'order': [['a', 'asc']], 'through': {'a': null}`},
+}, {
 	"a param takes any value, in that very test", `'where': ['a', '=', $x]`,
 	[]string{`'where': ['a', '=', '1']`, `'where': ['a', '=', $y] | {'y': '2'}`, `'where': ['a', '=', {'auth': 'sub'}]`,
 		`'where': {'and': [true, {'and': [['a', '=', '1']]}]}, 'order': [], 'after': null, 'limit': 3`},

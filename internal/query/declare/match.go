@@ -54,7 +54,7 @@ func (m *matcher) rows(want, got *queryNode, order ordering) bool {
 	if want.limit != query.NoLimit && got.limit > want.limit {
 		return false
 	}
-	if (want.limit == query.NoLimit || got.limit != query.NoLimit) && m.cond(want.where, got.where) {
+	if (want.limit == query.NoLimit || got.limit != query.NoLimit) && (m.sameThrough(want, got) || m.cond(want.where, got.where)) {
 		return true
 	}
 	if !want.paged || !m.cond(order.page, got.where) {
@@ -63,6 +63,17 @@ func (m *matcher) rows(want, got *queryNode, order ordering) bool {
 	return slices.ContainsFunc(order.page.parts[len(want.where.parts):], func(end *condNode) bool {
 		return slices.ContainsFunc(got.where.parts, func(part *condNode) bool { return m.cond(end, part) })
 	})
+}
+
+// sameThrough compares the filters of two queries that have the same number of "through" cursors, and those cursors.
+func (m *matcher) sameThrough(want, got *queryNode) bool {
+	before := len(m.bound)
+	same := func(want, got map[string]*operand) bool { return sameFields(want, got, m.operand) }
+	if len(want.through) > 0 && slices.EqualFunc(want.through, got.through, same) && m.cond(want.filter, got.filter) {
+		return true
+	}
+	m.bound = m.bound[:before]
+	return false
 }
 
 // cond leaves the bindings as they were if it fails.

@@ -30,6 +30,10 @@ type queryNode struct {
 	start   map[string]*operand
 	related map[string]*queryNode
 	paged   bool
+
+	// where is made of these. A cursor's condition has another shape for NULL, so a param matches that only here.
+	filter  *condNode
+	through []map[string]*operand
 }
 
 // ordering is one of the orders that a query may have.
@@ -103,13 +107,16 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		return fields[name]
 	}
 	filters := []any{take("where")}
+	var through []map[string]*operand
 	for _, cursor := range query.ThroughCursors(take("through")) {
+		through = append(through, readFields(cursor, r.operand))
 		filters = append(filters, r.asFilter(cursor, fields))
 	}
 	if len(filters) > 1 && fields["orders"] != nil {
 		r.fail(`"through" needs one "order"`)
 	}
-	q := &queryNode{where: r.conjunction(map[string]any{"and": filters}), limit: query.NoLimit}
+	q := &queryNode{filter: r.conjunction(filters[0]), through: through, limit: query.NoLimit}
+	q.where = &condNode{kind: "and", parts: slices.Concat(q.filter.parts, r.conjunction(map[string]any{"and": filters[1:]}).parts)}
 	q.after, q.start = readFields(take("after"), r.operand), readFields(take("start"), r.operand)
 	q.related = readFields(take("related"), func(child any) *queryNode { return r.query(child, shown) })
 	if limit, ok := fields["limit"].(json.Number); ok && shown { // in an "exists", a lower limit could change the filter
