@@ -45,7 +45,7 @@ func encodeArgs(args any) ([]byte, error) {
 // marshalTagged is json.Marshal with tags for bytes and bigints. The library that can write tags differs from json.Marshal
 // in rare cases, so it gets only the arguments that need one.
 func marshalTagged(args any) (text []byte, err error) {
-	if mayNeedTag(reflect.ValueOf(args), 0) {
+	if hasPart(reflect.ValueOf(args), needsReplacing, 0) {
 		text, err = jsonv2.Marshal(args, jsonv1.DefaultOptionsV1(), withTags)
 	} else {
 		text, err = json.Marshal(args)
@@ -81,61 +81,73 @@ func withoutAbsent(args any, depth int) any {
 	return args
 }
 
-// mayNeedTag looks for bytes and bigints in the parts of a value that json.Marshal reads.
-func mayNeedTag(v reflect.Value, depth int) bool {
+func needsReplacing(v reflect.Value) bool {
+	_, isBytes := plainBytes(v)
+	return isBytes || v.Type() == reflect.TypeFor[big.Int]() || hasOddOffset(v)
+}
+
+// hasPart searches the parts of a value that json.Marshal reads.
+func hasPart(v reflect.Value, wanted func(reflect.Value) bool, depth int) bool {
 	if !v.IsValid() {
 		return false
 	}
-	if _, ok := plainBytes(v); ok || v.Type() == reflect.TypeFor[big.Int]() || depth > maybeACycle {
+	if wanted(v) || depth > maybeACycle {
 		return true
 	}
 	found := false
 	switch kind := v.Kind(); {
 	case kind == reflect.Pointer || kind == reflect.Interface:
-		found = mayNeedTag(v.Elem(), depth+1)
+		found = hasPart(v.Elem(), wanted, depth+1)
 	case isMarshaler(v.Type()) || v.CanAddr() && marshalsItself(v.Type()):
 	case kind == reflect.Slice || kind == reflect.Array:
 		for i := 0; !found && i < v.Len(); i++ {
-			found = mayNeedTag(v.Index(i), depth+1)
+			found = hasPart(v.Index(i), wanted, depth+1)
 		}
 	case kind == reflect.Map:
 		for entry := v.MapRange(); !found && entry.Next(); {
-			found = mayNeedTag(entry.Value(), depth+1)
+			found = hasPart(entry.Value(), wanted, depth+1)
 		}
 	case kind == reflect.Struct:
 		for i := 0; !found && i < v.NumField(); i++ {
 			field := v.Type().Field(i)
-			found = (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" && mayNeedTag(v.Field(i), depth+1)
+			found = (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" && hasPart(v.Field(i), wanted, depth+1)
 		}
 	}
 	return found
 }
 
-// withTags is offered a pointer to each value inside the arguments, and to each key of a map.
-var withTags = jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, pointer any) error {
-	if number, ok := pointer.(*json.Number); ok { // which the library would take for a string
-		return jsonv1.Number(*number).MarshalJSONTo(to)
-	}
-	if kind, tokens := to.StackIndex(to.StackDepth()); kind == '{' && tokens%2 == 0 { // a key has no tag
-		return errors.ErrUnsupported
-	}
-	var replacement any
-	v := reflect.ValueOf(pointer).Elem()
-	if n, ok := pointer.(*big.Int); ok {
-		replacement = map[string]string{tagMark + bigintField: n.String()}
+var withTags = replacing(func(v reflect.Value) any {
+	if n, ok := v.Addr().Interface().(*big.Int); ok {
+		return map[string]string{tagMark + bigintField: n.String()}
 	} else if data, ok := plainBytes(v); ok {
-		replacement = map[string]any{tagMark + bytesField: literal(data)}
-	} else if v.Kind() == reflect.Interface && v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil() {
-		replacement = pointer // the library can panic at this
-	} else {
-		return errors.ErrUnsupported
+		return map[string]any{tagMark + bytesField: literal(data)}
 	}
-	text, err := json.Marshal(replacement)
-	if err != nil {
-		return err
-	}
-	return to.WriteValue(text)
-}))
+	return exactTime(v)
+})
+
+// replacing offers a function each value inside the one that is marshaled. It returns what to write instead, or nil.
+func replacing(replace func(reflect.Value) any) jsonv2.Options {
+	return jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, pointer any) error {
+		if number, ok := pointer.(*json.Number); ok { // which the library would take for a string
+			return jsonv1.Number(*number).MarshalJSONTo(to)
+		}
+		if kind, tokens := to.StackIndex(to.StackDepth()); kind == '{' && tokens%2 == 0 { // a key stays as it is
+			return errors.ErrUnsupported
+		}
+		v := reflect.ValueOf(pointer).Elem()
+		replacement := replace(v)
+		if v.Kind() == reflect.Interface && v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil() {
+			replacement = pointer // the library can panic at this
+		} else if replacement == nil {
+			return errors.ErrUnsupported
+		}
+		text, err := json.Marshal(replacement)
+		if err != nil {
+			return err
+		}
+		return to.WriteValue(text)
+	}))
+}
 
 // plainBytes returns the bytes of a value that json.Marshal would write as base64.
 func plainBytes(v reflect.Value) (data []byte, ok bool) {

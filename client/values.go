@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -151,14 +152,19 @@ func literal(value any) any {
 		}
 		return `\x` + hex.EncodeToString(v)
 	case time.Time:
-		v = v.Truncate(time.Microsecond)
+		if v = v.Truncate(time.Microsecond); hasOddOffset(reflect.ValueOf(v)) {
+			v = v.UTC()
+		}
 		if v.Year() < 0 || v.Year() > 9999 { // which json.Marshal refuses
 			return fmt.Sprintf("%+07d%s", v.Year(), v.Format("-01-02T15:04:05.999999Z07:00"))
 		}
 		return v
 	case time.Duration:
-		us := v.Microseconds()
-		return fmt.Sprintf("%02d:%02d:%02d.%06d", us/3600e6, us/60e6%60, us/1e6%60, us%1e6)
+		sign, us := "", v.Microseconds()
+		if us < 0 {
+			sign, us = "-", -us
+		}
+		return fmt.Sprintf("%s%02d:%02d:%02d.%06d", sign, us/3600e6, us/60e6%60, us/1e6%60, us%1e6)
 	case float64:
 		switch {
 		case math.IsNaN(v):
@@ -178,5 +184,5 @@ func literal(value any) any {
 		}
 		return list
 	}
-	return value
+	return withExactTimes(value)
 }

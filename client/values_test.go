@@ -1,6 +1,10 @@
 package client
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+)
 
 func TestANilSliceIsWrittenAsNull(t *testing.T) {
 	got, unsure, err := Values{
@@ -37,5 +41,25 @@ func TestAnAbsentValueIsLeftOutOrRefused(t *testing.T) {
 	}
 	if got, err := row.literals(); err == nil {
 		t.Errorf("params have %s", got)
+	}
+}
+
+func TestATimeKeepsItsInstantThoughItsOffsetHasSeconds(t *testing.T) {
+	noon := time.Date(1905, 6, 21, 12, 0, 0, 0, time.FixedZone("Paris", 9*60+21))
+	for _, value := range []any{noon, &noon, []time.Time{noon}, []any{noon, nil}, struct{ At time.Time }{noon}, map[string]any{"at": noon}} {
+		written, _, _ := Values{"v": value}.written()
+		params, _ := Values{"v": value}.literals()
+		args, _ := encodeArgs(value)
+		for _, text := range [][]byte{written["v"], params["v"], args} {
+			if !strings.Contains(string(text), "1905-06-21T11:50:39Z") {
+				t.Errorf("%T is sent as %s", value, text)
+			}
+		}
+	}
+}
+
+func TestANegativeDurationHasOneSign(t *testing.T) {
+	if got := literal(-90*time.Minute - time.Millisecond); got != "-01:30:00.001000" {
+		t.Error(got)
 	}
 }

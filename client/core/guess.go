@@ -40,6 +40,7 @@ func (ws *writes) guess(w *pendingWrite, mutator Mutator) {
 	}
 	for tries, err := 0, errMisplaced; err == errMisplaced; tries++ {
 		err = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error {
+			tx.Now = w.shownAt
 			g := &Guess{tx: tx, writes: ws, write: w, guessed: guessed, counts: counts, given: map[string][]int{}, byID: map[string]int{}}
 			if err := mutator(g, w.Args); err != nil || len(g.rows) == 0 || tries == 2 {
 				return err

@@ -194,6 +194,13 @@ func (qs *queries) recompile() {
 	}
 }
 
+// empty follows the loss of the replica.
+func (qs *queries) empty() {
+	for _, q := range qs.open {
+		q.stale, q.changed, q.result.Rows = true, true, nil
+	}
+}
+
 // receiveStates takes the states in a patch.
 func (qs *queries) receiveStates(p *protocol.Patch) {
 	if p.First {

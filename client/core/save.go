@@ -103,16 +103,25 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	if s.Check != 0 && s.Check != s.checksum() {
 		return nil, errors.New("the saved state is damaged; remove it to start as a new group")
 	}
+	// An earlier client kept the last user's rows and group under the next one's name, who could then send nothing.
+	if owner := userOf(s.Claims); s.User == "" {
+		s.User = owner
+	} else if owner != "" && !isSavedAs(owner, s.User) && s.Sent == 0 {
+		s = saved{User: s.User, Pending: s.Pending, LastRef: s.LastRef}
+	}
+	if isSavedAs(config.User, s.User) {
+		s.User = config.User
+	}
 	if config.User != "" && s.User != "" && s.User != config.User && len(s.Pending) > 0 {
 		return nil, anothersWrites(s.User)
 	}
 	c := New(config, now)
 	c.token.user = cmp.Or(config.User, s.User)
+	if s.User != "" && s.User != c.token.user {
+		return c, nil // the rows, the group and the outcomes are the last user's
+	}
 	for _, u := range s.Untold {
 		c.driver.out.Settled = append(c.driver.out.Settled, u.outcome())
-	}
-	if s.User != "" && s.User != c.token.user {
-		return c, nil // the rows and the group are the last user's
 	}
 	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef

@@ -55,14 +55,23 @@ func (c *Core) SetToken(now time.Time, text string) {
 		c.writes.rejectOwnerless(c.client)
 	}
 	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
-	user := strings.Trim(string(claimsOf(text)["sub"]), `"`)
+	user := userOf(claimsOf(text))
+	if !c.token.vouched && isSavedAs(user, c.token.user) {
+		c.token.user = user
+	}
 	if c.config.User != "" && user != "" && user != c.config.User && !c.driver.live() {
-		c.stopped = protocol.Errorf(protocol.WrongUser, "the token is that of the user %s, and not of %s", user, c.config.User)
+		c.stopped = anothersToken(user, c.config.User)
 		return
 	}
 	if !c.driver.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
 		if c.token.user != "" && len(c.writes.pending) > 0 {
 			c.stopped = anothersWrites(c.token.user)
+			return
+		}
+		if c.token.user != "" && !c.token.vouched {
+			c.forgetLastUser()
+		} else if c.token.user != "" && user != "" && c.client != "" {
+			c.stopped = anothersToken(user, c.token.user)
 			return
 		}
 		c.token.user, c.driver.out.Save = user, c.driver.out.Save || len(c.writes.pending) > 0
@@ -79,6 +88,34 @@ func (c *Core) SetToken(now time.Time, text string) {
 		return
 	}
 	c.token.refreshAt = now.Add(max(c.driver.between(left/10*6, left/10*8), minTokenGap))
+}
+
+// userOf returns the claim "sub", which is a string or a number.
+func userOf(claims replica.Values) (user string) {
+	sub := claims["sub"]
+	if json.Unmarshal(sub, &user) != nil {
+		return string(sub)
+	}
+	return user
+}
+
+// isSavedAs reports whether a saved state's user is this one. An earlier client saved it with the escapes of its token's JSON.
+func isSavedAs(user, saved string) bool {
+	var decoded string
+	return user == saved || json.Unmarshal([]byte(`"`+saved+`"`), &decoded) == nil && user == decoded
+}
+
+// forgetLastUser drops the rows and the group of a saved state that has proved to be another user's.
+func (c *Core) forgetLastUser() {
+	ws := &c.writes
+	c.client, c.position = "", protocol.Position{}
+	c.held = heldRows{driver: &c.driver, salt: c.held.salt}
+	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, takenRef: ws.takenRef}
+	c.queries.empty()
+}
+
+func anothersToken(user, own string) *protocol.Error {
+	return protocol.Errorf(protocol.WrongUser, "the token is that of the user %s, and not of %s", user, own)
 }
 
 func anothersWrites(user string) *protocol.Error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
@@ -98,6 +99,8 @@ type pendingWrite struct {
 	// A backup can have any other write without that mark, and would send it under its next id.
 	Origin string `json:"origin,omitempty"`
 	prompt bool
+
+	shownAt time.Time // stands in for now() in a default, from one replay to the next
 }
 
 // Write shows row operations at once, and sends them as one transaction.
@@ -166,11 +169,15 @@ func (ws *writes) show(w *pendingWrite) {
 	if ws.held.replica == nil || w.Doomed {
 		return
 	}
+	if w.shownAt.IsZero() {
+		w.shownAt = ws.driver.now
+	}
 	if mutator := ws.mutators[w.Mutator]; mutator != nil {
 		ws.guess(w, mutator)
 		return
 	}
 	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+		tx.Now = w.shownAt
 		for _, op := range w.Ops {
 			if err := tx.Apply(op); err != nil {
 				return err

@@ -7,7 +7,8 @@ import (
 )
 
 // Absent is the value of a column that a pending insert has left out, or an upsert of a row that the replica lacked.
-// Only Postgres can tell what the column holds. Queries sort and filter the row as if that were NULL.
+// Only Postgres can tell what the column holds. Queries sort and filter the row as if that were its constant
+// default, or else the present time, NULL, zero or an empty value.
 type Absent struct{}
 
 func (Absent) String() string { return "<absent>" }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -75,6 +76,40 @@ func TestAGeneratedColumnIsAbsentWhileAChangeOfItsSourceIsPending(t *testing.T) 
 		err := r.Try(nil, func(tx *Tx) error { return tx.Apply(protocol.Op{Update: "t", Row: whole}) })
 		if got, _ := json.Marshal(r.Answer(list, nil)); err != nil || string(got) != step[1] {
 			t.Errorf("it shows %s, with the error %v; want %s", got, err, step[1])
+		}
+	}
+}
+
+func TestANewRowIsFilteredByItsDefaults(t *testing.T) {
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [
+		{"name": "id", "type": {"kind": "int", "name": "int4"}},
+		{"name": "done", "type": {"kind": "bool", "name": "bool"}, "default": {"value": false}},
+		{"name": "at", "type": {"kind": "timestamp", "name": "timestamptz"}, "default": true},
+		{"name": "parent", "type": {"kind": "int", "name": "int4"}, "default": true}]}]}`))
+	if err == nil {
+		err = r.Try(nil, func(tx *Tx) error {
+			tx.Now = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+			return tx.Apply(protocol.Op{Insert: "t", Row: Values{"id": []byte("0")}})
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range [][2]string{
+		{`"where": ["done", "=", false]`, `[{"id":0}]`},
+		{`"where": ["done", "is", null]`, `null`},
+		{`"where": ["at", ">", "2026-01-01T00:00:00Z"]`, `[{"id":0}]`},
+		{`"aggregate": ["count"], "group": ["done"]`, `[{"done":false,"count":1}]`},
+		{`"aggregate": ["min", "parent"]`, `[{"min":null}]`},
+		{`"related": {"up": {"from": "t", "on": {"id": "parent"}}}`, `[{"id":0,"up":[]}]`},
+		{`"related": {"down": {"from": "t", "on": {"parent": "id"}}}`, `[{"id":0,"down":[]}]`},
+	} {
+		q, err := r.Compile([]byte(`{"from": "t", `+c[0]+`}`), nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := json.Marshal(r.Answer(q, nil)); string(got) != c[1] {
+			t.Errorf("%s gives %s, want %s", c[0], got, c[1])
 		}
 	}
 }

@@ -131,10 +131,10 @@ func (e *evaluation) sentTotals(q *query.Query, parent row.Row) (ts totals, rows
 // matching returns the set of a query's own rows for a parent, without those whose group is not known yet.
 func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
-	groups := func(column int) bool { return slices.Contains(q.Aggregate.Group, column) }
 	for _, candidate := range r.joined(q, parent) {
-		if r.matches(q, candidate) && !slices.ContainsFunc(r.absent.of(q.Table, candidate), groups) {
-			rows[string(candidate)] = true
+		unknown := func(column int) bool { return r.isUnknown(q.Table, candidate, column) }
+		if r.isListed(q, candidate) && !slices.ContainsFunc(q.Aggregate.Group, unknown) {
+			rows[string(r.known(q.Table, candidate))] = true
 		}
 	}
 	return rows

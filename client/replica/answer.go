@@ -70,7 +70,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			if kept != nil && len(r.touched) <= mostTouches && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
-				rows[i].related[j] = e.answer(child.Query, data)
+				rows[i].related[j] = e.answer(child.Query, r.known(q.root.Table, data))
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
 			for j, child := range q.Related {
-				rows[i].related[j] = e.answer(child.Query, rows[i].data)
+				rows[i].related[j] = e.answer(child.Query, e.replica.known(q.Table, rows[i].data))
 			}
 		}
 	}
@@ -170,12 +170,17 @@ func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 	var rows []Row
 	for _, parent := range parents {
 		for _, candidate := range r.joined(q, parent) {
-			if r.matches(q, candidate) {
+			if r.isListed(q, candidate) {
 				rows = append(rows, Row{query: q, data: candidate})
 			}
 		}
 	}
 	return r.first(q, rows)
+}
+
+// isListed is matches for a row that joins a parent, which it must do by values that are known.
+func (r *Replica) isListed(q *query.Query, data row.Row) bool {
+	return r.matches(q, data) && !slices.ContainsFunc(q.On, func(join query.Join) bool { return r.isUnknown(q.Table, data, join.Child) })
 }
 
 // first returns those of some matching rows that are within the query's limit, each once and in order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -12,6 +13,9 @@ import (
 
 // Tx is one pending write, as it is laid on the replica. It is valid only during the call that receives it.
 type Tx struct {
+	// Now stands in for a time that Postgres has yet to make.
+	Now time.Time
+
 	replica *Replica
 	claims  Values
 }
@@ -27,7 +31,7 @@ func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
 			r.rewind(mark)
 		}
 	}()
-	return write(&Tx{r, claims})
+	return write(&Tx{replica: r, claims: claims})
 }
 
 // HoldsText reports whether the replica has such a column, of a type of text.
@@ -70,7 +74,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.leaveOut(t, next, allColumns(t), given)
-		r.guess(t, nil, next)
+		r.guess(t, nil, merge(t, placeholders(t, tx.Now), given))
 	case old == nil:
 	case op.Insert != "":
 		return fmt.Errorf("%s already has a row with this key", name)

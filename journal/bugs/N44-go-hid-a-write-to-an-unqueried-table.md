@@ -1,0 +1,13 @@
+# N44. With over 64 tables, the Go client did not show a write to a table that it had not queried
+
+**Found by.** An independent reader of the limits, which admitted it.
+
+**How it showed.** By that reading, and not by a run: offline, such a write would be missing from every query.
+
+**Cause.** The client asked for only the tables of its queries. Unlike the TypeScript client, it has no schema of its own for the others.
+
+**Fix.** It asks for the whole schema.
+
+**Tests.** `TestTheClientAsksForEveryTable`.
+
+**Cost.** A Go client is sent all of a large schema, at first and after each migration.
