@@ -103,6 +103,7 @@ function startCommand({ root = ".", binary = "levada", postgres = "" }: SandboxO
 
 /** A client would try again for ever. */
 const badToken = ["unauthorized", "token_expired", "no_token"];
+const isRefused = ({ error }: Status) => !!error && badToken.includes(error.code);
 
 function sign(claims: Claims, secret: string): string {
   const part = (json: object) => Buffer.from(JSON.stringify(json)).toString("base64url");
@@ -162,12 +163,17 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
     const user = claims ? { user: claims.sub, token: sign(claims, secret) } : { user: null };
     const common = { url, schema, mutators: guesses, WebSocket, connectOnServer: true, log() {} };
     const client = clients.get(key) ?? createClient({ ...common, ...user });
+    // A client that was refused would try again, and save its write in the rows of a later test.
+    if (!clients.has(key))
+      client.status.subscribe((status) => {
+        if (!isRefused(status) || clients.get(key) !== client) return;
+        clients.delete(key);
+        void client.close();
+      });
     clients.set(key, client);
     let stopListening = () => {};
     const refused = new Promise<never>((_, reject) => {
-      const check = ({ error }: Status) => error && badToken.includes(error.code) && reject(new LevadaError(error));
-      stopListening = client.status.subscribe(check);
-      check(client.status.current);
+      stopListening = client.status.subscribe((status) => isRefused(status) && reject(new LevadaError(status.error!)));
     });
     return Promise.race([ask(client), refused, command.failed]).finally(stopListening);
   }

@@ -68,6 +68,18 @@ test("a mistake in a test throws, where it might pass for a denial or hang", asy
   expect(await sandbox.as(null).delete("post", { id: 1 } as never)).toBe("forbidden");
 });
 
+test("a user who was refused in one test is served in the next, without the refused write", async () => {
+  const session = 'session: { while: (c) => c.and(c.test("id", "=", claim("sub")), c.test("published", "=", true)) },';
+  await editRules("public: true,", `public: true, ${session}`);
+  const other = await startSandbox({ schema, root: folder, binary });
+  onTestFinished(() => other.stop());
+  const ada = other.as({ sub: 1 });
+  await other.sql("INSERT INTO post VALUES (1, 1, 'Hello', false)");
+  await expect(ada.update("post", { id: 1, title: "banned" } as never)).rejects.toMatchObject({ code: "unauthorized" });
+  await other.sql("UPDATE post SET published = true");
+  expect(await ada.read("post")).toMatchObject([{ title: "Hello" }]);
+});
+
 const leftOnServer = async () =>
   sandbox.sql(`SELECT datname FROM pg_database WHERE datname LIKE 'levada_sandbox%'
     UNION ALL SELECT database FROM pg_replication_slots WHERE database <> current_database()`);
