@@ -56,3 +56,26 @@ test("a generated column is undefined while a change of one of its sources is pe
   await write.outcome;
   expect(read().total).toBe(12);
 });
+
+test("a device that was offline while defaults changed does not save the old ones with a whole row", async () => {
+  const sql = "CREATE TABLE doc (id serial PRIMARY KEY, title text, tag text, audience text NOT NULL DEFAULT 'public')";
+  const { rig, q, connect } = await startWorld(sql, ["doc"]);
+  const client = connect();
+  await client.fetch(q.doc);
+  client.setOffline(true);
+  await rig.sql("ALTER TABLE doc ALTER audience SET DEFAULT 'private', ALTER tag SET DEFAULT 'new'");
+  const draft = () => client.watch(q.doc.where("id", "=", client.insert("doc", {}).id).one().local()).current.data;
+  const [whole, chosen, undone] = [draft(), draft(), draft()];
+  client.update("doc", { ...whole, title: "first" });
+  client.update("doc", { ...whole, title: "whole" });
+  client.update("doc", { id: chosen.id, title: "chosen", audience: "public" });
+  client.update("doc", { ...undone, audience: "team" });
+  client.update("doc", { ...undone, title: "undone" });
+  client.setOffline(false);
+  await client.catchUp();
+  expect(await rig.saved("SELECT concat_ws(' ', title, tag, audience) FROM doc ORDER BY id")).toEqual([
+    "whole new private",
+    "chosen new public",
+    "undone new public",
+  ]);
+});

@@ -179,6 +179,7 @@ export class Replica {
     this.rebases++;
     for (const table of this.allTables) {
       table.beneath.clear();
+      table.written.clear();
       table.reads = [];
     }
   }
