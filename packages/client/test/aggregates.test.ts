@@ -168,3 +168,10 @@ test("an aggregate that is not declared is refused", async () => {
   const other = defineQueries(schema, (q) => ({ sum: sum(q.issue.where("project_id", "=", 1n), "assignee_id") }));
   await expect(client.fetch(other.sum)).rejects.toMatchObject({ code: "undeclared" });
 });
+
+test("a local count is of the device's rows, also beside the same count from the node", async () => {
+  const { client, follow } = await connect();
+  await follow(declared.top);
+  expect(await follow(declared.all)).toEqual([300]);
+  expect(await client.fetch(count(queries(schema).issue).local())).toBe(2);
+});

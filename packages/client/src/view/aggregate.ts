@@ -165,7 +165,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     const held = () => tallies.held(parent, join).of(join);
 
     const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!)[at]!));
-    const sent = replica.table(0).find(0, ownName + joinCells.join(""));
+    const sent = place[0].local ? [] : replica.table(0).find(0, ownName + joinCells.join(""));
     const sentRows = sent.reduce((sum, row) => sum + Number(row.at(2)), 0);
     const answered = place[2] || sentRows > 0; // the node sends nothing for an aggregate of no rows
     // Nobody knows how far beyond its cap a count is, so pending writes do not move one that has reached it.
