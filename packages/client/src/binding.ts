@@ -12,6 +12,7 @@ import { firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query/query.ts";
 import { withMemory } from "./replica/stored.ts";
+import type { PagedList } from "./view/pages.ts";
 import { noAnswer } from "./view/view.ts";
 
 export { queryKey };
@@ -34,10 +35,10 @@ export interface Source<T> extends Live<T> {
 }
 
 /**
- * Whether a new component may show live values before it is mounted. On a page that a server rendered it may not, since
- * the component could be hydrating, and must then repeat the server's HTML.
+ * Whether a new component may show live values before it is mounted. One that may be `hydrating` must first repeat the
+ * server's HTML.
  */
-export const startsLive = ({ snapshot }: Scope): boolean => !snapshot && !isServer();
+export const startsLive = ({ snapshot }: Scope, hydrating = true): boolean => !(snapshot && hydrating) && !isServer();
 
 /** A provider may leave out the client or the snapshot, and then passes on that of the provider above it. */
 export function innerScope(outer: Scope | undefined, given: Partial<Scope>): Scope {
@@ -80,7 +81,7 @@ export function pagesSource<R>(scope: Scope, query: Query<readonly R[]>): PagesS
   });
   const loadMore = () => {
     if (open().current.status === "complete") source.leaveSnapshot(); // which has only the first page
-    open().loadMore();
+    (open() as PagedList<R>).grow(source.current.hasMore);
   };
   return Object.assign(source, { loadMore });
 }
@@ -169,9 +170,9 @@ export function statusSource({ client: { status } }: Scope): Source<Status> {
 const superseded = new WeakMap<Snapshot, Set<string>>();
 
 /**
- * Shows the snapshot's answer until the client has a better one, or is past it. Rows from the device are not better while the client is
- * still connecting: they are from an earlier visit, and the page would flicker back in time. Nor is a complete answer of
- * an earlier version, and if that must be shown, as for the sake of a pending write, it is partial.
+ * Shows the snapshot's answer until the client has a better one, or is past it. An earlier visit's rows of an earlier
+ * version are never better, whatever becomes of the connection. Nor is a complete answer of an earlier version, and if
+ * that must be shown, as for the sake of a pending write, it is partial.
  */
 function handOver<T extends Result<unknown>>(
   { client, snapshot }: Scope,
@@ -205,13 +206,13 @@ function handOver<T extends Result<unknown>>(
     const status = client.status.current;
     const { epoch, version } = client.inspect().position;
     const wasOnline = status.connection === "online" || goneLive!.size > 0;
-    const hasItsOwn =
-      status.pendingWrites > 0 ? wasOnline || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
-    const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
-    if (live.status !== "partial" || shutOut || hasItsOwn) return undefined;
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
-    const isPast = epoch === position?.epoch ? version > position.version : wasOnline;
-    return !isPast ? rendered : live.reason ? undefined : outdated;
+    const ahead = epoch === position?.epoch ? version - position.version : wasOnline ? 1 : -1;
+    const pending = status.pendingWrites > 0;
+    const hasItsOwn = (pending && wasOnline) || (ahead >= 0 && isDisconnected(status) && (pending || !isEmpty(live)));
+    const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
+    if (live.status !== "partial" || hasItsOwn || (shutOut && (ahead >= 0 || isEmpty(live)))) return undefined;
+    return ahead <= 0 ? rendered : live.reason ? undefined : outdated;
   }
 
   const source = {

@@ -21,3 +21,46 @@ test.each([
   await expect.poll(() => pages.current.status).toBe("complete");
   expect(pages.current.data.map((task: any) => task.id)).toEqual(shown);
 });
+
+async function scrollToEnd(list: any) {
+  list.subscribe(() => {});
+  for (;;) {
+    await expect.poll(() => list.current.status).not.toBe("partial");
+    if (!list.current.hasMore || list.current.reason) return list.current.reason ?? list.current.data.length;
+    list.loadMore();
+  }
+}
+
+test("a list reads on past values that are too long for a cursor", async () => {
+  const long = `CREATE TABLE task (id int PRIMARY KEY, title text, file bytea, amount numeric);
+    INSERT INTO task SELECT n, repeat(chr(64 + n), 9000), repeat(chr(64 + n), 9000)::bytea,
+      CASE n WHEN 6 THEN ('6.' || repeat('1', 1100))::numeric ELSE n END FROM generate_series(1, 10) n`;
+  const { q, connect } = await startWorld(long, ["task"]);
+  const client = connect();
+  for (const column of ["title", "file", "amount"])
+    for (const way of ["asc", "desc"])
+      expect(await scrollToEnd(client.pages(q.task.orderBy(column, way).limit(3))), column + way).toBe(10);
+});
+
+test("a list has more while a delete on its last page is pending", async () => {
+  const { q, connect } = await startWorld(sql, ["task"]);
+  const client = connect();
+  const pages = client.pages(q.task.orderBy("rank").limit(3));
+  pages.subscribe(() => {});
+  await expect.poll(() => pages.current.status).toBe("complete");
+  client.delete("task", { id: 2 });
+  expect(pages.current.hasMore).toBe(true);
+  pages.loadMore();
+  await expect.poll(() => pages.current.data.map((task: any) => task.id)).toEqual([1, 3, 4, 5, 6]);
+});
+
+test("a list starts again if a migration takes its cursor's label", async () => {
+  const labelled = `CREATE TYPE state AS ENUM ('open'); CREATE TABLE task (id int PRIMARY KEY, state state);
+    INSERT INTO task SELECT generate_series(1, 5), 'open'`;
+  const { rig, q, connect } = await startWorld(labelled, ["task"]);
+  const pages = connect().pages(q.task.orderBy("state").limit(3));
+  expect(await scrollToEnd(pages)).toBe(5);
+  await rig.sql("ALTER TYPE state RENAME VALUE 'open' TO 'new'");
+  await expect.poll(() => pages.current.data[0]?.state).toBe("new");
+  expect(await scrollToEnd(pages)).toBe(5);
+});

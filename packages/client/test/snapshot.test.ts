@@ -1,9 +1,11 @@
 /** Once a client is online at a later version, no component is shown a snapshot's older rows as `complete`. */
+import { DatabaseSync } from "@photostructure/sqlite";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { prefetch } from "../../server/src/index.ts";
 import { pagesSource, querySource, type Scope } from "../src/binding.ts";
 import { createClient, type Query } from "../src/index.ts";
+import { sqliteStorage } from "../src/sqlite.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 
@@ -76,8 +78,8 @@ test("a panel that is opened while the client connects again shows a pending wri
   expect(openPanel()()).toMatchObject({ data: ["renamed"] });
 });
 
-function newClient() {
-  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+function newClient(more: object = {}) {
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, ...more };
   const client = createClient({ ...options, connectOnServer: true, log() {} });
   onTestFinished(() => client.close());
   return client;
@@ -126,3 +128,33 @@ test("a list loads more at once, though its client is at an earlier version than
   expect(source.current).not.toBe(source.rendered);
   await expect.poll(() => source.current.data.length).toBe(10);
 });
+
+test("a list that still shows its snapshot loads more once it can", async () => {
+  const query = q.issue.where("project_id", "=", 10).orderBy("id").limit(5);
+  const snapshot = await snapshotOf(query);
+  const source = pagesSource({ client: newClient(), snapshot }, query);
+  source.subscribe(() => {});
+  source.loadMore();
+  await expect.poll(() => source.current.data.length).toBe(10);
+});
+
+test.for(["offline", "a pending write", "the wrong token"])(
+  "an earlier visit's rows do not replace a snapshot: %s",
+  async (how) => {
+    const query = q.issue.where("id", "=", 801).one();
+    const db = new DatabaseSync(":memory:");
+    const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
+    const first = newClient({ storage });
+    await first.fetch(query);
+    await first.close();
+    await rig.sql(`UPDATE issue SET title = '${how}' WHERE id = 801`);
+    await rig.caughtUp();
+    const snapshot = await snapshotOf(query);
+    const client = newClient({ storage, token: tokenFor(how === "the wrong token" ? 2 : 1) });
+    client.setOffline(how !== "the wrong token");
+    const { titles } = titlesShown({ client, snapshot }, query);
+    if (how === "a pending write") await client.update("issue", { id: 802, title: "mine" }).queued;
+    await expect.poll(() => client.status.current.connection).not.toBe("connecting");
+    expect(titles).toEqual([how]);
+  },
+);

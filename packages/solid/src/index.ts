@@ -80,7 +80,7 @@ export function useClient(): Accessor<AppClient> {
 const changes = sharedSignal(...createSignal(undefined, { equals: false }));
 
 function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): Accessor<T> {
-  const [live, setLive] = createSignal(startsLive(untrack(scope)));
+  const [live, setLive] = createSignal(startsLive(untrack(scope), !!isHydrating()));
   onMount(() => void setLive(true));
   const source = createMemo(getSource);
   if (isHydrating()) untrack(source).hydrate?.();

@@ -46,7 +46,7 @@ const key = Symbol("levada");
 
 /**
  * Svelte hydrates each root in one pass, and does not say when it is doing so. So the components below an outermost provider
- * count as hydrating until one of them is mounted.
+ * count as hydrating until it or one of them is mounted.
  */
 const rootKey = Symbol("levada root");
 type Root = { hydrated: boolean };
@@ -55,7 +55,9 @@ type Root = { hydrated: boolean };
 export function provideLevada(scope: () => Partial<Scope>): void {
   const outer = getContext<(() => Scope) | undefined>(key);
   setContext(key, () => innerScope(outer?.(), scope()));
-  if (!outer) setContext<Root>(rootKey, { hydrated: false });
+  if (outer) return;
+  const root = setContext<Root>(rootKey, { hydrated: false });
+  onMount(() => void (root.hydrated = true));
 }
 
 function useScope(): () => Scope {
@@ -75,8 +77,8 @@ const state = <T>(first: T) => fromStore(writable(first));
 
 /** The source is subscribed to for as long as a template or an effect reads the returned function. */
 function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
-  const live = state(startsLive(scope()));
   const root = getContext<Root>(rootKey);
+  const live = state(startsLive(scope(), !root.hydrated));
   onMount(() => void (live.current = root.hydrated = true));
   const trackers = new WeakMap<Source<T>, () => void>();
   return () => {

@@ -94,10 +94,11 @@ const changes = sharedSignal(
 function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedRef<T> {
   // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
   const component = getCurrentInstance();
-  const live = shallowRef(startsLive(component ? scope() : { client: scope().client }));
+  const hydrating = !!component?.vnode.el; // only a component that hydrates has an element so early
+  const live = shallowRef(startsLive(scope(), hydrating));
   if (component) onMounted(() => (live.value = true));
   const source = computed(getSource);
-  if (component?.vnode.el) source.value.hydrate?.(); // only a component that hydrates has an element so early
+  if (hydrating) source.value.hydrate?.();
   watchEffect((onCleanup) => {
     if (!live.value) return;
     const followed = source.value;

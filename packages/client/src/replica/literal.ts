@@ -157,12 +157,14 @@ export function parseClaims(json: string): Claims {
   return exactClaims.set(claims, parseJson(json)) as Claims;
 }
 
+export const claimAt = (claims: Json, name: string) => findClaim(exactClaims.get(claims) ?? claims, name);
+
 /**
  * The value of a claim, or with `list` its values. One that is missing or not of the type is null. So is a `sub` that
  * is not spelled as Postgres prints its value, because "02" and "2" are two users and must not own the same rows.
  */
 export function claimLiterals(type: ColumnType, claims: Json, name: string, list: boolean): Json[] {
-  const claim = findClaim(exactClaims.get(claims) ?? claims, name);
+  const claim = claimAt(claims, name);
   return (list ? [claim].flat() : [claim]).map((given) => {
     const digits = longNumber(Object(given));
     if (type.kind === "json") return typeof given === "object" && !digits ? null : given; // for a part of a jsonb value

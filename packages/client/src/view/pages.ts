@@ -7,16 +7,22 @@ import { totalOrder, type QueryAst } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
+import { cursorAt } from "./cursor.ts";
 import { sameItems } from "./view.ts";
 import type { Watches } from "./watches.ts";
 
 type Page = Live<Result<readonly object[]>>;
 
-export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): Pages<object> {
+/** `grow` is `loadMore` for a caller that may have the first page from elsewhere. */
+export type PagedList<R> = Pages<R> & { grow(firstIsFull?: boolean): void };
+
+export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): PagedList<object> {
   if (!ast.limit) throw new TypeError("a paged query needs a limit, which is the size of a page");
   const size = ast.limit;
   const listeners = new Set<(value: PagedResult<object>) => void>();
   let moreWanted = false;
+  /** A node has accepted all the present cursors. */
+  let accepted = false;
   let lastQuery = ast;
   let pages = [watch(ast)];
   let stops: (() => void)[] = [];
@@ -34,8 +40,27 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
     for (const stop of old) stop();
   }
 
+  function setPages(next: Page[]): void {
+    [pages, accepted] = [next, false];
+    follow();
+  }
+
   function tell(): void {
-    if (moreWanted) list.loadMore();
+    // A migration may have changed a cursor's type, or removed its label.
+    if (accepted && pages[1] && list.current.reason?.code === "bad_query") setPages([watch((lastQuery = ast))]);
+    accepted ||= list.current.status === "complete";
+    if (moreWanted) list.grow();
+    announce();
+  }
+
+  /** A pending write may have taken a row off a page that is full on the node. */
+  function isFull({ data, status }: Result<readonly object[]>): boolean {
+    return (
+      data.length === size || (status === "complete" && watches.guessing && !!watches.confirmed(lastQuery)[size - 1])
+    );
+  }
+
+  function announce(): void {
     if (told === list.current) return;
     told = list.current;
     callEach(listeners, () => list.current);
@@ -53,7 +78,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
         parts.find((part) => part.status === "partial") ??
         parts[0]!;
       const data = sameItems(rows, result.data) ? result.data : rows;
-      return (result = { ...worst, data, hasMore: parts.at(-1)!.data.length === size });
+      return (result = { ...worst, data, hasMore: isFull(parts.at(-1)!) });
     },
 
     subscribe(listener: (value: PagedResult<object>) => void) {
@@ -65,25 +90,31 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
       };
     },
 
+    loadMore: () => list.grow(),
+
     /**
      * A page is fixed where it ends on the node, so it must be complete, and its pending writes must not count. Otherwise its last
      * row could be any that the device holds, far past the true one.
      */
-    loadMore() {
+    grow(firstIsFull?: boolean): void {
       const { data, status } = pages.at(-1)!.current;
-      moreWanted = data.length === size && status === "partial";
-      if (data.length < size || moreWanted) return;
+      moreWanted = status === "partial" && (moreWanted || data.length === size || (!!firstIsFull && !pages[1]));
+      if (status === "partial") return;
       const confirmed = status === "complete" ? watches.confirmed(lastQuery) : [];
+      if (data.length < size && confirmed.length < size) {
+        lastParts = []; // a delete that was pending may have been of the last row
+        return announce();
+      }
       const order = totalOrder(lastQuery.order, schema[lastQuery.from]!.key);
-      const isCursor = (row: object) => order.every(([column]) => Object.hasOwn(row, column));
-      const last = confirmed[size - 1] ?? data.findLast(isCursor) ?? confirmed.at(-1);
+      const lastCursor = (rows: readonly object[]) =>
+        rows.map((row) => cursorAt(schema[ast.from]!, order, row)).findLast(Boolean);
+      const last = (confirmed.length < size && lastCursor(data)) || lastCursor(confirmed);
       moreWanted = !last; // all its rows are pending, and Postgres has yet to give them their places
       if (!last) return;
       const query = new QueryBuilder(schema, lastQuery);
       const fixed = { ...query.through(last as never).ast, limit: undefined };
       lastQuery = query.after(last as never).ast;
-      pages = [...pages.slice(0, -1), watch(fixed), watch(lastQuery)];
-      follow();
+      setPages([...pages.slice(0, -1), watch(fixed), watch(lastQuery)]);
       tell();
     },
   };

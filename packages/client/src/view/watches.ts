@@ -5,6 +5,7 @@ import { callEach, listen } from "../live.ts";
 import type { Claims } from "../write/mutators.ts";
 import { toWire } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
+import { claimAt } from "../replica/literal.ts";
 import type { Moves, Replica } from "../replica/replica.ts";
 import type { App } from "./app.ts";
 import type { Verdict } from "../sync/patch.ts";
@@ -158,6 +159,14 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: bool
   return replica.shown(() => new View(plan));
 }
 
+function usesChangedClaim({ key }: Watch, before: Claims, after: Claims): boolean {
+  if (before === after) return false;
+  return [...key.matchAll(/"auth":("(?:\\.|[^"\\])*")/g)].some(([, json]) => {
+    const name = JSON.parse(json!);
+    return JSON.stringify(claimAt(before, name)) !== JSON.stringify(claimAt(after, name));
+  });
+}
+
 export type Watches = ReturnType<typeof newWatches>;
 
 export function newWatches(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
@@ -190,6 +199,10 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       if (watch.handle) watches.linger(watch);
       else watches.open(watch);
       return watch;
+    },
+
+    get guessing(): boolean {
+      return shown.replica.mark > 0;
     },
 
     /** A list's rows without the pending writes, and without their related rows. */
@@ -247,14 +260,14 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
     update(next: Shown): () => void {
       const moves = next.replica.takeMoves();
       const anew = next.replica !== shown.replica;
-      const newClaims = next.claims !== shown.claims;
+      const { claims } = shown;
       const newVerdicts = next.verdicts !== shown.verdicts;
       const newLayout = next.replica.layout !== layout;
       shown = next;
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);
-        if (anew || (newClaims && watch.key.includes('"auth"')) || (newLayout && (watch.view?.plan.stale ?? true)))
+        if (anew || usesChangedClaim(watch, claims, next.claims) || (newLayout && (watch.view?.plan.stale ?? true)))
           return watch.update(shown);
         return (newVerdicts || !watch.view?.plan.misses(moves)) && watch.update(shown, moves);
       });

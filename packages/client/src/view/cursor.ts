@@ -1,0 +1,32 @@
+/** Chooses where a page ends. Any place in the order will do, so a value that is too long for a query need not be sent. */
+import { own, toLiteral, type Order } from "../query/ast.ts";
+import type { TableSchema } from "../query/schema.ts";
+import { fromText } from "../replica/bytes.ts";
+
+// What a node takes as JSON: of a text or a bytea, and of any type.
+const MAX_VALUE_BYTES = 8192;
+const MAX_SCALAR_BYTES = 1024;
+/** So many characters or bytes always fit. */
+const KEPT = 1300;
+
+/** A cursor at a row, or soon after it. There is none if the row lacks a column of the order, or the first cannot be cut. */
+export function cursorAt(table: TableSchema, order: Order, row: object): object | undefined {
+  const cursor: [string, unknown][] = [];
+  for (const [column, direction] of order) {
+    if (!Object.hasOwn(row, column)) return undefined;
+    const value: unknown = row[column as never];
+    const kind = own(table.columns, column)?.kind;
+    const cuts = kind === "text" || kind === "bytes";
+    if (fromText(JSON.stringify(toLiteral(value))).length <= (cuts ? MAX_VALUE_BYTES : MAX_SCALAR_BYTES)) {
+      cursor.push([column, value]);
+      continue;
+    }
+    // A prefix is below the value, and with the greatest character added it is above.
+    const prefix = [...(value as Iterable<number>)].slice(0, KEPT);
+    const rises = direction !== "desc";
+    if (kind === "text") cursor.push([column, prefix.join("") + (rises ? "\u{10ffff}" : "")]);
+    if (kind === "bytes") cursor.push([column, Uint8Array.from(rises ? [...prefix, ...prefix.fill(255)] : prefix)]);
+    break;
+  }
+  return cursor[0] && Object.fromEntries(cursor);
+}
